@@ -68,6 +68,7 @@ The [bugs](#bugs) follow the decisions.
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
+| [Suspicions about the MPI library and the lanes](suspicions-mpi-and-lanes.md) | what became of each, and why two hangs are left |
 | [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
@@ -207,3 +208,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A wild pointer damaged a neighbour's message](bug-wild-pointer-in-a-lane.md) | nothing checked what a rank took from a lane |
 | [A rank with a low limit on descriptors never slept](bug-few-descriptors.md) | `poll` refuses more descriptors than the limit |
 | [A timer for an absolute time struck at the wrong moment](bug-absolute-timers.md) | its deadline was not translated from the job's clocks |
+| [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |

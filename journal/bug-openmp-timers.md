@@ -27,3 +27,4 @@ One receipt after each such region, which holds the next send. It was not measur
 
 `clocks::replay_may_read_a_clock_more_or_less_often_in_a_parallel_region`.
 An independent review read the changed tests, and ran these on two cores.
+The numbering above has since been [replaced](bug-readings-in-a-region.md).

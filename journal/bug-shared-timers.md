@@ -30,3 +30,4 @@ send that follows a reading. Neither was measured in a real job.
 and `clocks::no_clock_of_an_interpreted_program_ticks`.
 An independent review ran these under heavy and changing load, which showed [another bug](bug-loop-speeds-up.md), and added
 `ten_equal_kernels_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, which is expected to fail.
+Since then [no clock ticks by default](bug-timers-under-ticks.md).

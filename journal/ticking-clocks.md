@@ -126,3 +126,4 @@ Three rules replace that. The alternatives were reasoned about, and not built.
 
 [Timers that share a place](bug-shared-timers.md) are now told apart where a register or the stack says which is read, and an interpreter's clocks are exact.
 The figures above are from before that.
+Clocks now tick [only with `--clock-slack`](bug-timers-under-ticks.md).

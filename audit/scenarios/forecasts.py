@@ -31,7 +31,7 @@ def finish(job):
 @scenario("ticking-clock", [32])
 def ticking_clock(job):
     """Every step is timed, and sends its readings. Two ranks die."""
-    load(job, "--machines 6", program="regular", pause=-1)
+    load(job, "--machines 6 --clock-slack 10s", program="regular", pause=-1)
     job.advance(1000)
     job.kill_ranks(2, 5)
     job.advance(3000)

@@ -4,6 +4,7 @@ use regrow_tests::{Job, Program};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
+const TICKS: &str = "--clock-slack 10s";
 
 #[test]
 fn they_are_replayed_from_a_checkpoint() {
@@ -70,11 +71,28 @@ fn python_is_replayed_from_its_start_and_from_checkpoints() {
 }
 
 #[test]
-fn no_interval_is_off_by_more_than_the_resolution_even_with_the_option_that_once_allowed_it() {
+fn no_interval_is_off_by_more_than_the_resolution() {
     let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", "ticking"));
-    let outcome = job.finish();
-    outcome.assert_passed();
-    assert!(outcome.stderr.contains("--clock-slack has no effect"), "{}", outcome.stderr);
+    job.finish().assert_passed();
+}
+
+#[test]
+fn no_clock_ticks_unless_the_user_allows_it() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "exact")).finish().assert_passed();
+}
+
+#[test]
+fn timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "global")).finish().assert_passed();
+}
+
+#[test]
+fn a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare() {
+    let mut job =
+        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("slowing_down.c", ""));
+    job.wait_for_line("slowing down").kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    job.finish().assert_passed();
 }
 
 #[test]
@@ -92,20 +110,22 @@ fn with_protection_off_no_clock_ticks() {
 #[test]
 fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution() {
     let jobs = ["20 first", "20 last"]
-        .map(|args| Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.c", args)));
+        .map(|args| Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("timers.c", args)));
     jobs.into_iter().for_each(|job| job.finish().assert_passed());
 }
 
 #[test]
 fn so_has_each_timer_of_a_loop_in_fortran() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.f90", "")).finish().assert_passed();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("timers.f90", ""))
+        .finish()
+        .assert_passed();
 }
 
 #[test]
 fn a_reading_at_which_the_clock_has_not_moved_is_no_receipt_and_holds_no_send() {
     const SENDS: u64 = 200_000;
     let program = Program::new("many_readings.c", &SENDS.to_string());
-    let outcome = Job::run("-n 2 --machines 3 --slots 1 -k 2", &program).finish();
+    let outcome = Job::run(&format!("-n 2 --machines 3 --slots 1 -k 2 {TICKS}"), &program).finish();
     outcome.assert_passed();
     let sender = outcome.status.machine(outcome.status.ranks[0].machine.as_ref().unwrap()).unwrap();
     let holding: u64 = sender.time_to_saved.iter().map(|&(_, count)| count).sum();
@@ -115,7 +135,7 @@ fn a_reading_at_which_the_clock_has_not_moved_is_no_receipt_and_holds_no_send() 
 #[test]
 fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_machines_at_once() {
     for (interval, seed) in [("1h", 9), ("1s", 10)] {
-        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval}");
+        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval} {TICKS}");
         let mut job = Job::run(&options, &Program::new("sent_timings.c", ""));
         job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
         job.kill_at_random(3, seed).wait_for_recovery();
@@ -126,7 +146,10 @@ fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_ma
 
 #[test]
 fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_right_log() {
-    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("stamps.c", "log"));
+    let mut job = Job::run(
+        &format!("-n 2 --machines 5 --checkpoint-every 1h {TICKS}"),
+        &Program::new("stamps.c", "log"),
+    );
     for kill in 1..=5 {
         job.wait_for_file(&format!("held.{kill}")).kill_rank(1);
     }
@@ -135,7 +158,9 @@ fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_
 
 #[test]
 fn files_that_are_named_by_ticking_clocks_have_different_names() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("stamps.c", "names")).finish().assert_passed();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("stamps.c", "names"))
+        .finish()
+        .assert_passed();
 }
 
 #[test]
@@ -156,29 +181,40 @@ fn processor_time_goes_on_after_a_restore_in_every_thread() {
 
 #[test]
 fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("steady_clocks.c", "beside")).finish().assert_passed();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("steady_clocks.c", "beside"))
+        .finish()
+        .assert_passed();
 }
 
 #[test]
 fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
-    for readings in ["few", "many"] {
-        let mut job = Job::run(
-            "-n 2 --machines 3 -k 2 --checkpoint-every 1h",
-            &Program::new("team_timers.c", readings),
-        );
-        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
-        job.stop().assert_passed();
+    for (readings, slack) in [("few", TICKS), ("many", TICKS), ("few", ""), ("thousands", ""), ("many", "")] {
+        replay_team_timers("team_timers.c", readings, slack);
     }
 }
 
 #[test]
+fn so_it_may_with_a_runtime_like_llvms() {
+    replay_team_timers("team_timers_of_llvm.c", "few", "");
+}
+
+fn replay_team_timers(source: &str, readings: &str, slack: &str) {
+    let options = format!("-n 2 --machines 3 -k 2 --checkpoint-every 1h {slack}");
+    let mut job = Job::run(options.trim_end(), &Program::new(source, readings));
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn timers_that_share_a_place_in_no_fixed_order_have_the_right_totals() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "")).finish().assert_passed();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("shared_timers.c", "local"))
+        .finish()
+        .assert_passed();
 }
 
 #[test]
 fn no_clock_of_an_interpreted_program_ticks() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::script("exact_readings.py")).finish();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::script("exact_readings.py")).finish();
 }
 
 #[test]

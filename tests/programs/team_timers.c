@@ -1,24 +1,24 @@
 /* The main thread reads a clock in a parallel region, as often as timing says, and sends on the readings that it takes
- * before and after. With the argument `many` it sometimes takes very many, and sends none. A replay that is told anything else halts the job.
+ * before and after. With the argument `many` it sometimes takes more than can be recorded. A replay that is told anything else halts the job.
  *
  * It goes on until there is a file called `stop`. */
 #include "testing.h"
 #include <omp.h>
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "few|many");
-    int is_many = !strcmp(argv[1], "many");
+    start(&argc, &argv, 1, "few|thousands|many");
+    int is_many = !strcmp(argv[1], "many"), most = strcmp(argv[1], "few") ? 5000 : 40;
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
         double began = MPI_Wtime();
 #pragma omp parallel num_threads(2) if (rank == 0)
         if (omp_in_parallel()) {
             uint64_t chance = mix(__builtin_ia32_rdtsc(), 0);
-            for (int count = is_many ? chance % 2 * 70000 : 1 + chance % 40; count > 0; count--) omp_get_wtime();
+            for (int count = is_many ? chance % 2 * 70000 : 1 + chance % most; count > 0; count--) omp_get_wtime();
         }
         double ended = MPI_Wtime();
-        digest = pass_round(is_many ? digest : mix(mix(digest, bits_of(began)), bits_of(ended)));
-        if (rank == 0 && step == (is_many ? 20 : 300)) puts("under way"), fflush(stdout);
+        digest = pass_round(mix(mix(digest, bits_of(began)), bits_of(ended)));
+        if (rank == 0 && step == (most > 40 ? 20 : 300)) puts("under way"), fflush(stdout);
     }
     return pass("team timers");
 }

@@ -100,10 +100,10 @@ pub struct Outside {
 
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
-    pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
+    pub fn new(created: Option<Duration>, clock_slack: Option<Duration>, place: (u32, u32)) -> Outside {
         files::note_beginning_of_replay(created.unwrap_or_default());
         Outside {
-            clocks: time::Clocks::new(created),
+            clocks: time::Clocks::new(created, clock_slack),
             files: files::Files::new(place),
             children: children::Children::default(),
             script: script::Script::None,

@@ -13,8 +13,7 @@ pub trait Recorder {
     fn recall(&mut self) -> Recalled;
 
     /// The same for a look at a clock, of which replay may take more or fewer. One that is not ended leaves no trace.
-    /// Its number is `stride` after the last.
-    fn glance(&mut self, stride: Call) -> Recalled;
+    fn glance(&mut self) -> Recalled;
 
     /// In replay: the outcome that the next numbered call will find, if it has one. `None` if no later call has a receipt.
     fn peek(&self) -> Option<Option<Outcome>>;

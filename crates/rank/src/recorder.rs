@@ -35,8 +35,8 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.finish_recall()
     }
 
-    fn glance(&mut self, stride: Call) -> Recalled {
-        self.engine.begin_glance_after(stride - 1);
+    fn glance(&mut self) -> Recalled {
+        self.engine.begin_glance();
         self.finish_recall()
     }
 

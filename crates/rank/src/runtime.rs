@@ -151,7 +151,11 @@ impl Runtime {
         let mut runtime = Runtime {
             engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing),
             checkpointer: Checkpointer::new(),
-            outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
+            outside: Outside::new(
+                setup.as_ref().map(|it| it.created),
+                setup.as_ref().and_then(|it| it.clock_slack),
+                link.place(),
+            ),
             milestones: Vec::new(),
             last_messages: Vec::new(),
             has_joined: false,

@@ -691,6 +691,7 @@ mod tests {
             ranks: 3,
             protected: true,
             is_resumed: false,
+            clock_slack: None,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

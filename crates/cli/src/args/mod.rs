@@ -240,9 +240,9 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
-    /// Has no effect. Scripts that were written for an earlier release still give it
-    #[arg(long, value_name = "TIME", hide = true)]
-    pub clock_slack: Option<String>,
+    /// Let clocks that are read often be behind by up to this much, from 70ms on. That is faster, and can make timers wrong [default: exact clocks]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub clock_slack: Option<Duration>,
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,

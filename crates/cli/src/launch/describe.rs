@@ -59,9 +59,6 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         ));
     }
     options.log_memory.map_or(Ok(()), |bytes| check_log_memory(bytes, ranks))?;
-    if options.clock_slack.is_some() {
-        say("--clock-slack has no effect: a clock that is read often chooses its own tick");
-    }
     let installation = Installation::find()?;
     installation.check_library()?;
     if options.protection && !regrow_code::allows_programs(&absolute(job)?) {
@@ -104,6 +101,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         encrypt: options.encrypt,
         resumed: None,
         metrics_port: options.metrics_port,
+        clock_slack: options.clock_slack,
     })
 }
 

@@ -12,8 +12,8 @@
 
 use super::call_sites::CallSite;
 use super::readings::Source;
+use super::resolution;
 use super::ticks::{Budget, LONGEST_TICK, Ledger, Must, Reading};
-use super::{resolution, teams};
 use regrow_protocol::receipt::{Call, GLANCE_BITS, is_glance};
 use serde::{Deserialize, Serialize};
 
@@ -199,7 +199,7 @@ impl Clock {
 
     fn unmoved(&self, call: Call) -> u64 {
         let place =
-            |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + teams::ordinal(call).min(CREEP_PER_CALL);
+            |call: Call| call / (GLANCE_BITS + 1) * CREEP_PER_CALL + (call & GLANCE_BITS).min(CREEP_PER_CALL);
         let creep = match self.creep {
             _ if self.latest.permit == 0 => 0,
             Creep::Nanosecond => {
@@ -341,7 +341,7 @@ mod tests {
         assert!(clock.latest.permit <= 2 * LEAST_PERMIT, "{}", clock.latest.permit);
     }
 
-    /// A known issue. The successor has only the permit of the fast phase, and its readings now come a second apart.
+    /// A known issue, with `--clock-slack`. The successor has only the permit of the fast phase, and its readings now come a second apart.
     #[test]
     #[should_panic(expected = "it stands still")]
     fn a_clock_goes_on_in_a_successor_whose_predecessor_died_just_as_readings_became_rare() {

@@ -45,7 +45,7 @@ const TICKS_PER_SECOND: u128 = 100;
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
     pub fn job_time(&mut self, caller: Caller) -> Duration {
-        if teams::is_out_of_numbers(self.recorder.position().0) {
+        if self.is_out_of_glances() {
             unrecorded::note_ahead(Source::Job);
             return timeline::now_for_any_thread();
         }
@@ -103,9 +103,7 @@ fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    let action = |session: &mut Session| {
-        (!teams::is_out_of_numbers(session.recorder.position().0)).then(|| action(session))
-    };
+    let action = |session: &mut Session| (!session.is_out_of_glances()).then(|| action(session));
     (threads::is_open() && threads::is_recorded_thread())
         .then(|| threads::enter(Patience::Brief, action)?)
         .flatten()

@@ -2,11 +2,11 @@
 
 use super::call_sites::{CallSites, Caller};
 use super::clock::{Advance, Clock, Look};
-use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
+use super::{Used, deadlines, machine_clock, resolution, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
-use regrow_protocol::receipt::{Call, Outcome};
+use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -40,6 +40,8 @@ pub(super) enum Change {
     Clock(Source, Advance),
     Counters(Counters),
     Children(Used),
+    /// Every glance in a parallel region has one of these, even if it found nothing new. See [`teams`].
+    InRegion(Option<Box<Change>>),
 }
 
 impl Change {
@@ -74,8 +76,8 @@ pub(super) enum Glance {
 pub struct Clocks {
     clocks: [Clock; SOURCES.len()],
     call_sites: CallSites,
-    /// Whether no clock may tick, whatever that costs.
-    is_exact: bool,
+    /// A glance that replay has taken too soon, in a parallel region, and how many more it has been asked for there.
+    overrun: Option<(Call, u64)>,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -83,13 +85,14 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(created: Option<Duration>) -> Clocks {
+    pub fn new(created: Option<Duration>, slack: Option<Duration>) -> Clocks {
+        // All of an interpreter's timers are read from one place, and nothing there tells them apart.
+        resolution::allow(slack.filter(|_| !crate::is_interpreter()).unwrap_or_default());
         timeline::start(created);
         Clocks {
             clocks: SOURCES.map(Clock::new),
             call_sites: CallSites::default(),
-            // All of its timers are read from one place, and nothing there tells them apart.
-            is_exact: crate::is_interpreter(),
+            overrun: None,
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -110,35 +113,77 @@ impl Clocks {
         self.clocks.iter_mut().for_each(Clock::note_naming);
     }
 
+    /// Says whether the glance was taken in a parallel region.
+    fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
+        let (change, was_in_region) = match Change::decode(outcome) {
+            Some(Change::InRegion(change)) => (change.map(|change| *change), true),
+            change => (change, false),
+        };
+        if let Some(Change::Clock(source, _)) = change {
+            self.clocks[source as usize].note_replay();
+        }
+        change.into_iter().for_each(|change| self.apply(call, change));
+        was_in_region
+    }
+
     fn apply(&mut self, call: Call, change: Change) {
         match change {
             Change::Clock(source, advance) => self.clocks[source as usize].apply(call, advance),
             Change::Counters(counters) => self.counters = counters,
             Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
+            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(call, *change)),
         }
     }
 }
 
 impl Session<'_> {
-    /// Starts a glance, and applies what the receipts say up to it.
+    /// Starts a glance, and applies what the receipts say up to it. The first after a parallel region gets the number that
+    /// it had the first time, however many there have been in the region.
     pub(super) fn glance(&mut self) -> Glance {
-        let recalled = self.recorder.glance(teams::stride(self.recorder.position().0));
-        let glance = if recalled == Recalled::Live { Glance::Live } else { Glance::Replayed };
-        let mut found = self.recorder.take_skipped_glances();
-        if let Recalled::Found(outcome) = recalled {
-            found.push((self.recorder.position().0, outcome));
+        let (is_in_region, latest) = (teams::is_in_region(), self.recorder.position().0);
+        if let Some((call, more)) = self.outside.clocks.overrun.take().filter(|&(call, _)| call == latest) {
+            self.outside.clocks.overrun = is_in_region.then_some((call, more + 1));
+            return Glance::Replayed;
         }
-        for (call, change) in found.iter().filter_map(|(call, it)| Some((*call, Change::decode(it)?))) {
-            if let Change::Clock(source, _) = change {
-                self.outside.clocks.clocks[source as usize].note_replay();
+        loop {
+            match self.take_glance() {
+                None => return Glance::Live,
+                Some(true) if !is_in_region => continue,
+                Some(false) if is_in_region => {
+                    self.outside.clocks.overrun = Some((self.recorder.position().0, 0))
+                }
+                Some(_) => {}
             }
-            self.outside.clocks.apply(call, change);
+            return Glance::Replayed;
         }
-        glance
+    }
+
+    /// Says whether a predecessor took it in a parallel region. `None` if it is live.
+    fn take_glance(&mut self) -> Option<bool> {
+        let recalled = self.recorder.glance();
+        for (call, outcome) in self.recorder.take_skipped_glances() {
+            self.outside.clocks.replay(call, &outcome);
+        }
+        match recalled {
+            Recalled::Live => None,
+            Recalled::Missed => Some(false),
+            Recalled::Found(outcome) => {
+                Some(self.outside.clocks.replay(self.recorder.position().0, &outcome))
+            }
+        }
+    }
+
+    /// Whether a reading has to go unrecorded, like another thread's.
+    pub(super) fn is_out_of_glances(&self) -> bool {
+        let latest = self.recorder.position().0;
+        let overrun = self.outside.clocks.overrun.filter(|&(call, _)| call == latest);
+        teams::is_out_of_numbers((latest & GLANCE_BITS) + overrun.map_or(0, |(_, more)| more))
     }
 
     /// Ends a live glance.
     pub(super) fn note_change(&mut self, change: Option<Change>) {
+        let change =
+            if teams::is_in_region() { Some(Change::InRegion(change.map(Box::new))) } else { change };
         self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
             self.outside.clocks.apply(self.recorder.position().0, change);
@@ -156,12 +201,17 @@ impl Session<'_> {
         self.outside.clocks.clocks[source as usize].count(self.recorder.position().1, deadlines::sleeps());
         let glance = self.glance();
         let (call, may_trail) = (self.recorder.position().0, self.recorder.may_trail_predecessor());
-        let Clocks { clocks, call_sites, is_exact, .. } = &mut self.outside.clocks;
+        let Clocks { clocks, call_sites, overrun, .. } = &mut self.outside.clocks;
         let clock = &mut clocks[source as usize];
-        let has_left_region = clock.note_region(teams::is_in_region() == Some(true));
+        let is_in_region = teams::is_in_region();
+        let has_left_region = clock.note_region(is_in_region);
         let mut live_at = None;
         if glance == Glance::Replayed || may_trail && clock.may_have_been_silent(call) {
             clock.note_replay();
+            if glance == Glance::Live && is_in_region {
+                // Only a reading outside the region can have been silent.
+                *overrun = Some((call, 0));
+            }
         } else {
             if unrecorded::take_is_ahead(source) {
                 clock.catch_up();
@@ -174,7 +224,7 @@ impl Session<'_> {
             let look = Look {
                 now,
                 measured: measure(source, now),
-                hold: if *is_exact { 0 } else { nanoseconds(self.recorder.hold()) },
+                hold: if resolution::is_exact() { 0 } else { nanoseconds(self.recorder.hold()) },
                 waited: nanoseconds(self.recorder.waited()),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),
@@ -185,7 +235,7 @@ impl Session<'_> {
                 }
                 call_sites.of(caller)
             });
-            if advance.is_some() || !clock.may_be_silent(call) {
+            if advance.is_some() || is_in_region || !clock.may_be_silent(call) {
                 self.note_change(advance.map(|advance| Change::Clock(source, advance)));
             }
         }

@@ -1,53 +1,36 @@
-//! Numbers the glances of a program that has OpenMP threads.
+//! Finds out whether the main thread is in a parallel region of OpenMP.
 //!
-//! In a parallel region timing may decide the main thread's share of the work, and so how often it reads a clock. So a
-//! reading outside one takes the next of some numbers that are far apart, and those inside take the numbers between.
+//! There timing may decide its share of the work, and so how often it reads a clock. So receipts say which glances were taken
+//! in a region. Replay passes over those that it does not need, and shows the clock unmoved if it needs more.
 
-use regrow_protocol::receipt::{Call, GLANCE_BITS};
+use regrow_protocol::receipt::GLANCE_BITS;
 use std::arch::asm;
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 
-/// The first 32 readings since another call are this far apart, and the next 128 that far.
-const WIDE: Call = 1024;
-const NARROW: Call = 128;
-const END_OF_WIDE: Call = 32 * WIDE;
-const END_OF_NARROW: Call = END_OF_WIDE + 128 * NARROW;
 /// The numbers from here on are kept for readings outside a region.
-const MOST_INSIDE: Call = END_OF_NARROW + 8192;
+const MOST_INSIDE: u64 = GLANCE_BITS + 1 - 8192;
 
-/// `None` in a program without GNU's runtime. LLVM's is not asked, since that would start it, and it reads clocks as it starts.
-pub fn is_in_region() -> Option<bool> {
-    let (in_parallel, of_llvm): (usize, usize);
-    // SAFETY: the loader has put each symbol's address there, or zero. The function takes nothing, and reads a variable of this thread's.
+pub fn is_in_region() -> bool {
+    type InParallel = extern "C" fn() -> c_int;
+    type CountThreads = extern "C" fn(*const c_void) -> c_int;
+    let (in_parallel, count_threads): (Option<InParallel>, Option<CountThreads>);
+    // SAFETY: the loader has put each function's address there, or zero.
     unsafe {
+        let (first, second): (usize, usize);
         asm!(
             ".weak omp_in_parallel", "mov {}, [rip + omp_in_parallel@GOTPCREL]",
-            ".weak __kmpc_fork_call", "mov {}, [rip + __kmpc_fork_call@GOTPCREL]",
-            out(reg) in_parallel, out(reg) of_llvm,
+            ".weak __kmpc_global_num_threads", "mov {}, [rip + __kmpc_global_num_threads@GOTPCREL]",
+            out(reg) first, out(reg) second,
             options(pure, readonly, nostack, preserves_flags),
         );
-        (in_parallel != 0 && of_llvm == 0)
-            .then(|| std::mem::transmute::<usize, extern "C" fn() -> c_int>(in_parallel)() != 0)
+        in_parallel = std::mem::transmute::<usize, Option<InParallel>>(first);
+        count_threads = std::mem::transmute::<usize, Option<CountThreads>>(second);
     }
+    // To ask LLVM's or Intel's runtime would start it, and it reads clocks as it starts. One with several threads has started.
+    count_threads.is_none_or(|count| count(std::ptr::null()) > 1) && in_parallel.is_some_and(|ask| ask() != 0)
 }
 
-/// How far the next glance's number is from that of `call`.
-pub fn stride(call: Call) -> Call {
-    let glances = call & GLANCE_BITS;
-    match is_in_region() {
-        Some(false) if glances < END_OF_WIDE => WIDE - glances % WIDE,
-        Some(false) if glances < END_OF_NARROW => NARROW - glances % NARROW,
-        _ => 1,
-    }
-}
-
-/// Whether a reading has to go unrecorded, like another thread's, because so many could overflow into the number of a call.
-pub fn is_out_of_numbers(call: Call) -> bool {
-    call & GLANCE_BITS >= MOST_INSIDE && is_in_region() == Some(true)
-}
-
-/// How many glances have led to this one, as far as that is under 32.
-pub fn ordinal(call: Call) -> u64 {
-    let glances = call & GLANCE_BITS;
-    glances / WIDE + glances % WIDE
+/// Whether so many glances since another call could overflow into the number of the next.
+pub fn is_out_of_numbers(glances: u64) -> bool {
+    glances >= MOST_INSIDE && is_in_region()
 }

@@ -164,7 +164,7 @@ fn such_kernels_are_only_sampled_if_nothing_but_their_lengths_tells_them_apart()
     }
 }
 
-/// A known issue. The aim is 5% for these too.
+/// A known issue, with `--clock-slack`. The aim is 5% for these too.
 #[test]
 #[should_panic(expected = "is off by more than 5%")]
 fn ten_equal_kernels_whose_kind_is_only_in_a_global_variable_have_the_right_totals() {

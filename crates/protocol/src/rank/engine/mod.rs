@@ -178,11 +178,6 @@ impl<B: Buffer> Engine<B> {
         self.call += 1;
     }
 
-    /// The same, leaving out the numbers of some glances that replay may add.
-    pub fn begin_glance_after(&mut self, left_out: Call) {
-        self.call += left_out + 1;
-    }
-
     /// For an engine in another process to go on from, before any message has been sent or received:
     /// the latest call, and how many bytes of receipts are still to be replayed.
     pub fn bookmark(&mut self, port: &mut impl Port) -> (Call, u64) {

@@ -1,0 +1,24 @@
+# Many readings in a parallel region still made a replay halt
+
+## How it showed
+
+The main thread read a clock up to 5,000 times in a parallel region, as often as timing said, and sent the reading that followed. One kill halted the job.
+Under LLVM's runtime a few readings were enough.
+
+## Cause
+
+Readings outside a region had numbers 1,024 apart, so more than that inside moved them. LLVM's runtime was never asked about regions, since that would start it.
+
+## Fix
+
+Each reading in a region has a receipt that says so. The first reading after the region passes over any of those that are left. A reading in the region that meets any other
+receipt keeps that for the reading after the region, and the clock stands still until then (`Session::glance`).
+LLVM's and Intel's runtimes are asked once `__kmpc_global_num_threads`, which starts nothing, says that they have several threads. Intel's was not tried.
+
+## Cost
+
+A reading in a region makes a receipt even if the clock has not moved, and that holds the next send. It was not measured. There is a new kind of receipt.
+
+## Test
+
+`clocks::replay_may_read_a_clock_more_or_less_often_in_a_parallel_region`, which now has a case of thousands and sends its readings in every case, and `clocks::so_it_may_with_a_runtime_like_llvms`.
