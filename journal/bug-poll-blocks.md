@@ -12,17 +12,18 @@ says that it was in vain, and a source that is itself in replay cannot say so.
 
 ## Fix
 
-A poll that missed the last time is not forecast, so a successor breaks new ground there. A resumed rank
+A poll that missed the last time, or has never been made, is not forecast, so a successor breaks new ground there. A resumed rank
 [starts on new ground](bug-clock-stands-still.md), where it neither follows forecasts nor keeps others waiting for an answer.
 
-A poll that has never been made, or that succeeded the last time, is still forecast. If the rank and its source are both restarted, it waits until
-the source's replay has sent the message or ended. Nothing else can show that the predecessor's did not succeed.
+A poll that succeeded the last time is still forecast. If the rank and its source are both restarted, it waits until
+the source's replay has sent the message or ended. Nothing else can show that the predecessor's did not succeed. The only other remedy is to forecast no poll, which was not built.
 
 ## Cost
 
-Such a poll makes a receipt when it succeeds, and no longer a correction each time that it misses. Each poll searches a list of up to 64. Neither was measured.
+Such a poll makes a receipt when it succeeds, and no longer a correction each time that it misses. Each poll searches a list of up to 64, and a loop of more different polls than that is not forecast. Neither was measured.
 
 ## Test
 
 `a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart`, in `crates/protocol/tests/engine`.
-An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which is expected to fail.
+An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which now passes.
+`nor_does_a_poll_that_succeeded_the_last_time` is expected to fail.

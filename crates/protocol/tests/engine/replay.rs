@@ -145,14 +145,25 @@ fn a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart
     assert_eq!(second.ask(probe(from(1))), Ok(Answer::Missed));
 }
 
-/// A known issue. The poll is forecast to succeed, and a source that is itself in replay cannot say that it did not.
 #[test]
-#[should_panic(expected = "the poll blocks")]
 fn a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Named { count: 100 });
     first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
     assert_eq!(first.successor().ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
+}
+
+/// A known issue. The poll is forecast to succeed, and a source that is itself in replay cannot say that it did not.
+#[test]
+#[should_panic(expected = "the poll blocks")]
+fn nor_does_a_poll_that_succeeded_the_last_time() {
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 100 });
+    first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
+    first.hear_from([1]);
+    assert!(matches!(first.ask(probe(from(1))), Ok(Answer::Probed(_))));
+    first.receive(from(1));
+    assert_eq!(first.checkpoint().successor().ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
 }
 
 #[test]

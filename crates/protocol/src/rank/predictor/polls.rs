@@ -3,13 +3,13 @@
 //! A poll that misses begins a *loop*, which lasts until one succeeds. Only a poll outside a loop is a [choice](super::Choices),
 //! forecast to succeed. In a program whose loops only repeat one poll, that poll holds out like a wait with a time limit.
 //!
-//! Nor is a poll a choice if it missed the last time, whatever has succeeded since. Replay waits for a forecast outcome, and
+//! Nor is a poll a choice unless it succeeded the last time that it was made. Replay waits for a forecast outcome, and
 //! a program that looks for news in every step would stand still until some came.
 
 use crate::rank::{Pattern, Query, Request};
 use std::collections::VecDeque;
 
-const MOST_MISSING: usize = 64;
+const MOST_REMEMBERED: usize = 64;
 
 /// Enough of a query to tell it from others in the same loop.
 type Gist = (Option<Request>, usize, Option<Pattern>);
@@ -18,8 +18,8 @@ type Gist = (Option<Request>, usize, Option<Pattern>);
 pub struct Polls {
     /// The poll that began the current loop. Whether there is one decides how choices are numbered, so replay must agree.
     in_loop: Option<Gist>,
-    /// The latest of the polls that have missed, and not succeeded since. Replay must agree on these too.
-    missing: VecDeque<Gist>,
+    /// The latest of the polls that have succeeded, and not missed since. Replay must agree on these too.
+    succeeding: VecDeque<Gist>,
     /// Whether the program has done anything else in that loop.
     has_worked: bool,
     /// How many loops in a row did nothing else.
@@ -37,7 +37,7 @@ impl Polls {
 
     #[inline]
     pub fn is_choice(&self, query: Query) -> bool {
-        !self.is_in_loop() && !self.missing.contains(&gist(query))
+        !self.is_in_loop() && self.succeeding.contains(&gist(query))
     }
 
     pub fn is_only_waiting(&self, evidence: u32) -> bool {
@@ -48,11 +48,11 @@ impl Polls {
     pub fn note_poll(&mut self, query: Query, has_missed: bool) {
         (self.is_holding_out, self.has_given_up) = (false, false);
         let gist = gist(query);
-        match self.missing.iter().rposition(|&missing| missing == gist) {
-            Some(place) if !has_missed => _ = self.missing.remove(place),
-            None if has_missed => {
-                self.missing.push_back(gist);
-                self.missing.drain(..self.missing.len().saturating_sub(MOST_MISSING));
+        match self.succeeding.iter().rposition(|&succeeding| succeeding == gist) {
+            Some(place) if has_missed => _ = self.succeeding.remove(place),
+            None if !has_missed => {
+                self.succeeding.push_back(gist);
+                self.succeeding.drain(..self.succeeding.len().saturating_sub(MOST_REMEMBERED));
             }
             _ => {}
         }
