@@ -3,17 +3,19 @@
 ## How it showed
 
 The main thread read a clock up to 5,000 times in a parallel region, as often as timing said, and sent the reading that followed. One kill halted the job.
-Under LLVM's runtime a few readings were enough.
+Under LLVM 14's runtime a few readings were enough, and before the first checkpoint none were needed.
 
 ## Cause
 
 Readings outside a region had numbers 1,024 apart, so more than that inside moved them. LLVM's runtime was never asked about regions, since that would start it.
+It also writes to a file in `/dev/shm` through a mapping as it starts, which cannot be replayed.
 
 ## Fix
 
 Each reading in a region has a receipt that says so. The first reading after the region passes over any of those that are left. A reading in the region that meets any other
 receipt keeps that for the reading after the region, and the clock stands still until then (`Session::glance`).
-LLVM's and Intel's runtimes are asked once `__kmpc_global_num_threads`, which starts nothing, says that they have several threads. Intel's was not tried.
+LLVM's and Intel's runtimes are asked once `__kmpc_global_num_threads`, which starts nothing, says that they have several threads. Their file in `/dev/shm` is no longer recorded.
+LLVM 14's was tried by hand, and Intel's was not.
 
 ## Cost
 

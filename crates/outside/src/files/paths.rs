@@ -102,6 +102,8 @@ fn is_recorded(call: Syscall, place: Place, is_change: bool) -> bool {
         Some(fd) if fd == AT_FDCWD || is_listed(fd) => true,
         // It is a pipe, or a directory of the system's.
         Some(_) => is_change && !path.is_empty(),
+        // LLVM's and Intel's OpenMP look for a second copy of themselves there, and can cope with whatever they find.
+        None if path.starts_with(b"/dev/shm/__KMP_REGISTERED_LIB_") => false,
         None if starts(&[b"/dev/shm", b"/proc/self/root"]) => true,
         // What is opened relative to one of these may be recorded.
         None if starts(&[b"/dev", b"/sys", b"/proc"]) && components(path).count() == 1 => true,
