@@ -209,3 +209,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank with a low limit on descriptors never slept](bug-few-descriptors.md) | `poll` refuses more descriptors than the limit |
 | [A timer for an absolute time struck at the wrong moment](bug-absolute-timers.md) | its deadline was not translated from the job's clocks |
 | [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
+| [Clocks that tick gave wrong timers by default](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
+| [Replay could disagree on whether a poll was forecast](bug-poll-known-by-its-slot.md) | a poll was known by a number that timing decides |

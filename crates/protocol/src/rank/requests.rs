@@ -43,27 +43,40 @@ pub enum State<B> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Slot<B> {
     state: State<B>,
-    forgotten: bool,
+    /// `None` once the request is forgotten.
+    name: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Requests<B> {
     slots: Vec<Slot<B>>,
     vacant: Vec<Request>,
+    free_names: Vec<u32>,
+    names: u32,
 }
 
 impl<B> Requests<B> {
     pub fn new() -> Self {
-        Requests { slots: Vec::new(), vacant: Vec::new() }
+        Requests { slots: Vec::new(), vacant: Vec::new(), free_names: Vec::new(), names: 0 }
     }
 
     pub fn insert(&mut self, state: State<B>) -> Request {
         let request = self.vacant.pop().unwrap_or_else(|| {
-            self.slots.push(Slot { state: State::Vacant, forgotten: false });
+            self.slots.push(Slot { state: State::Vacant, name: None });
             Request(self.slots.len() as u32 - 1)
         });
-        *self.slot(request) = Slot { state, forgotten: false };
+        let name = self.free_names.pop().unwrap_or_else(|| {
+            self.names += 1;
+            self.names
+        });
+        *self.slot(request) = Slot { state, name: Some(name) };
         request
+    }
+
+    /// Tells it from the program's other requests, and is the same in replay. Its own number may not be, since timing
+    /// decides when a forgotten request leaves its slot.
+    pub fn name(&self, request: Request) -> Option<u32> {
+        self.slots[request.0 as usize].name
     }
 
     pub fn get(&self, request: Request) -> &State<B> {
@@ -148,7 +161,7 @@ impl<B> Requests<B> {
         place: Option<(Rank, u64)>,
     ) {
         *self.get_mut(request) = State::Complete { status, buffer, place };
-        if self.slot(request).forgotten {
+        if self.name(request).is_none() {
             self.collect(request);
         }
     }
@@ -160,12 +173,18 @@ impl<B> Requests<B> {
         }
         let State::Complete { status, buffer, .. } = self.take(request) else { unreachable!() };
         self.vacant.push(request);
+        self.free_name(request);
         Some((status, buffer))
     }
 
     pub fn forget(&mut self, request: Request) {
-        self.slot(request).forgotten = true;
+        self.free_name(request);
         self.collect(request);
+    }
+
+    fn free_name(&mut self, request: Request) {
+        let name = self.slot(request).name.take();
+        self.free_names.extend(name);
     }
 
     fn slot(&mut self, request: Request) -> &mut Slot<B> {

@@ -153,6 +153,25 @@ fn a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restar
     assert_eq!(first.successor().ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
 }
 
+/// Timing decides that, and replay must number its choices as its predecessor did.
+#[test]
+fn a_poll_is_known_again_whenever_a_forgotten_receive_completes() {
+    let numbers = |before: &[u32], after: &[u32]| {
+        let mut rank = Solo::plain();
+        let (request, forgotten) = (rank.post(from(2)), rank.post(from(1)));
+        rank.engine.forget(forgotten);
+        assert_eq!(rank.ask(test_any(&[request])), Ok(Answer::Missed));
+        rank.hear_from(before.iter().copied());
+        rank.wait(request).unwrap();
+        rank.hear_from(after.iter().copied());
+        assert!(matches!(rank.ask(probe(from(3))), Ok(Answer::Probed(_))));
+        let request = rank.post(from(2));
+        assert_eq!(rank.ask(test_any(&[request])), Ok(Answer::Missed));
+        rank.engine.next_numbers()
+    };
+    assert_eq!(numbers(&[1, 2], &[3]), numbers(&[2], &[1, 3]));
+}
+
 /// A known issue. The poll is forecast to succeed, and a source that is itself in replay cannot say that it did not.
 #[test]
 #[should_panic(expected = "the poll blocks")]

@@ -66,7 +66,9 @@ impl<B: Buffer> Engine<B> {
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
         let foreseeable = self.in_order(query);
-        let in_order = foreseeable.filter(|_| query.blocking || self.polls.is_choice(query));
+        let first = query.requests.first().and_then(|&request| self.mailbox.requests.name(request));
+        let gist = (first, query.requests.len(), query.probe);
+        let in_order = foreseeable.filter(|_| query.blocking || self.polls.is_choice(gist));
         let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
@@ -75,7 +77,7 @@ impl<B: Buffer> Engine<B> {
             self.probed = Some(Pattern { source: Some(found.source), context, tag: Some(found.tag) });
         }
         if foreseeable.is_some() && !query.blocking {
-            self.polls.note_poll(query, answer == Answer::Missed);
+            self.polls.note_poll(gist, answer == Answer::Missed);
         } else {
             self.polls.note_work();
         }

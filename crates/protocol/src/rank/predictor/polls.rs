@@ -6,13 +6,13 @@
 //! Nor is a poll a choice unless it succeeded the last time that it was made. Replay waits for a forecast outcome, and
 //! a program that looks for news in every step would stand still until some came.
 
-use crate::rank::{Pattern, Query, Request};
+use crate::rank::Pattern;
 use std::collections::VecDeque;
 
 const MOST_REMEMBERED: usize = 64;
 
-/// Enough of a query to tell it from others in the same loop.
-type Gist = (Option<Request>, usize, Option<Pattern>);
+/// Enough of a query to tell it from others in the same loop: its first request's name, how many it has, and its probe.
+type Gist = (Option<u32>, usize, Option<Pattern>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Polls {
@@ -36,8 +36,8 @@ impl Polls {
     }
 
     #[inline]
-    pub fn is_choice(&self, query: Query) -> bool {
-        !self.is_in_loop() && self.succeeding.contains(&gist(query))
+    pub fn is_choice(&self, gist: Gist) -> bool {
+        !self.is_in_loop() && self.succeeding.contains(&gist)
     }
 
     pub fn is_only_waiting(&self, evidence: u32) -> bool {
@@ -45,9 +45,8 @@ impl Polls {
     }
 
     #[inline]
-    pub fn note_poll(&mut self, query: Query, has_missed: bool) {
+    pub fn note_poll(&mut self, gist: Gist, has_missed: bool) {
         (self.is_holding_out, self.has_given_up) = (false, false);
-        let gist = gist(query);
         match self.succeeding.iter().rposition(|&succeeding| succeeding == gist) {
             Some(place) if has_missed => _ = self.succeeding.remove(place),
             None if !has_missed => {
@@ -84,9 +83,4 @@ impl Polls {
     pub fn give_up(&mut self) {
         (self.is_holding_out, self.has_given_up) = (false, true);
     }
-}
-
-#[inline]
-fn gist(query: Query) -> Gist {
-    (query.requests.first().copied(), query.requests.len(), query.probe)
 }

@@ -1,0 +1,28 @@
+# Clocks that tick gave wrong timers by default
+
+## How it showed
+
+Ten timers that were read at one place, and whose kind was in no register, had totals that were off by 29% in the simulation, and by 56% in a job on a loaded computer.
+A rank that was restarted just as its readings became rare was shown 31 ns for a second. The halo benchmark printed a median step of 0.3 us, where it was about 200.
+
+## Cause
+
+A clock that ticks shows a place all its time in one piece. The library cannot see what the program does with an interval, so it cannot tell [such timers](bug-shared-timers.md) from a single one.
+A reading that has not moved leaves no receipt, so a successor [must stand still](bug-clock-stands-still.md) for as many readings as its predecessor may have taken.
+
+## Fix
+
+No clock ticks unless the user gives `--clock-slack`, which had no effect before. The resolution then stays within that time. By default every reading is exact, and `MPI_Wtick` is a microsecond.
+
+With the option both bugs remain, and are known issues. Watching the global variables that nearby code refers to was considered and not built: a kind on the heap would still be missed.
+
+## Cost
+
+**Each send that follows a reading waits for the loggers.** Earlier runs on a loaded computer had fast loops [2.5 to 5 times as slow](ticking-clocks.md) for that. In two short turns of the halo benchmark, with three
+machines on four cores of a heavily loaded computer, it took 2.86 and 2.85 s, against 1.47 and 2.53 s with `--clock-slack 10s`. It has not been measured on a quiet one.
+A program that seldom reads a clock loses nothing. `job.json` and a rank's setup have one more field.
+
+## Test
+
+`clocks::timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, `clocks::a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare`
+and `clocks::no_clock_ticks_unless_the_user_allows_it`. The tests of ticking clocks, and the audit's `ticking-clock`, now give the option.
