@@ -97,7 +97,9 @@ fn a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare() {
 
 #[test]
 fn nor_is_one_if_the_program_asks_for_the_resolution_only_at_its_end() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "late")).finish().assert_passed();
+    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("intervals.c", "late"))
+        .finish()
+        .assert_passed();
 }
 
 #[test]
