@@ -11,9 +11,9 @@ A daemon without a quorum cannot tell from the network whether the job has halte
 ## Fix
 
 It now looks in the job directory first. If the history says that it was declared lost, and nobody has left a farewell since, it starts again as a spare, and looks again after each further wait.
-So it does if the directory hangs.
+So it does if the directory hangs. While there is no console to keep the history, rank 0's machine adds to it after each loss.
 
-**Still open** with no console, with a copy of the job directory, or with a file server that gives errors. Such a machine knows no more than the last survivor of a job that has halted, which must leave no process behind.
+**Still open** with a copy of the job directory, or with a file server that gives errors. Such a machine knows no more than the last survivor of a job that has halted, which must leave no process behind.
 
 ## Cost
 
@@ -21,4 +21,4 @@ If the whole job later dies without a farewell, that daemon stays until the job 
 
 ## Test
 
-`faults::returning::it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited`. `so_it_does_with_no_console` is expected to fail.
+`faults::returning::it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited` and the next. `and_with_its_own_copy_of_the_job_directory` is expected to fail.

@@ -264,7 +264,7 @@ impl JobDir {
             && !self.is_under_way()
     }
 
-    /// Whether a console has noted the start of this leg, as of each before it.
+    /// Whether the history has the start of this leg, as of each before it.
     fn is_under_way(&self) -> bool {
         let is_start = |event: &&Event| matches!(event.what, What::Started { .. } | What::Resumed { .. });
         self.history(&[]).iter().filter(is_start).count() > self.leg as usize

@@ -138,6 +138,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
         {
             return Ok(Parting::Superseded);
         }
+        lookout.tell_of_losses(&event_loop.state, &event_loop.view, &event_loop.clients.mesh);
         if let Some(end) = lookout.poll(&event_loop.state, event_loop.view.has_quorum) {
             return Ok(Parting::Missed(end));
         }

@@ -1,8 +1,11 @@
 //! Looks whether the job has ended without this machine, or another has taken its directory.
+//! It also leaves word there for machines that are cut off.
 
 use crate::blocking::Pending;
 use crate::daemon_state::DaemonState;
+use regrow_control::{View, What};
 use regrow_protocol::roster::End;
+use regrow_transport::Mesh;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -12,11 +15,21 @@ pub struct Lookout {
     look: Option<Pending<Option<End>>>,
     checked: Instant,
     check: Option<Pending<bool>>,
+    /// When it last had no reason to write the history, or tried to, and the last event that it has written.
+    told: (Instant, u64),
+    telling: Option<Pending<u64>>,
 }
 
 impl Lookout {
     pub fn new() -> Lookout {
-        Lookout { since: Instant::now(), look: None, checked: Instant::now(), check: None }
+        Lookout {
+            since: Instant::now(),
+            look: None,
+            checked: Instant::now(),
+            check: None,
+            told: (Instant::now(), 0),
+            telling: None,
+        }
     }
 
     /// Its ranks would write their claims into the other job's directory, and most likely into that job's files.
@@ -29,6 +42,31 @@ impl Lookout {
         let Some(found) = self.check.as_ref().and_then(Pending::poll) else { return false };
         (self.check, self.checked) = (None, Instant::now());
         found.unwrap_or(false)
+    }
+
+    /// A machine that was lost while it was cut off learns from the history that the job has gone on. A console keeps
+    /// that, and without one rank 0's machine does.
+    pub fn tell_of_losses(&mut self, state: &DaemonState, view: &View, clients: &Mesh) {
+        if let Some(written) = self.telling.as_ref().and_then(Pending::poll) {
+            (self.telling, self.told.1) = (None, written.unwrap_or(self.told.1));
+        }
+        let is_first = view.roster.placement(0).is_some_and(|it| it.machine == state.me);
+        let has_console = state.console.as_ref().is_some_and(|it| it.is_present(clients, state.clock.now()));
+        if !is_first || has_console || !view.has_quorum || self.telling.is_some() {
+            self.told.0 = Instant::now();
+        } else if self.told.0.elapsed() > LOOK_EVERY {
+            self.told.0 = Instant::now();
+            let new =
+                view.events[view.events.partition_point(|event| event.number <= self.told.1)..].to_vec();
+            if let Some(last) = new.last().map(|event| event.number)
+                && new.iter().any(|event| matches!(event.what, What::MachineLost { .. }))
+            {
+                let job = state.job.clone();
+                self.telling = Some(state.workers.run("history", move |blocking| {
+                    job.directory(blocking).keep_history(&new).map(|()| last)
+                }));
+            }
+        }
     }
 
     /// A machine with a quorum hears of the end from the others.

@@ -46,12 +46,22 @@ fn it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited() {
     cluster.end_orphans();
 }
 
+#[test]
+fn so_it_does_with_no_console() {
+    let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 15s"));
+    cluster.lose_console().expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
+    cluster.heal("m1").attach();
+    cluster.wait_for_repair();
+    cluster.end_orphans();
+}
+
 /// A known issue. Nothing tells the machine that the job has gone on, and the daemons of one that has halted must leave.
 #[test]
 #[should_panic(expected = "the daemon of m1 has exited")]
-fn so_it_does_with_no_console() {
+fn and_with_its_own_copy_of_the_job_directory() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
-    cluster.lose_console().expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
+    cluster.shell_on("m1", "mkdir copy && cp -a job/job.json job/key copy && mount --bind copy job");
+    cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
 }
 
 #[test]
