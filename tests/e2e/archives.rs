@@ -153,8 +153,9 @@ fn nor_do_ranks_write_claims_into_that_of_another_job() {
     job.tell("go");
     std::thread::sleep(Duration::from_secs(1));
     let has_claims = job.path("job/claims").exists();
-    fs::rename(job.path("job"), job.path("other")).unwrap();
-    fs::rename(job.path("aside"), job.path("job")).unwrap();
+    // The child must not find the name missing in between.
+    let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(here, job.path("aside"), here, job.path("job"), exchange).unwrap();
     assert!(!has_claims, "claims were written into another job's directory");
     assert_eq!(job.stop().read("log"), "line\n");
 }
