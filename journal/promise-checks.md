@@ -174,3 +174,30 @@ A successor is now excused for the readings of about two seconds at most, each r
 
 **`tests/programs/intervals.c`** allowed a resolution of 70 ms, compared only neighbouring readings, and always asked first. It now allows the 67.1 ms that the documents give, bounds how far a clock is behind,
 and has a second test that asks last, where the resolution may be 1,074 ms. Its first bound of 1 us still holds for rare readings, and with protection off. A ticking clock cannot meet it.
+
+## cf15f3f and 289f543, during the second batch of fixes
+
+Each was one pass over all 79 scenarios, with `--minutes 0 --jobs 4`, on a busy computer. None was undecided, and neither showed a new bug. The first also had two runs of the model below.
+
+| Commit | Seed | Bad runs | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| cf15f3f | 271002 | 5 | 113 | 882 | 9,646,802 | P2, P3, P6, P7, P16, P18 |
+| 289f543 | 271003 | 4 | 111 | 837 | 14,264,066 | P2, P3, P6, P7, P16 |
+
+`lost-during-a-child`, `lost-after-the-program`, `lost-with-a-mapping` and `bystanders-of-a-silent-rank` were bad in both, and `link-that-mends` in the first. `zombie-writes-late` held in both.
+
+**P55 was broken at 91cd4c9,** under a private Slurm on one computer. Of the five `slurm-` cases of `tests/reproducers/batch/check`, two held. `slurm-batch-host-is-shut-down`, `slurm-batch-host-comes-back`
+and `slurm-deputy-keeps-a-halted-job` were bad, as the known issues said. The project's own 19 tests under Slurm and sshd passed at cf15f3f.
+
+**P59 held in part, and the halo exchange may have become a little slower.** `bench/same-cores build named --seconds 30 --turns 1 --touch-memory` was run three times for each commit, by turns, on a quiet computer with 32 cores.
+The promised 0.97 is for runs of 80 s, and ranged from 0.93 to 1.00. The 512 machines were not tried.
+
+| Commit | Time over Open MPI's | The 99th percentile of steps over Open MPI's |
+|---|---|---|
+| 7481b8d | 0.95, 0.97, 0.94 | 1.79, 1.90, 1.87 |
+| cf15f3f | 1.01, 0.97, 0.99 | 2.08, 2.02, 2.07 |
+
+**A Fortran model with netCDF showed no bug.** It was written for this check, and is not kept. It had history files of three formats, restart files that it renamed, linked and deleted, direct access, scratch units, MPI-IO,
+timers and OpenMP, and ran under seven kinds of wrapper. Machines were killed, paused, cut off, drained and shut down, and came back with old or empty stores, between stops and power cuts. Its files and output were compared, byte for byte,
+with a run with protection off, except that a log which several ranks append to was sorted first, and a file of timings was checked only for its steps.
+There were 193 jobs, 3,352 faults and 514 resumes, at 91cd4c9, cf15f3f and 289f543. All were right but four, which the check itself spoiled: a wrapper closed the rank's descriptors, and three waited for the machines of an earlier leg.
