@@ -77,6 +77,7 @@ The [bugs](#bugs) follow the decisions.
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
 | [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |
+| [Suspicions about scripts](suspicions-scripts.md) | all are fixed |
 | [Suspicions about children](suspicions-children.md) | one is fixed, and one remains an assumption |
 
 ## Bugs
@@ -211,3 +212,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
 | [Clocks that tick gave wrong timers by default](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
 | [Replay could disagree on whether a poll was forecast](bug-poll-known-by-its-slot.md) | a poll was known by a number that timing decides |
+| [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | nothing could take back what they had changed |

@@ -9,13 +9,13 @@ An independent review had these from reading the code.
 | A rank that wakes after its look at the lease puts back, or removes, its record of a lock | True. A missing record could have let another rank in at a second failure. The call is now [made under the lease](bug-paused-before-a-call.md) (`leases::so_does_one_that_is_about_to_remove_the_record_of_its_lock`). The records that are written once, at the first capture or a resume, are not, and can only make others wait |
 | A rank that is archived while its writes are in doubt halts at each resume if another rank has extended the file | True, and the run was lost. [Fixed](bug-stop-after-a-recovery.md) |
 | An error in opening the stored stdin gives rank 0 an empty one | No longer so: `node/src/rank_process/input.rs` waits out an outage, and any other error fails the start |
-| After a restore, `kill(getppid(), ...)` goes to whoever has that id | Not settled here. It is a case of a rank that uses a script's process id, which the README lists |
+| After a restore, `kill(getppid(), ...)` goes to whoever has that id | True, and [fixed](bug-script-watched-by-pid.md) |
 | `seekdir` to a place that was noted before the archive | True, and a wrong answer. [Fixed](bug-listing-across-a-resume.md) |
 | `ftruncate` or `mmap` of a resumed copy of a deleted input | True: other ranks did not see the change, and a later restore lost it. So did a child's write. [Fixed](bug-archive-cannot-be-resumed.md) |
 | `is_shared` ignores that a file is a FIFO | It cannot matter in `children/inherited.rs`, where only regular files and directories get so far, and two with one inode number only cost receipts. In `script/nameless.rs`, `can_be_copied` looks at the kind and the mode of each end, and a FIFO with a name keeps a script from being captured |
 | A member of the group gets into a new job directory before it is closed | No longer so: it is made with mode 0700, and looked at again once it is closed |
 | A wrong bit in a farewell says that the job has finished | No longer so: farewells have a checksum |
-| A subshell that outlives its daemon is not fenced | It changes no file, since it [needs a lease](bug-scripts-had-no-lease.md). That it runs on is in the README |
+| A subshell that outlives its daemon is not fenced | It changes no file, since it [needs a lease](bug-scripts-had-no-lease.md). Those above the rank [die with it](bug-rank-outlives-its-daemon.md) |
 
 ## A writable shared mapping
 

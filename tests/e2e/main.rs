@@ -20,6 +20,7 @@ mod files;
 mod forecasts;
 mod install;
 mod kill;
+mod last_lines;
 mod late_input;
 mod late_names;
 mod lateness;

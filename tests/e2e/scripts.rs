@@ -162,13 +162,18 @@ fn a_child_that_starts_before_mpi_init_does_not_run_again_after_it() {
 }
 
 #[test]
-fn lines_after_the_program_that_have_changed_a_file_do_not_run_again() {
+fn lines_after_the_program_that_have_changed_a_file_do_not_skip_their_work() {
     let program = Program::new("early.c", "locked").through("around.sh");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
     job.tell("go").wait_for_file("joined");
     let machine = job.status().ranks[0].machine.clone().unwrap();
-    job.tell("stop").wait_for_file("lock").regrow(&format!("kill job --force --machine {machine}"));
-    job.assert_halts(&["the lines after the program"]);
+    job.expect_restart_of(&[0])
+        .tell("stop")
+        .wait_for_file("lock")
+        .regrow(&format!("kill job --force --machine {machine}"));
+    job.wait_until("a restart", |status| status.ranks[0].incarnation > 0);
+    job.tell("more");
+    assert_eq!(job.finish().read("final"), "done\n");
 }
 
 #[test]

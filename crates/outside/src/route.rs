@@ -197,6 +197,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);
+    script::note_use(call);
     files::note_unseen_reads(call);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
@@ -327,15 +328,20 @@ pub fn is_server(address: &[u8]) -> bool {
     }
 }
 
+/// Whether the call opens a connection to anything but a name service.
+pub fn reaches_server(call: Syscall) -> bool {
+    // SAFETY: the kernel would read this address.
+    let address = || unsafe { crate::syscall::buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
+    // To connect a datagram socket sends nothing, and is how programs find out their own address.
+    let kind = || rustix::net::sockopt::socket_type(crate::syscall::borrow(call.int(0).max(0)));
+    call.number == SYS_connect
+        && is_server(address())
+        && kind().is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM)
+}
+
 /// What passes through a connection is not recorded, so replay must not ask a server for the same again.
 fn connect(call: Syscall) -> Option<Returned> {
-    (call.number == SYS_connect).then_some(())?;
-    // SAFETY: the kernel would read this address.
-    let address = unsafe { crate::syscall::buffer(call.args[1], (call.int(2).max(0) as usize).min(128)) };
-    // To connect a datagram socket sends nothing, and is how programs find out their own address.
-    let is_stream = rustix::net::sockopt::socket_type(crate::syscall::borrow(call.int(0).max(0)))
-        .is_ok_and(|kind| kind != rustix::net::SocketType::DGRAM);
-    (is_server(address) && is_stream).then_some(())?;
+    reaches_server(call).then_some(())?;
     let question = Question::about(call.number, 0);
     let in_doubt = threads::enter(Patience::Endless, |session| {
         let in_doubt = session.intend(question, |_| ()).in_doubt;

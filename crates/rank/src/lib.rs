@@ -59,7 +59,7 @@ pub fn finalize() {
         runtime.call(|engine, link| engine.poll_finish(link));
         runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
-        regrow_outside::note_finalized();
+        runtime.session(|session| session.note_finalized());
     });
 }
 

@@ -53,7 +53,7 @@ pub mod writing_through;
 
 pub use change::Intent;
 pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
-pub use claims::Log;
+pub use claims::{Log, frame, frames};
 pub use deleted::keep_for_script;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
@@ -68,7 +68,7 @@ pub use mapping::has_file;
 pub use names::Name;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use own_disk::this_host;
-pub use paths::{Place, expect_replay, note_beginning_of_replay, on_path, second_place};
+pub use paths::{Place, expect_replay, is_in_system, note_beginning_of_replay, on_path, second_place};
 pub use scratch::Kept;
 pub use script_locks::ProcessLocks;
 pub use table::Found;
@@ -124,6 +124,10 @@ impl Files {
     #[inline]
     pub fn needs_attention(&self) -> bool {
         self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
+    }
+
+    pub fn ranks(&self) -> u32 {
+        self.claims.ranks
     }
 
     pub fn comes_from_archive(&self) -> bool {
@@ -203,7 +207,7 @@ pub fn refuse(call: &'static str, errno: Errno) -> Option<Returned> {
     Some(crate::syscall::failure(errno.raw_os_error()))
 }
 
-fn sleep(time: Duration) {
+pub fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
 }
 
@@ -215,7 +219,7 @@ pub fn parent(path: &[u8]) -> &[u8] {
     &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0).max(1).min(path.len())]
 }
 
-fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
+pub fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
     [directory.strip_suffix(b"/").unwrap_or(directory), b"/", name].concat()
 }
 

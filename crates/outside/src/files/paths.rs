@@ -60,7 +60,7 @@ fn is_within(path: &[u8], places: &[&[u8]]) -> bool {
     path.starts_with(b"/") && places.iter().any(is_in)
 }
 
-fn is_in_system(path: &[u8]) -> bool {
+pub fn is_in_system(path: &[u8]) -> bool {
     is_within(path, &SYSTEM)
 }
 

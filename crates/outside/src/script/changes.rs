@@ -10,12 +10,16 @@ use regrow_shm::Turn;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use std::os::fd::RawFd;
 
-pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
-    if may_change(call, place)
+/// A server may be asked for anything, as by `sbatch`.
+pub fn remove_witness_before(call: Syscall, place: Option<Place>) {
+    if (may_change(call, place) || crate::route::reaches_server(call))
         && let Some(incarnation) = board().witness()
     {
         witness::remove(incarnation);
     }
+}
+
+pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
     let is_first = turn() == Turn::First;
     match (call.number, place) {
         (SYS_execve, _) if !is_first => check_program(call),

@@ -358,16 +358,20 @@ pub fn follow(
 
 /// `getdents64`, without the names that are hidden.
 fn list(call: Syscall, history: &History) -> Option<Returned> {
-    /// Where an entry has its length and its name.
-    const ENTRY: (usize, usize) = (16, 19);
     let directory = (!history.0.is_empty()).then(|| path_of(call.int(0)))?;
     history.refuse_stale(|path| parent(path) == directory && !history.has_put(path));
     let paths = history.0.iter().map(|entry| &entry.2[..]);
-    let hidden = paths.filter(|path| parent(path) == directory && history.is_hidden(path));
+    Some(list_without(call, paths.filter(|path| parent(path) == directory && history.is_hidden(path))))
+}
+
+/// The same for some paths in the directory.
+pub fn list_without<'a>(call: Syscall, hidden: impl Iterator<Item = &'a [u8]>) -> Returned {
+    /// Where an entry has its length and its name.
+    const ENTRY: (usize, usize) = (16, 19);
     let hidden = Vec::from_iter(hidden.filter_map(|path| path.rsplit(|&byte| byte == b'/').next()));
     loop {
         let result = call.execute();
-        let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
+        let Ok(len @ 1..) = usize::try_from(result) else { return result };
         // SAFETY: the kernel has just filled so much of the caller's buffer.
         let entries = unsafe { buffer(call.args[1], len) };
         let (mut at, mut kept) = (0, 0);
@@ -385,7 +389,7 @@ fn list(call: Syscall, history: &History) -> Option<Returned> {
             at = end;
         }
         if kept > 0 {
-            return Some(kept as Returned);
+            return kept as Returned;
         }
     }
 }

@@ -9,12 +9,17 @@ use crate::files::{Log, Place, this_host};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
-use regrow_shm::Board;
+use regrow_shm::{Board, Uses};
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
 fn name(pid: u32) -> Vec<u8> {
     format!("scripts/{:x}.{pid}", this_host()).into()
+}
+
+/// The file that says that somebody has been told of the end of that process.
+fn missed(name: &[u8]) -> Vec<u8> {
+    [name, b".missed"].concat()
 }
 
 impl Session<'_> {
@@ -27,6 +32,12 @@ impl Session<'_> {
 
     pub(super) fn keep_ids(&mut self, names: &[Vec<u8>]) {
         names.iter().for_each(|name| drop(self.in_job_directory(|log| log.open(name, OFlags::empty()))));
+    }
+
+    /// The last lines are about to run again. Says whether the script has been taken to have ended.
+    pub(super) fn revive_ids(&mut self, names: &[Vec<u8>]) -> bool {
+        self.keep_ids(names);
+        names.iter().any(|name| self.in_job_directory(|log| log.read(&missed(name), 0)).is_some())
     }
 
     /// These processes are alive, and about to go on.
@@ -56,6 +67,13 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
     let is_gone =
         result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
     let is_noted = || patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None);
+    // The script may be in its last lines, which would run again. A successor notes the id before it looks for this.
+    if is_gone && board.uses() != Uses::Unnoted && !is_noted() {
+        let (mark, _lifted) = (missed(&name(pid)), crate::lift_limits());
+        if let Err(errno) = patiently(|_| Log::of_rank(board).open(&mark, OFlags::SYNC)) {
+            super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));
+        }
+    }
     if is_gone && is_noted() {
         if call.number == SYS_kill && call.int(1) == 0 {
             return Some(0);

@@ -17,16 +17,18 @@ mod history;
 pub mod ids;
 mod input;
 mod keeping;
+mod last_lines;
 mod nameless;
 mod sharing;
 mod tee;
+pub mod uses;
 mod waiting;
 mod witness;
 
 pub use changes::{cannot_be_watched, is_a_file, may_change};
 pub use family::{link, read};
 pub use history::require_same_changes;
-pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
+pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_use};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 
@@ -52,6 +54,10 @@ pub fn watch() {
     if let Some(board) = Board::inherited() {
         TURN.store(board.turn() as u8, Relaxed);
         IS_WATCHED.store(true, Relaxed);
+        if uses::note_program(&board) {
+            board.witness().into_iter().for_each(witness::remove);
+            last_lines::give_up();
+        }
     }
 }
 
@@ -90,13 +96,16 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
                 return Some(result);
             }
             nameless::check(call, place);
-            history::follow(call, place, |call| {
+            uses::note(&board(), call);
+            changes::remove_witness_before(call, place);
+            let answer = |call| {
                 changes::check(call, place)
                     .or_else(|| crate::undoing::others::prepare(&board(), call))
                     .or_else(|| crate::files::writing_through::open(&board(), call))
                     .or_else(|| crate::files::lock_for_child(&board(), call))
                     .or_else(|| crate::lease::change(&board(), call, call))
-            })
+            };
+            last_lines::follow(call, place, || history::follow(call, place, answer))
         }
     }
 }

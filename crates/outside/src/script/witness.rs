@@ -2,7 +2,7 @@
 //!
 //! Lines that run again find what they did the first time, and may then skip the rest: `if mkdir lock; then ...`.
 //! Watching them cannot show that. So the rank leaves a file in the job directory as it exits, and the script deletes
-//! that before its first change. A successor that does not find it halts.
+//! that before its first change. A successor that does not find it has to take the changes back (`last_lines`).
 
 use super::{board, halt};
 use crate::files::handlers::{Deed, mark_deed};
@@ -32,14 +32,20 @@ pub fn remove(incarnation: u32) {
     if incarnation == UNRECORDED {
         mark_deed(Deed::Exit);
     }
-    let removed = match rustix::fs::unlink(path(incarnation)) {
+    remove_file(&path(incarnation));
+    board().set_witness(None);
+}
+
+pub fn remove_file(path: &[u8]) {
+    let _lifted = crate::lift_limits();
+    let directory = crate::files::parent(path);
+    let removed = crate::outage::patiently(|_| match rustix::fs::unlink(path) {
         Ok(()) | Err(Errno::NOENT) => {
-            rustix::fs::open(board().claims(), OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::fsync)
+            rustix::fs::open(directory, OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::fsync)
         }
         failed => failed,
-    };
+    });
     if let Err(errno) = removed {
         halt(&format!("its script cannot note in the job directory that it changes files: {errno}"));
     }
-    board().set_witness(None);
 }
