@@ -380,3 +380,8 @@ fn a_child_changes_no_file_without_a_lease() {
     job.start_nodes(1).attach();
     assert_needs_a_lease(job);
 }
+
+#[test]
+fn a_thread_that_runs_one_command_after_another_does_not_keep_the_others_from_files() {
+    Job::run(ONE, &program("crowded")).finish();
+}

@@ -43,6 +43,13 @@ static void *count_for_ever(void *count) {
     for (;; usleep(1000)) ++*(volatile long *)count;
 }
 
+static volatile int has_looked;
+
+static void *crowd(void *unused) {
+    while (!has_looked) system("sleep 0.05");
+    return NULL;
+}
+
 static volatile int was_told;
 
 static void tell(int signal) {
@@ -128,6 +135,12 @@ int main(int argc, char **argv) {
     } else if (is("quick")) {
         MPI_Finalize();
         _exit(0);
+    } else if (is("crowded")) {
+        pthread_t thread;
+        pthread_create(&thread, NULL, crowd, NULL);
+        for (int look = 0; look < 100; look++) usleep(2000), access("nothing", F_OK);
+        has_looked = 1;
+        pthread_join(thread, NULL);
     } else if (is("busy")) {
         pthread_t thread;
         gate();

@@ -119,7 +119,9 @@ pub fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
     if is_inside() {
         return;
     }
-    let lock = OWNER_LOCK.try_take().or_else(|| match patience {
+    // A thread that runs one command after another would otherwise keep the lock from one that only looks now and then.
+    let is_next = patience == Patience::Brief || !guest::is_waiting();
+    let lock = is_next.then(|| OWNER_LOCK.try_take()).flatten().or_else(|| match patience {
         Patience::Brief => OWNER_LOCK.take_within(BRIEF),
         Patience::Endless => guest::visit(&OWNER_LOCK, &mut |runtime| run(runtime, &mut action)),
     });
