@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const WATCHERS: usize = 2;
 /// Among how many machines the watchers are chosen, and so the most that any has to watch, suspects aside.
-const NEAR: usize = 4;
+/// Even with three racks, hardly any machine has so many of its own rack before it.
+const NEAR: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -30,15 +31,17 @@ struct Wait {
     in_touch: u64,
 }
 
-/// They are in other racks than the machine and each other, if any that are near are.
+/// They are in other racks than the machine, and if possible than each other, if any that are near are.
+/// One that is lost with the machine's rack is no witness, and a verdict with only one takes seconds longer.
 /// Suspects are passed over, for they may be dead.
 pub(crate) fn watchers(ledger: &Ledger, machine: MachineId) -> Vec<MachineId> {
     let machines = &ledger.roster().machines;
     let before = machines.range(machine..).chain(machines.range(..machine)).rev();
     let near = before.filter(|&(id, it)| *id != machine && !it.lost && !ledger.suspects().contains(id));
-    let candidates = machines.get_key_value(&machine).into_iter().chain(near.take(NEAR));
-    let chosen = spread(candidates.map(|(&id, it)| (id, it.rack.as_str())).collect(), 1 + WATCHERS);
-    chosen.into_iter().skip(1).collect()
+    let own = machines.get(&machine).map(|it| it.rack.as_str());
+    let (mates, others): (Vec<_>, Vec<_>) =
+        near.take(NEAR).map(|(&id, it)| (id, it.rack.as_str())).partition(|&(_, rack)| Some(rack) == own);
+    spread(others, WATCHERS).into_iter().chain(mates.into_iter().map(|(id, _)| id)).take(WATCHERS).collect()
 }
 
 pub(crate) fn watched_by(ledger: &Ledger, me: MachineId) -> Vec<MachineId> {

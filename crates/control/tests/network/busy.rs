@@ -45,34 +45,41 @@ fn no_healthy_machine_is_lost() {
     });
 }
 
+fn lose_silent_machines(seed: u64) {
+    for what in ["one", "a rack", "the leader's rack"] {
+        let mut cluster = aged_cluster(seed, 2);
+        let anyone = if what == "the leader's rack" { cluster.leader() } else { cluster.any() };
+        let rack = cluster.rack(anyone);
+        let victims: Vec<usize> = match what {
+            "one" => vec![anyone],
+            _ => cluster.running().into_iter().filter(|&machine| cluster.rack(machine) == rack).collect(),
+        };
+        victims.iter().for_each(|&victim| cluster.power_off(victim));
+        let decided = cluster.until(20 * SECOND, |cluster| cluster.lost().len() >= victims.len());
+        let version = cluster.view().roster.version;
+        let spread = cluster.until(20 * SECOND, |cluster| cluster.all(|view| view.roster.version >= version));
+        println!("{what}: decided after {decided:?}, and known to all {spread:?} later");
+        cluster.until_whole();
+        assert_eq!(Vec::from_iter(cluster.lost()), victims);
+        assert!(decided <= 5 * SECOND);
+
+        // Paths that the loss has brought into use are still cold.
+        let survivors = cluster.running();
+        cluster.propose(survivors[0], Proposal::Interrupt { signal: 2 });
+        cluster.until(10 * SECOND, |cluster| cluster.running().is_empty());
+        assert!(survivors.iter().all(|&it| cluster.machines[it].view.standing == Standing::MayLeave));
+    }
+}
+
 #[test]
 fn silent_machines_are_lost_within_five_seconds_and_no_others() {
-    for_seeds(1, |seed| {
-        for what in ["one", "a rack", "the leader's rack"] {
-            let mut cluster = aged_cluster(seed, 2);
-            let anyone = if what == "the leader's rack" { cluster.leader() } else { cluster.any() };
-            let rack = cluster.rack(anyone);
-            let victims: Vec<usize> = match what {
-                "one" => vec![anyone],
-                _ => cluster.running().into_iter().filter(|&machine| cluster.rack(machine) == rack).collect(),
-            };
-            victims.iter().for_each(|&victim| cluster.power_off(victim));
-            let decided = cluster.until(20 * SECOND, |cluster| cluster.lost().len() >= victims.len());
-            let version = cluster.view().roster.version;
-            let spread =
-                cluster.until(20 * SECOND, |cluster| cluster.all(|view| view.roster.version >= version));
-            println!("{what}: decided after {decided:?}, and known to all {spread:?} later");
-            cluster.until_whole();
-            assert_eq!(Vec::from_iter(cluster.lost()), victims);
-            assert!(decided <= 5 * SECOND);
+    for_seeds(1, lose_silent_machines);
+}
 
-            // Paths that the loss has brought into use are still cold.
-            let survivors = cluster.running();
-            cluster.propose(survivors[0], Proposal::Interrupt { signal: 2 });
-            cluster.until(10 * SECOND, |cluster| cluster.running().is_empty());
-            assert!(survivors.iter().all(|&it| cluster.machines[it].view.standing == Standing::MayLeave));
-        }
-    });
+/// With these seeds, the machines just before one of the rack in the order of ids are mostly of that rack too.
+#[test]
+fn so_is_a_rack_whose_machines_are_neighbours() {
+    [1, 5, 7].into_iter().for_each(lose_silent_machines);
 }
 
 /// Each machine's side of the cut begins at its own moment, so for long the rack is half there.
