@@ -11,13 +11,15 @@ A rack of one machine counted like any other, so every set needed that machine. 
 ## Fix
 
 A machine that is in twice the usual number of sets is the last choice, and sets are moved off one that is in more (`control/src/rules/partners.rs`).
-A set that only such a machine could complete stays one short, until another joins. No rack has over k-1 of its members, so any rack can still be lost.
-Only where all racks but one are tiny do their machines take more, because nothing else survives the loss of the large one.
+Where a set cannot do without such a machine, it comes last. It then only stands in: it gets receipts in batches, which nobody waits for, and a checkpoint only if other stores fail.
+Only where all racks but one are tiny are their machines preferred by more, because nothing else survives the loss of the large one.
+
+At first such a set stayed one member short. An independent review found that this lost no data, but that with k = 2 and racks of 6, 6 and 1, one broken store then halted the job.
 
 ## Cost
 
-A rank whose set is one short waits while k-1 of its members are silent, until they have been replaced. Sets change once more as the rack fills. Not measured.
+Until its rack has enough machines, the first to return is a stand-in for nearly every rank, and so is connected to their machines. Sets change once more as the rack fills. Not measured.
 
 ## Test
 
-`no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_lost_meanwhile` in `crates/control/tests/rules/placing.rs`.
+`no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_lost_meanwhile` and the next in `crates/control/tests/rules/placing.rs`.

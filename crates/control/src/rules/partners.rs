@@ -11,7 +11,8 @@ use std::sync::Arc;
 /// With fewer, every set has k members in one rack.
 pub(super) const ENOUGH_RACKS: usize = 3;
 
-/// A machine is full once it is in this many times the usual number of sets.
+/// A machine is full once it is in this many times the usual number of sets. It then comes last in a set that cannot
+/// do without it, as a stand-in, or the few machines of a small rack would log and store for the whole job.
 const MOST_LOAD: usize = 2;
 
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
@@ -138,13 +139,7 @@ impl Pool {
             };
             let best =
                 (1..count).filter_map(|step| rate((owner + step) % count)).min_by_key(|&(cost, _)| cost);
-            let ((is_full, ..), best) = best.expect("the width is what the racks allow");
-            // The few machines of a small rack would otherwise log for the whole job. A set that is one short
-            // survives as many losses, and only has one stand-in fewer.
-            if is_full && set.len() >= (2 * self.k - 2).max(self.k) {
-                break;
-            }
-            set.push(best);
+            set.push(best.expect("the width is what the racks allow").1);
         }
         set.iter().for_each(|&member| self.machines[member].load += 1);
         set

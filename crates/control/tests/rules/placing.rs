@@ -113,14 +113,36 @@ fn no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_
         job.decide(Command::Silence(Silence::overdue((0..size).map(MachineId)))).repair();
         for id in 0..size {
             assert_eq!(job.join(1000 + id, machine(id, 0)).repair().can_lose() as usize, k - 1);
+            // Only the first k members of a set are waited for, and store checkpoints.
+            let sets = Vec::from_iter((0..job.0.roster().ranks.len() as Rank).map(|rank| job.set(rank)));
+            let preferred = BTreeSet::from_iter(&sets).into_iter().flat_map(|set| &set[..k]);
+            let mut counts = std::collections::BTreeMap::<u64, usize>::new();
+            preferred.for_each(|&member| *counts.entry(member).or_default() += 1);
+            let most = counts.into_values().max().unwrap();
+            assert!(most <= 2 * usual + 1, "k = {k}, {racks} racks: a machine is preferred in {most} sets");
+            // The others stand in, and the rack takes that off its first machines as soon as it has room.
             let most = job.loads().into_values().max().unwrap();
-            assert!(most <= 2 * usual + 1, "k = {k}, {racks} racks: a machine is in {most} sets");
+            let has_room = (id as usize + 1) * 2 * usual >= job.loads().len();
+            assert!(
+                !has_room || most <= 2 * usual + 1,
+                "k = {k}, {racks} racks: a machine is in {most} sets"
+            );
             let mut trial = Job(job.0.clone());
             trial.decide(Command::Silence(Silence::overdue((size..2 * size).map(MachineId))));
             assert!(trial.0.roster().is_lost(MachineId(size)) && trial.0.roster().end.is_none());
         }
         let ranks = 0..job.0.roster().ranks.len() as Rank;
         assert!(ranks.into_iter().all(|rank| job.set(rank).len() == usual), "k = {k}, {racks} racks");
+    }
+}
+
+/// Without them, one full or broken store would halt a job with k = 2, and one silent logger would stall it.
+#[test]
+fn every_set_has_all_its_stand_ins_though_one_rack_is_tiny() {
+    for k in 2..=4 {
+        let job = Job::in_racks(k, &[12, 12, 1]);
+        let mut ranks = 0..job.0.roster().ranks.len() as Rank;
+        assert!(ranks.all(|rank| job.set(rank).len() == 2 * k - 1), "k = {k}");
     }
 }
 
