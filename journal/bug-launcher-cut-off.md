@@ -18,4 +18,4 @@ Daemons that are paused on other machines stay until they wake. A default store 
 
 ## Test
 
-`faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`.
+`faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`. An independent review added `ssh::a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins`. It has not been tried under srun.

@@ -91,3 +91,17 @@ fn a_slow_login_only_delays_the_start() {
     sshd.run(&mut job, &format!("chmod +x slow/ssh; PATH=$PWD/slow:$PATH; exec {run} {line} --tides 1"));
     job.finish().assert_same_as(&coast.mpich_answer(1));
 }
+
+#[test]
+fn a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins() {
+    let (sshd, mut job) = Sshd::start(5);
+    let options = "--store store --checkpoint-every 500ms --wait-for-machines 5s";
+    let hosts = "10.0.0.2,10.0.0.3,10.0.0.4,10.0.0.5,10.0.0.6";
+    let run = format!("regrow run --job job {options} --host-list {hosts} {} --until stop", coast().1);
+    sshd.run(&mut job, &format!("exec {run}"));
+    job.wait_for_checkpoints(1);
+    assert_eq!(sshd.outlast_console(&mut job), Some(70));
+    // The survivors now have something to log, and nowhere to put it.
+    job.attach().kill_machines(&["10.0.0.4"]).wait_for_recovery();
+    assert!(job.stop().stdout.contains("RESULT coast"));
+}
