@@ -6,7 +6,7 @@ use rustix::process::Signal;
 /// Rank 0's script has come to its pause.
 fn paused(how: &str, options: &str) -> Job {
     let mut job =
-        Job::init(&format!("-n 2 {options}"), &Program::new("parts.c", how).through("last_lines.sh"));
+        Job::init(&format!("-n 2 {options}"), &Program::new("last_lines.c", how).through("last_lines.sh"));
     std::fs::create_dir_all(job.path("work/deep")).unwrap();
     for name in ["input", "all", "work/deep/file"] {
         std::fs::write(job.path(name), "old\n").unwrap();

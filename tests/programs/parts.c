@@ -1,17 +1,23 @@
-/* Writes `part.RANK`, and exits with its rank. With `by-rank`, rank 1 first reads `final`, once there is a file `go`. */
+/* Each rank writes a part, and after `MPI_Finalize` rank 0 adds them up. The last rank writes only once there is a file `go`. */
 #include "testing.h"
 
-int main(int argc, char **argv) {
+static FILE *open_part(int of, const char *mode) {
     char name[32];
-    start(&argc, &argv, 1, "HOW");
-    sprintf(name, "part.%d", rank);
-    FILE *part = fopen(name, "w");
-    REQUIRE(part && fputs("part\n", part) >= 0 && fclose(part) == 0, "%s cannot be written", name);
+    sprintf(name, "part.%d", of);
+    return fopen(name, mode);
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 0, "");
+    while (rank == size - 1 && access("go", F_OK) != 0) usleep(2000);
+    FILE *file = open_part(rank, "w");
+    fprintf(file, "%d\n", rank + 1);
+    fclose(file);
+    printf("rank %d has written\n", rank);
+    fflush(stdout);
     MPI_Finalize();
-    if (rank == 1 && !strcmp(argv[1], "by-rank")) {
-        while (access("go", F_OK) != 0) usleep(2000);
-        fclose(fopen("final", "r"));
-        fclose(fopen("moved", "w"));
-    }
-    return rank;
+    int sum = 0, part;
+    for (int other = 0; rank == 0 && other < size; other++)
+        if ((file = open_part(other, "r")) && fscanf(file, "%d", &part) == 1) sum += part;
+    if (rank == 0) printf("sum %d\n", sum);
 }
