@@ -38,3 +38,4 @@ One more system call for each wait with a timeout, and two for one with a signal
 An independent review sent signals and cancelled threads in thirteen kinds of wait, with ten checkpoints a second.
 `clocks::a_thread_can_be_cancelled_at_any_instruction_of_a_wait` shows what it found.
 A second compared 300 MiB that `writev` and `sendmsg` had moved in 64 pieces a call, with a checkpoint due every 0.1 s.
+A third took a backtrace, threw an exception and called `pthread_exit` in handlers that had interrupted waits.

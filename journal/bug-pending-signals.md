@@ -27,3 +27,4 @@ A checkpoint with over 64 such signals cannot be restored. The time was not meas
 `pending_signals_come_back_in_order_with_their_values` and `an_interval_timer_whose_signal_is_pending_goes_on` in `crates/snapshot/tests/snapshot.rs`.
 There too: `a_signal_that_waits_for_another_thread_comes_back_with_its_value`, `pending_signals_stay_with_their_threads_and_name_their_sender` and
 `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`.
+An independent review killed a rank eight times while three threads queued signals for themselves, and checked each value.

@@ -25,7 +25,7 @@ To compare those, replay would have to run the child as far as its `exec`, with 
 
 A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
-receives on it, or has bound any datagram socket. A datagram from a second thread or a signal handler leaves a mark, and a failure before the next checkpoint halts the job.
+receives on it, or has bound any datagram socket. The datagrams of one second thread are counted. One from a third thread or a signal handler leaves a mark, and a failure before the next checkpoint halts the job.
 
 ## Cost
 
@@ -41,4 +41,5 @@ An independent review tried name lookups, and commands with process ids, times a
 process group or the session halts, since those are not recorded. For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
 `so_is_a_command_that_the_child_puts_together` is expected to fail.
 
-For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_does_a_datagram_from_a_second_thread`.
+For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_do_datagrams_from_two_other_threads`.
+A second review ran commands whose words lay on the heap, in a large array and in a plugin, and sent to `syslog` and to a port. It found [needless halts](bug-marks-halt-needlessly.md) with datagrams.

@@ -34,3 +34,4 @@ in `crates/snapshot/tests/snapshot.rs`, and `recovery::timers_clocks_and_files_t
 The first also looks at each lock's owner before the lock is used. `an_owner_whose_former_tid_is_in_use_can_release_its_mutex` and
 `an_owner_whose_former_tid_is_in_use_can_lock_its_recursive_mutex_again` are in `owners.rs`.
 An independent review held and awaited C++ and OpenMP locks across three kills and a resume, with bound threads, and cancelled a waiting thread that had a destructor to run.
+A second killed a rank eight times while its threads contended for a `recursive_mutex`, a `shared_mutex` and a condition variable, beside OpenMP's critical sections.

@@ -20,3 +20,4 @@ Deposits that are all shorter than a period are not limited at all.
 ## Test
 
 `the_time_between_short_deposits_is_not_taken_for_a_slow_link` in `crates/vault`.
+An independent review saw it fail without the fix.

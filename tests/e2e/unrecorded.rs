@@ -4,6 +4,7 @@ use regrow_tests::{Cluster, Job, Outcome, Process, Program};
 use rustix::process::Signal;
 use std::fs;
 use std::os::unix::net::UnixDatagram;
+use std::time::{Duration, Instant};
 
 const FIVE: &str = "-n 5 --machines 5 --checkpoint-every 1h";
 const CHECKPOINTED: &str = "-n 5 --machines 5 --checkpoint-every 1s";
@@ -232,6 +233,18 @@ fn a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten() {
     assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
 }
 
+#[test]
+fn a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork() {
+    let mut job = loose_end("launch-beside-a-handler");
+    job.wait_for_file("ready").kill_rank(0);
+    job.stop();
+}
+
+fn received(server: &UnixDatagram) -> String {
+    let mut byte = [0];
+    std::iter::from_fn(|| server.recv(&mut byte).ok().map(|_| char::from(byte[0]))).collect()
+}
+
 fn with_datagrams(what: &str) -> (Job, UnixDatagram) {
     let mut job = loose_end(what);
     let server = UnixDatagram::bind(job.path("server")).unwrap();
@@ -244,29 +257,78 @@ fn with_datagrams(what: &str) -> (Job, UnixDatagram) {
 fn a_datagram_is_not_sent_again_in_replay() {
     let (job, server) = with_datagrams("datagram");
     job.stop();
-    let mut byte = [0];
-    let got = Vec::from_iter(std::iter::from_fn(|| server.recv(&mut byte).ok().map(|_| byte[0])));
-    assert_eq!(String::from_utf8(got).unwrap(), "abcdef");
+    assert_eq!(received(&server), "abcdef");
 }
 
 #[test]
 fn a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job() {
-    with_datagrams("datagram-asks").0.assert_halts(&["listened for an answer"]);
+    let (mut job, server) = with_datagrams("datagram-asks");
+    let mut got = String::new();
+    job.wait("the halt", |job| {
+        got += &received(&server);
+        assert_eq!(got, "a", "the question was asked again");
+        job.has_ended().then_some(())
+    });
+    job.assert_halts(&["listened for an answer"]);
 }
 
 #[test]
-fn so_does_a_datagram_from_a_second_thread() {
-    with_datagrams("datagram-thread").0.assert_halts(&["a datagram from a second thread"]);
+fn so_do_datagrams_from_two_other_threads() {
+    with_datagrams("datagram-threads").0.assert_halts(&["datagrams from several threads"]);
 }
 
-/// Sends the rank a signal, and kills it once that has left its mark.
+#[test]
+fn the_datagrams_of_one_other_thread_are_sent_once() {
+    let (job, server) = with_datagrams("datagram-thread");
+    job.stop();
+    assert_eq!(received(&server), "ab");
+}
+
+#[test]
+fn a_rank_that_has_sent_a_datagram_from_any_port_is_replayed() {
+    let mut job = loose_end("datagram-from-any-port");
+    job.wait_for_file("ready").kill_rank(0);
+    job.stop();
+}
+
+/// Sends the rank a signal, and kills it once the program has seen that.
 fn killed_after(signal: Signal, what: &str) -> Job {
     let mut job = loose_end(what);
-    job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap().signal(signal);
-    job.wait_for_file("job/claims/unrecorded-signal-0")
-        .wait_for_growth_from("job/claims/unrecorded-signal-0", 0);
+    job.wait_for_file("ready").process_of(0).signal(signal);
+    job.wait("the signal to be seen", |job| {
+        assert_eq!(job.status().ranks[0].incarnation, 0, "the signal has ended the rank");
+        job.stdout().contains("told").then_some(())
+    });
     job.kill_rank(0).tell("stop");
     job
+}
+
+#[test]
+fn the_signals_of_a_pause_or_a_terminal_do_not_halt_a_replay() {
+    for signal in [Signal::TSTP, Signal::CONT, Signal::WINCH] {
+        let mut job = loose_end("handlers");
+        job.wait_for_file("ready").process_of(0).signal(signal);
+        job.wait_for_line("told").kill_rank(0);
+        job.stop();
+    }
+}
+
+#[test]
+fn a_hangup_or_an_interrupt_leaves_a_daemon_that_gets_it_too_the_time_to_end_the_rank() {
+    for signal in [Signal::HUP, Signal::INT] {
+        let mut job = loose_end("handlers");
+        let (rank, start) = (job.wait_for_file("ready").process_of(0), Instant::now());
+        rank.signal(signal);
+        job.wait_for_file("job/claims/unrecorded-signal-0");
+        assert!(start.elapsed() >= Duration::from_secs(2), "the mark came at once");
+        job.wait_for_line("told");
+        job.stop();
+    }
+}
+
+#[test]
+fn a_signal_is_handled_and_marked_on_a_small_alternate_stack() {
+    killed_after(Signal::VTALARM, "handlers").assert_halts(&["a signal from another process"]);
 }
 
 #[test]
@@ -302,7 +364,7 @@ fn update_during_a_recovery(what: &str, len: usize) {
     let lock = fs::File::open(job.path("lock")).unwrap();
     job.wait("the lock", |_| lock.try_lock().ok());
     // A file's time is coarse.
-    std::thread::sleep(std::time::Duration::from_millis(20));
+    std::thread::sleep(Duration::from_millis(20));
     fs::write(job.path("count"), fs::read_to_string(job.path("count")).unwrap() + "o").unwrap();
     drop(lock);
     daemon.signal(rustix::process::Signal::CONT);

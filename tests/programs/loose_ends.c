@@ -1,6 +1,7 @@
 /* Begins what its argument says, makes `ready`, and ends that once there is a file called `stop`. */
 #define _GNU_SOURCE
 #include "testing.h"
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -54,6 +55,14 @@ static volatile int was_told;
 
 static void tell(int signal) {
     was_told = 1;
+}
+
+/* Says when it has been told. Once there is a file called `stop` it says the same anyway, so that any replay agrees. */
+static void report_signal(void) {
+    put("ready", "w", "");
+    while (!was_told && access("stop", F_OK) != 0) usleep(2000);
+    puts("told"), fflush(stdout);
+    await("stop");
 }
 
 /* This is what Fortran's handler does, after it has printed a backtrace. */
@@ -224,16 +233,45 @@ int main(int argc, char **argv) {
         await("go");
         pthread_create(&thread, NULL, send_datagram, "a"), pthread_join(thread, NULL);
         gate();
+        pthread_create(&thread, NULL, send_datagram, "b"), pthread_join(thread, NULL);
+    } else if (is("datagram-threads")) {
+        pthread_t threads[2];
+        await("go");
+        for (int i = 0; i < 2; i++) pthread_create(&threads[i], NULL, send_datagram, "a");
+        for (int i = 0; i < 2; i++) pthread_join(threads[i], NULL);
+        gate();
+    } else if (is("datagram-from-any-port")) {
+        struct sockaddr_in own = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}, discard = {AF_INET, htons(9), own.sin_addr};
+        int link = socket(AF_INET, SOCK_DGRAM, 0);
+        REQUIRE(!bind(link, &own, sizeof own) && sendto(link, "a", 1, 0, &discard, sizeof discard) == 1, "it cannot send");
+        close(link);
+        gate();
+    } else if (is("handlers")) {
+        /* The stack has room for the kernel's frame and a little more, and nothing is mapped below it. */
+        size_t room = sysconf(_SC_MINSIGSTKSZ) + 2048, guard = 1 << 20;
+        char *stack = mmap(NULL, guard + room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        mprotect(stack, guard, PROT_NONE), sigaltstack(&(stack_t){stack + guard, 0, room}, NULL);
+        sigaction(SIGVTALRM, &(struct sigaction){.sa_handler = tell, .sa_flags = SA_ONSTACK}, NULL);
+        for (int *number = (int[]){SIGHUP, SIGINT, SIGTSTP, SIGCONT, SIGWINCH, 0}; *number; number++) signal(*number, tell);
+        report_signal();
+    } else if (is("launch-beside-a-handler")) {
+        /* The child ends a sibling, whose `SIGCHLD` then waits until the child has gone. */
+        int sibling = fork();
+        if (sibling == 0) _exit(pause());
+        signal(SIGCHLD, tell);
+        if (vfork() == 0) kill(sibling, SIGKILL), usleep(200000), _exit(execlp("true", "true", NULL));
+        while (wait(NULL) > 0) {}
+        gate();
     } else if (is("hangup")) {
         signal(SIGHUP, tell), signal(SIGXCPU, tell);
-        gate();
-        printf("%d\n", was_told);
+        report_signal();
     } else if (is("sigwait")) {
         sigset_t set;
         int taken;
         sigfillset(&set), sigprocmask(SIG_BLOCK, &set, NULL);
         put("ready", "w", "");
         REQUIRE(sigwait(&(sigset_t){{1 << (SIGUSR1 - 1)}}, &taken) == 0 && taken == SIGUSR1, "it took another signal");
+        puts("told"), fflush(stdout);
         await("stop");
     } else if (is("own-signals")) {
         struct sigaction action = {.sa_handler = tell, .sa_flags = SA_RESETHAND};

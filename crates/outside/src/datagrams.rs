@@ -4,7 +4,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::handlers::{Deed, mark_deed};
+use crate::files::handlers::{Deed, count_datagram, mark_deed};
 use crate::route::is_server;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
@@ -12,14 +12,18 @@ use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
 use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// Until the program has connected a datagram socket to a server, no `write` is looked at.
 static HAS_CONNECTED: AtomicBool = AtomicBool::new(false);
-/// Whether it has given one an address, at which any answer might come.
+/// Whether it has given one an address of its choice, at which any answer might come.
 static HAS_BOUND: AtomicBool = AtomicBool::new(false);
 /// Whether replay has left out a datagram.
 static HAS_LEFT_OUT: AtomicBool = AtomicBool::new(false);
+
+/// The first thread besides the main one that has sent a datagram, and how many it has sent.
+static SECOND_SENDER: AtomicUsize = AtomicUsize::new(0);
+static SENT_BY_SECOND: AtomicU64 = AtomicU64::new(0);
 
 /// The most that one call sends, of pieces or of datagrams.
 const MOST: usize = UIO_MAXIOV as usize;
@@ -33,7 +37,9 @@ pub fn route(call: Syscall) -> Option<Returned> {
             && threads::is_rank()
     };
     match call.number {
-        SYS_bind if concerns_us() => HAS_BOUND.store(true, Relaxed),
+        SYS_bind if concerns_us() && !leaves_port_open(address(call.args[1], call.args[2])) => {
+            HAS_BOUND.store(true, Relaxed)
+        }
         SYS_connect if concerns_us() && is_server(address(call.args[1], call.args[2])) => {
             HAS_CONNECTED.store(true, Relaxed);
         }
@@ -55,6 +61,11 @@ fn is_for_datagrams(call: Syscall) -> bool {
     call.int(0) >= 0
         && sockopt::socket_type(borrow(call.int(0))) == Ok(SocketType::DGRAM)
         && sockopt::socket_domain(borrow(call.int(0))).is_ok_and(|family| families.contains(&family))
+}
+
+/// Others learn of a port that the kernel chooses as they do of one that was never bound: from the datagrams that it sends.
+fn leaves_port_open(address: &[u8]) -> bool {
+    matches!(*address, [family, 0, 0, 0, ..] if [AF_INET, AF_INET6].contains(&family.into()))
 }
 
 fn is_shut(call: Syscall) -> bool {
@@ -97,10 +108,8 @@ fn describe(call: Syscall) -> Option<(usize, u32)> {
 
 fn send(call: Syscall) -> Option<Returned> {
     let (len, digest) = describe(call)?;
-    // Other threads and signal handlers send at moments that no receipt holds.
     if !threads::is_recorded_thread() || threads::is_inside() {
-        mark_deed(Deed::Datagram);
-        return None;
+        return send_without_receipt(call, len);
     }
     let question = Question::about(SYS_sendto, digest as usize);
     let in_doubt = threads::enter(Patience::Endless, |session| {
@@ -113,14 +122,38 @@ fn send(call: Syscall) -> Option<Returned> {
         in_doubt
     })?;
     if in_doubt {
-        // This ends any wait for an answer, and lets the call that would take it be told from others.
-        HAS_LEFT_OUT.store(true, Relaxed);
-        let _ = rustix::net::shutdown(borrow(call.int(0)), Shutdown::Read);
+        leave_out(call);
     }
     // This may wait for long, and for another thread.
     let made =
         (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
     threads::enter(Patience::Endless, |session| session.remember(question, |_| made.unwrap_or(len as i64)))
+}
+
+/// Other threads and signal handlers send at moments that no receipt holds. Those of one thread can at least be counted.
+fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
+    let own = threads::thread();
+    let sender = || SECOND_SENDER.compare_exchange(0, own, Relaxed, Relaxed).err().unwrap_or(own);
+    if threads::is_inside() || sender() != own {
+        mark_deed(Deed::Datagram);
+        return None;
+    }
+    let former = count_datagram(own, SENT_BY_SECOND.fetch_add(1, Relaxed) + 1)?;
+    if former != own {
+        threads::enter(Patience::Endless, |session| {
+            session.diverge("another of its threads sent a datagram")
+        });
+    } else if HAS_BOUND.load(Relaxed) {
+        threads::enter(Patience::Endless, |session| session.halt_for_answer());
+    }
+    leave_out(call);
+    Some(len as i64)
+}
+
+fn leave_out(call: Syscall) {
+    // This ends any wait for an answer, and lets the call that would take it be told from others.
+    HAS_LEFT_OUT.store(true, Relaxed);
+    let _ = rustix::net::shutdown(borrow(call.int(0)), Shutdown::Read);
 }
 
 fn send_each(call: Syscall) -> Option<Returned> {

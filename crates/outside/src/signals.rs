@@ -8,12 +8,14 @@
 //!
 //! - The system's signal is a failure of the rank, and the program never sees it.
 //! - The user's may be a request that the program understands. It gets that, but the job can no longer end as a success.
+//!
+//! `SIGHUP` and `SIGINT` end a daemon too, so their mark comes after the same wait.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::files::handlers::{Deed, mark_deed};
 use crate::syscall::{Returned, Syscall};
-use crate::{script, threads};
+use crate::{children, script, threads};
 use libc::*;
 use regrow_shm::Board;
 use rustix::thread::Timespec;
@@ -23,6 +25,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
 /// Fortran's handlers of these only print a backtrace, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
+/// These ask nothing of the program. They come with a pause of its machine, with a shutdown, or from a terminal.
+const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
+/// A mark needs more room than a program may have given its alternate stack.
+const MARKING_STACK: usize = 256 << 10;
 /// How much later than a rank its daemon may act on `SIGTERM`. A capture waits for longer for a thread that blocks signals.
 const SHUTDOWN: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
 /// The program's handler for each signal, and whether the wrapper has added `SA_SIGINFO` to its flags.
@@ -65,21 +71,54 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
     match sender {
         Some(sender) if signal == SIGTERM => admit_termination(Some(sender)),
-        _ if !DUMPING.contains(&signal) => mark(sender),
+        _ if !DUMPING.contains(&signal) => mark(signal, sender),
         _ => {}
+    }
+    if children::is_starting_child() {
+        with_room(children::before_handler);
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     unsafe { std::mem::transmute::<usize, Handler>(handler)(signal, info, context) }
     if DUMPING.contains(&signal) && !is_about_to_die_of(signal) {
-        mark(sender);
+        mark(signal, sender);
     }
 }
 
-fn mark(sender: Option<Sender>) {
-    if sender.is_some_and(|(pid, _)| pid != threads::real_pid()) && threads::is_rank() {
-        mark_deed(Deed::Signal);
+fn mark(signal: c_int, sender: Option<Sender>) {
+    let is_anothers = sender.is_some_and(|(pid, _)| pid != threads::real_pid());
+    if is_anothers && !UNMARKED.contains(&signal) && threads::is_rank() {
+        if matches!(signal, SIGHUP | SIGINT) {
+            without_signals(|| _ = rustix::thread::nanosleep(&SHUTDOWN));
+        }
+        with_room(|| mark_deed(Deed::Signal));
     }
+}
+
+fn without_signals(action: impl FnOnce()) {
+    let (all, mut before) = (u64::MAX, 0u64);
+    let set_mask = |new: *const u64, old: *mut u64| {
+        let args = [SIG_SETMASK as usize, new as usize, old as usize, size_of::<u64>(), 0, 0];
+        Syscall { number: SYS_rt_sigprocmask, args }.execute()
+    };
+    set_mask(&raw const all, &raw mut before);
+    action();
+    set_mask(&raw const before, std::ptr::null_mut());
+}
+
+/// Leaves the alternate stack meanwhile, if this thread is on it. The kernel would then start another handler at its top.
+#[inline(never)]
+fn with_room(action: fn()) {
+    let mut alternate = stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 };
+    Syscall { number: SYS_sigaltstack, args: [0, &raw mut alternate as usize, 0, 0, 0, 0] }.execute();
+    if alternate.ss_flags & SS_ONSTACK == 0 {
+        return std::hint::black_box(action)();
+    }
+    without_signals(|| {
+        let mut stack = Vec::<u128>::with_capacity(MARKING_STACK / size_of::<u128>());
+        // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
+        unsafe { psm::on_stack(stack.as_mut_ptr().cast(), MARKING_STACK, action) }
+    });
 }
 
 fn is_about_to_die_of(signal: c_int) -> bool {
@@ -124,20 +163,16 @@ fn admit_termination(sender: Option<Sender>) {
     }
     IS_TERMINATING.store(true, SeqCst);
     // Another signal would cut the wait short.
-    let (all, mut before) = (u64::MAX, 0u64);
-    let set_mask = |new: *const u64, old: *mut u64| {
-        call(SYS_rt_sigprocmask, [SIG_SETMASK as usize, new as usize, old as usize, size_of::<u64>()])
-    };
-    set_mask(&raw const all, &raw mut before);
-    let _ = rustix::thread::nanosleep(&SHUTDOWN);
-    if sender.is_some_and(|(pid, user)| pid <= 1 || user != rustix::process::getuid().as_raw()) {
-        script::end_incarnation(&board);
-    }
-    // A shutdown would reach a running rank too, which answers for itself.
-    if threads::is_rank() || board.rank_process().is_none() || board.has_rank_left() {
-        board.note_terminated();
-    }
-    set_mask(&raw const before, std::ptr::null_mut());
+    without_signals(|| {
+        let _ = rustix::thread::nanosleep(&SHUTDOWN);
+        if sender.is_some_and(|(pid, user)| pid <= 1 || user != rustix::process::getuid().as_raw()) {
+            script::end_incarnation(&board);
+        }
+        // A shutdown would reach a running rank too, which answers for itself.
+        if threads::is_rank() || board.rank_process().is_none() || board.has_rank_left() {
+            board.note_terminated();
+        }
+    });
 }
 
 /// Notes a `SIGTERM` that this call sends, and makes the call if the program may take a signal by it without a handler.
@@ -165,7 +200,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             if result == SIGTERM.into() && sender(&info).is_some() {
                 admit_termination(sender(&info));
             } else if result > 0 {
-                mark(sender(&info));
+                mark(result as c_int, sender(&info));
             }
             return Some(result);
         }
@@ -177,7 +212,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
                 if info.ssi_signo == SIGTERM as u32 && sender.is_some() {
                     admit_termination(sender);
                 } else {
-                    mark(sender);
+                    mark(info.ssi_signo as c_int, sender);
                 }
             }
             return Some(result);

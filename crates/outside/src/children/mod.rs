@@ -58,7 +58,7 @@ pub struct Children {
     starting: (Diverted, Lent),
     before_start: (Offsets, Frames),
     /// Set while a child of the program's own call to `vfork` is being started.
-    variables: Option<Variables>,
+    variables: Option<Box<Variables>>,
     words: Option<Words>,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
@@ -136,7 +136,7 @@ pub fn start(call: Syscall, stack: usize) -> Start {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
                 let start = session.start_child(flags & CLONE_VFORK == 0, call.number == SYS_vfork, stack);
                 session.outside.children.variables =
-                    places.clone().filter(|_| matches!(start, Start::Live)).map(Variables::now);
+                    places.clone().filter(|_| matches!(start, Start::Live)).map(Variables::watch);
                 start
             })
         };
@@ -151,6 +151,13 @@ pub fn start(call: Syscall, stack: usize) -> Start {
 /// No checkpoint may be taken while this holds, since the rank's outputs are not its own.
 pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
+}
+
+/// A handler is about to run while a child is being started. If that has run already, the handler's stores are not its.
+pub fn before_handler() {
+    if (HAS_TRIED_EXEC.load(Acquire) || HAS_GIVEN_UP.load(Acquire)) && threads::is_rank() {
+        variables::compare_now();
+    }
 }
 
 /// Some process is about to exit, or to call `exec` or `chdir`, which may be a child of `vfork`.
@@ -175,7 +182,7 @@ pub fn started(result: Returned) {
         // Another thread's stores cannot be told from the child's, and must not halt a program whose command has started.
         let variables = variables.filter(|variables| has_given_up || variables.is_alone);
         if has_given_up && !HAS_TRIED_EXEC.load(Acquire)
-            || variables.as_ref().is_some_and(Variables::have_changed)
+            || variables.as_ref().is_some_and(|variables| variables.have_changed())
         {
             mark_deed(Deed::Vfork);
         }

@@ -3,28 +3,57 @@
 use rustix::fs::{Mode, OFlags};
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
+use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 /// A longer place is not looked at, since every command would wait for that.
 const LONGEST: usize = 256 << 20;
 
+/// What is being watched, and by which thread, for a signal handler that interrupts that thread.
+static WATCHED: AtomicPtr<Variables> = AtomicPtr::new(std::ptr::null_mut());
+static WATCHER: AtomicUsize = AtomicUsize::new(0);
+const UNKNOWN: u64 = u64::MAX;
+
 pub struct Variables {
     places: Vec<Range<usize>>,
     digest: u32,
+    /// The digest after the child, by whoever has first finished taking it.
+    later: AtomicU64,
     /// Whether the rank has no other thread.
     pub is_alone: bool,
 }
 
 impl Variables {
-    pub fn now(Places { mut variables, heap }: Places) -> Variables {
+    pub fn watch(Places { mut variables, heap }: Places) -> Box<Variables> {
         let is_alone = is_alone();
         // Even the idle threads of OpenMP write to the heap.
         variables.extend(heap.filter(|_| is_alone));
         variables.retain(|place| (1..=LONGEST).contains(&place.len()));
-        Variables { digest: digest(&variables), places: variables, is_alone }
+        let later = AtomicU64::new(UNKNOWN);
+        let watched = Box::new(Variables { digest: digest(&variables), later, places: variables, is_alone });
+        WATCHER.store(crate::threads::thread(), SeqCst);
+        WATCHED.store((&raw const *watched).cast_mut(), SeqCst);
+        watched
     }
 
     pub fn have_changed(&self) -> bool {
-        digest(&self.places) != self.digest
+        if self.later.load(SeqCst) == UNKNOWN {
+            let _ = self.later.compare_exchange(UNKNOWN, digest(&self.places).into(), SeqCst, SeqCst);
+        }
+        self.later.load(SeqCst) != self.digest.into()
+    }
+}
+
+impl Drop for Variables {
+    fn drop(&mut self) {
+        WATCHED.store(std::ptr::null_mut(), SeqCst);
+    }
+}
+
+/// In a signal handler, before the program's part of it can store anything.
+pub fn compare_now() {
+    if WATCHER.load(SeqCst) == crate::threads::thread() {
+        // SAFETY: the thread that this has interrupted is the one that drops them, and it first clears the pointer.
+        unsafe { WATCHED.load(SeqCst).as_ref() }.map(Variables::have_changed);
     }
 }
 

@@ -67,6 +67,27 @@ pub fn unmark_deed(deed: Deed) {
     }
 }
 
+/// Notes that a second thread is about to send its `number`th datagram, unless a predecessor has got as far. The result
+/// is then the thread that did. Needs no session.
+pub fn count_datagram(thread: usize, number: u64) -> Option<usize> {
+    let board = Board(borrow(fd::BOARD));
+    let log = Log::of_rank(&board);
+    let name = format!("datagrams-{}", log.rank);
+    let count = |_| {
+        let (bytes, _) = log.read(name.as_bytes(), 16)?.unwrap_or_default();
+        match bytes.as_chunks().0 {
+            &[sender, sent] if u64::from_le_bytes(sent) >= number => Ok(Some(usize::from_le_bytes(sender))),
+            _ => {
+                let file = log.open(name.as_bytes(), OFlags::SYNC)?;
+                log.write(&file, [thread.to_le_bytes(), number.to_le_bytes()].as_flattened()).map(|()| None)
+            }
+        }
+    };
+    patiently(count).unwrap_or_else(|errno| {
+        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"))
+    })
+}
+
 fn holder(rank: u32, reports: u64) -> String {
     format!("{rank}.handler-{reports}")
 }
@@ -204,8 +225,8 @@ impl Session<'_> {
                             what it stored cannot be replayed. Use `fork`".into(),
             Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
                            so how far it got cannot be known".into(),
-            Deed::Datagram => "it had sent a datagram from a second thread or a signal handler, which replay would \
-                               send again. Send it from the main thread".into(),
+            Deed::Datagram => "it had sent datagrams from several threads besides the main one, or from a signal handler, \
+                               which replay would send again. Send them from one thread".into(),
             Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
                            how far its script got cannot be known"
                 .into(),
