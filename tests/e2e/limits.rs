@@ -190,6 +190,16 @@ fn threads_that_write_files_of_their_own_are_replayed() {
     replay_threads("apart");
 }
 
+/// A replay that waited in vain wherever another thread comes than the first time would take an hour.
+#[test]
+fn a_file_that_any_one_thread_writes_at_a_time_is_replayed() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("thread_files.c", "single"));
+    job.wait_for_line("round 50").tell("others").kill_rank(0).wait_for_recovery();
+    let outcome = job.stop().with_whole_output();
+    let log = String::from_iter((0..20 * outcome.stdout.lines().count()).map(|line| format!("{line}\n")));
+    assert_eq!(outcome.read("log"), log);
+}
+
 /// A known issue. A call to MPI does not wait for the turns of other threads.
 #[test]
 #[should_panic(expected = "the job ended")]

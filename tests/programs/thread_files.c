@@ -1,8 +1,9 @@
 /* In each round four threads write files of their own, and read them back. There are rounds until a file `stop` appears.
- * With `beside`, the main thread calls MPI meanwhile. */
+ * With `beside`, the main thread calls MPI meanwhile. With `single`, one thread at a time writes `log`, and timing picks which. */
 #include "testing.h"
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 
 enum { THREADS = 4, LINES = 20 };
 static long rounds;
@@ -29,14 +30,41 @@ static void *write_own(void *argument) {
     return NULL;
 }
 
+static void write_at_once(int is_beside) {
+    pthread_t threads[THREADS];
+    for (long thread = 1; thread < THREADS; thread++) pthread_create(&threads[thread], NULL, write_own, (void *)thread);
+    for (int call = 0; call < 200 && is_beside; call++) MPI_Barrier(MPI_COMM_WORLD);
+    write_own(0);
+    for (long thread = 1; thread < THREADS; thread++) pthread_join(threads[thread], NULL);
+}
+
+static void *write_line(void *log) {
+    static long line;
+    fprintf(log, "%ld\n", line++), fflush(log);
+    return NULL;
+}
+
+/* In the first round the main thread writes every line, until a call that Regrow does not see finds the file `others`. */
+static void write_in_order(void) {
+    long missing = SYS_access;
+    __asm__ volatile("syscall" : "+a"(missing) : "D"("others"), "S"((long)F_OK) : "rcx", "r11", "memory");
+    FILE *log = fopen("log", "a");
+    for (int line = 0; line < LINES; line++) {
+        pthread_t other;
+        if (rounds == 0 ? !missing && line % 2 : __builtin_ia32_rdtsc() / 101 % 2) {
+            pthread_create(&other, NULL, write_line, log), pthread_join(other, NULL);
+        } else {
+            write_line(log);
+        }
+    }
+    fclose(log);
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "apart|beside");
+    start(&argc, &argv, 1, "apart|beside|single");
     for (int ends = 0; !ends; rounds++) {
-        pthread_t threads[THREADS];
-        for (long thread = 1; thread < THREADS; thread++) pthread_create(&threads[thread], NULL, write_own, (void *)thread);
-        for (int call = 0; call < 200 && !strcmp(argv[1], "beside"); call++) MPI_Barrier(MPI_COMM_WORLD);
-        write_own(0);
-        for (long thread = 1; thread < THREADS; thread++) pthread_join(threads[thread], NULL);
+        if (!strcmp(argv[1], "single")) write_in_order();
+        else write_at_once(!strcmp(argv[1], "beside"));
         ends = access("stop", F_OK) == 0;
         MPI_Allreduce(MPI_IN_PLACE, &ends, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
         if (rank == 0) printf("round %ld\n", rounds), fflush(stdout);

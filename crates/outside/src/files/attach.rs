@@ -93,7 +93,7 @@ impl Session<'_> {
         own_disk::forget_host();
         let files = &mut self.outside.files;
         files.claims.forget_machine();
-        files.turns.have_swapped = false;
+        (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             (file.state, file.is_reopened_by_script) = (State::Detached, false);

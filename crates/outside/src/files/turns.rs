@@ -1,7 +1,7 @@
 //! Threads use files in an order that timing decides. So a file call by another thread than the last begins a *turn*,
 //! which is a receipt, and in replay a thread waits until the receipts have come to its turn.
 //!
-//! While turns are short, each call with a path begins one too. So a task may be replayed by another thread than ran it.
+//! While turns are short, each call begins one. So a task may be replayed by another thread than ran it.
 //!
 //! A thread that waits in vain goes on. Its call is then compared with the receipts like any other.
 
@@ -22,6 +22,9 @@ const FOR_NAMESAKE: Duration = Duration::from_secs(1);
 /// How long a thread waits while no receipt is used, if the process is idle and if it computes. It may hold a lock that
 /// the awaited thread needs.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(300));
+/// The patience within a long turn, once that has been in vain. Then timing picks the one thread that uses files, as in
+/// OpenMP's `single`.
+const FOR_STAND_IN: Duration = Duration::from_millis(100);
 /// A turn of so many calls shows that the other threads have finished with files.
 const LONG_TURN: u32 = 1000;
 
@@ -35,6 +38,8 @@ pub struct Turns {
     left: u32,
     /// Whether a thread has replayed another's turn. No receipt depends on it.
     pub have_swapped: bool,
+    /// Whether one has waited in vain within a long turn. No receipt depends on that either.
+    pub have_stood_in: bool,
 }
 
 impl Turns {
@@ -89,7 +94,11 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
             stand = stand.filter(|it| it.0 == call);
             let waited = stand.map_or(Duration::ZERO, |it| clock() - it.1);
             let is_idle = || stand.is_some_and(|it| processor_time().saturating_sub(it.2) < waited / 4);
-            let is_in_vain = waited > PATIENCE.1 || waited > PATIENCE.0 && is_idle();
+            let turns = &mut session.outside.files.turns;
+            let is_in_vain = waited > PATIENCE.1
+                || waited > PATIENCE.0 && is_idle()
+                || waited > FOR_STAND_IN && turns.have_stood_in && !turns.are_short();
+            turns.have_stood_in |= is_in_vain && !turns.are_short();
             if session.take_turn(call, asked, waited > FOR_NAMESAKE, is_in_vain) {
                 return action.take().map(|action| action(session));
             }
@@ -109,7 +118,7 @@ impl Session<'_> {
     fn take_turn(&mut self, call: Call, asked: Ask, takes_any: bool, is_in_vain: bool) -> bool {
         let (turns, thread) = (&self.outside.files.turns, threads::thread());
         let is_last = turns.thread.map_or_else(threads::is_recorded_thread, |last| last == thread);
-        let goes_on = is_last && !(turns.are_short() && matches!(asked, Ask::Path(..)));
+        let goes_on = is_last && !turns.are_short();
         let after = if turns.since.0 == call { turns.since.1 } else { 0 };
         let is_replaying = self.recorder.is_replaying_receipts();
         let next = is_replaying.then(|| self.recorder.peek()).flatten();
