@@ -15,9 +15,10 @@ Nor can the job halt for each silent machine with an open claim, since one that 
 A rank whose call returns after the end of its lease adds the call's claims to `late-RANK` among the claims. A successor writes down in `remade-RANK` the changes that it
 found missing and makes again, so that its own successors know them too. It compares the two at each capture and as it exits (`outside/src/files/late.rs`).
 
-- A late write whose bytes nobody has changed since has done no harm, and the job goes on. That is the usual case, in which output only grows.
+- A late write whose bytes no rank or child has changed since has done no harm, and the job goes on. That is the usual case, in which output only grows.
+  The same must hold for every other write that the successor found missing, since on a file server those wait in the frozen machine's cache, and land with it.
 - If only this rank has written those bytes since, it writes its latest ones again. It goes on if the file's time of last access proves that nobody has read the file
-  in between. That proof is trusted only on a computer's own disk, with no mapping of the file, and if no process of the job has used `O_NOATIME`.
+  in between. That proof is trusted only on ext4 and tmpfs, since a copy that shares blocks leaves that time alone, with no mapping of the file, and if no process of the job has used `O_NOATIME`.
 - Otherwise the job halts, and a resume refuses.
 
 A script, a child or a signal handler whose call returns late leaves a file in `JOB/late`, and removes it when it gets another lease, which a replaced one never does.
@@ -54,4 +55,7 @@ A script whose call outlasts its lease waits for another. A script that is pause
 In `leases`: `a_late_write_of_the_bytes_that_are_there_does_no_harm`, `a_late_write_over_newer_bytes_is_undone`, `a_late_write_that_somebody_has_read_halts_the_job`, the three
 that begin with `so_does`, and `one_that_had_landed_before_the_pause_does_not`.
 
-`a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing` are expected to fail.
+An independent review found that only the late call's own bytes were looked at, so a header that had waited in the cache was put back unnoticed
+(`nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one`). The rule for file systems that share blocks comes from reading, and was not tried on one.
+
+The three tests after that one are expected to fail, and so are `nor_does_one_of_a_scripts`, `a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing`.

@@ -3,12 +3,16 @@
 use regrow_tests::{Job, Process, Program, succeed};
 use rustix::process::Signal;
 use std::fs::read_to_string;
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
 /// Longer than any lease.
 const PAUSE: Duration = Duration::from_millis(2500);
+
+const EXT4: i64 = 0xef53;
+const TMPFS: i64 = 0x0102_1994;
 
 const FIVE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
 
@@ -109,12 +113,70 @@ fn a_late_write_over_newer_bytes_is_undone() {
     let before = last_read();
     sleep(Duration::from_millis(20));
     read_to_string(&probe).unwrap();
-    if last_read() == before {
-        // This file system does not say whether a file has been read.
+    let kind = rustix::fs::statfs(&probe).unwrap().f_type;
+    if last_read() == before || ![EXT4, TMPFS].contains(&kind) {
+        // This file system does not say whether a file has been read or copied.
         assert_halts_for_a_late_call(job);
     } else {
         assert_eq!(job.finish_with(0).read("log"), "lane\n");
     }
+}
+
+/// A job that has not halted must have left `expected` in its log.
+fn assert_halts_or_leaves(mut job: Job, expected: &str) {
+    let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    let log = read_to_string(job.path("log")).unwrap();
+    assert!(end.state == "halted" || log == expected, "the late call went unnoticed, and left {log:?}");
+}
+
+/// The test stands for the cache of a file server's client, which keeps the first write for as long as the second.
+#[test]
+fn nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one() {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", "header"));
+    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    let log = std::fs::File::create(job.wait_for_file("frozen").path("log")).unwrap();
+    wake_late(&mut job, |_| {
+        log.write_all_at(b"1\n", 0).unwrap();
+        assert!(freeze.wait().unwrap().success());
+    });
+    assert_halts_or_leaves(job, "2\nline\n");
+}
+
+/// A known issue. To the successor, that looks like a write which had landed before the pause.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn a_late_write_of_what_the_file_had_already_is_noticed() {
+    assert_halts_or_leaves(land_late("rewrite", |_| (), |_| ()), "lane\n");
+}
+
+/// A known issue. Only the process that made the call knows of it.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn so_is_one_whose_process_is_killed_as_it_returns() {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
+    let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait_for_file("done");
+    assert!(freeze.wait().unwrap().success());
+    daemon.signal(Signal::CONT);
+    assert_halts_or_leaves(job, "lane\n");
+}
+
+/// A known issue. Its note goes among the claims of its own leg, which nobody reads any more.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn so_is_one_that_lands_after_a_resume() {
+    // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
+    let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
+    job.start_nodes(5);
+    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    assert_eq!(job.wait_for_file("done").command("stop job").0, 75);
+    job.resume("--machines 5 --store other-store").wait_to_see("the next leg", |it| it.state == "running");
+    assert!(freeze.wait().unwrap().success());
+    job.wait("the late call", |job| (read_to_string(job.path("log")).ok()? == "line\n").then_some(()));
+    daemon.signal(Signal::CONT);
+    assert_halts_or_leaves(job, "lane\n");
 }
 
 #[test]
@@ -165,6 +227,24 @@ fn one_that_had_landed_before_the_pause_does_not() {
         job.tell("stop");
         assert_eq!(job.finish_with(0).read("log"), "line\n");
     }
+}
+
+/// A known issue. A script cannot tell on which side of its call the pause came, and no successor says what it missed.
+#[test]
+#[should_panic(expected = "a call that had landed in time halted the job")]
+fn nor_does_one_of_a_scripts() {
+    let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
+    let status = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some());
+    let pid = status.ranks[0].pid.unwrap();
+    let mut freeze = Command::new(Program::new("freeze.c", "").path);
+    succeed(freeze.arg(pid.to_string()).args(["after", "log"]).current_dir(job.path("")));
+    let daemon = pause_daemon(&mut job);
+    job.wait_for_file("ready");
+    assert!(Process::find(pid).unwrap().signal(Signal::CONT));
+    job.wait("the note of it", |job| std::fs::read_dir(job.path("job/late")).ok()?.next()?.ok());
+    daemon.signal(Signal::CONT);
+    let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert_eq!(end.state, "finished", "a call that had landed in time halted the job");
 }
 
 /// A known issue. What was read from the file in between is not known, so no repair is proof of a right answer.

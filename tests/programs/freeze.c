@@ -1,9 +1,10 @@
 /* Stops a process at the system call that writes TEXT, or makes a directory or empties a file of that name, as a machine may be paused anywhere.
  *
- * usage: freeze PID early|before|inside|after TEXT
+ * usage: freeze PID early|before|inside|last|after TEXT
  * The TEXT `unlink` stands for any deletion.
  * It makes the file `go` once it is watching. `before` is in front of the instruction, and `after` is behind it. In both
  * cases it returns when the process is stopped. `inside` makes `frozen`, and lets the call go on when its stdin ends.
+ * `last` does so too, but kills the process as the call returns.
  * `early` is like `after`, but for the call that sets the timer of the lease, which follows the claim. */
 #include <fcntl.h>
 #include <signal.h>
@@ -33,6 +34,10 @@ int main(int argc, char **argv) {
         if (memcmp(&head, argv[3], strlen(argv[3])) == 0) break;
     }
     if (!strcmp(argv[2], "inside")) return creat("frozen", 0644) < 0 || getchar() != EOF || ptrace(PTRACE_DETACH, pid, 0, 0);
+    if (!strcmp(argv[2], "last")) {
+        if (creat("frozen", 0644) < 0 || getchar() != EOF) return 1;
+        return ptrace(PTRACE_SYSCALL, pid, 0, 0) || waitpid(pid, &status, __WALL) < 0 || kill(pid, SIGKILL);
+    }
     if (!strcmp(argv[2], "before")) {
         /* The kernel skips the call, and the process is put back in front of the instruction. */
         regs.rax = regs.orig_rax, regs.orig_rax = -1, regs.rip -= 2;

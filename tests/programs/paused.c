@@ -27,7 +27,7 @@ static void write_line(int flags, int again) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "write|overwrite|append|child|request|unlock");
+    start(&argc, &argv, 1, "write|overwrite|rewrite|header|append|child|request|unlock");
     if (!strcmp(argv[1], "request")) {
         mkdir("queue", 0755);
         gate();
@@ -37,6 +37,15 @@ int main(int argc, char **argv) {
         REQUIRE(flock(lock, LOCK_EX) == 0, "the file cannot be locked");
         gate();
         flock(lock, LOCK_UN);
+    } else if (!strcmp(argv[1], "rewrite")) {
+        int log = creat("log", 0644);
+        REQUIRE(write(log, "line\n", 5) == 5 && close(log) == 0, "the log cannot be written");
+        write_line(0, 1);
+    } else if (!strcmp(argv[1], "header")) {
+        int log = creat("log", 0644);
+        gate();
+        REQUIRE(write(log, "1\n", 2) == 2 && write(log, "line\n", 5) == 5, "the log cannot be written");
+        REQUIRE(pwrite(log, "2", 1, 0) == 1 && close(log) == 0, "the log cannot be written over");
     } else if (strcmp(argv[1], "child")) {
         write_line(strcmp(argv[1], "append") ? 0 : O_APPEND, !strcmp(argv[1], "overwrite"));
     } else if (fork() == 0) {

@@ -183,7 +183,11 @@ impl Session<'_> {
     pub(super) fn watch_remade(&mut self, fd: RawFd, span: Range<u64>, since: Tick) {
         let file = &self.outside.files.table[fd];
         // The clients of a file server need not report their reads, and a mapping reports only that it was made.
-        let shows_reads = file.found.at.host.is_some() && !super::scratch::is_mapped_anywhere(file.inode);
+        // Nor does a file system that can share blocks between files count such a copy as a read.
+        let cannot_share = |kind| [libc::EXT4_SUPER_MAGIC, libc::TMPFS_MAGIC].contains(&kind);
+        let shows_reads = file.found.at.host.is_some()
+            && rustix::fs::fstatfs(borrow(fd)).is_ok_and(|it| cannot_share(it.f_type))
+            && !super::scratch::is_mapped_anywhere(file.inode);
         let (at, read) = (file.found.at.clone(), last_read(fd).filter(|it| shows_reads && it.tv_nsec != 0));
         read.inspect(|_| sleep(JIFFY));
         let watched = Watched { at, span, since, cut: self.recorder.cut(), later: Written::default(), read };
@@ -209,17 +213,30 @@ impl Session<'_> {
         }
         let list = self.in_job_directory(read_list);
         let (mut settled, mut suspects) = (0, Vec::new());
-        for note in self.outside.files.remade.notes.iter().rev() {
+        let (notes, mut lates) = (&self.outside.files.remade.notes, Vec::new());
+        for note in notes.iter().rev() {
             match note {
                 Note::Settled(len) => settled = settled.max(*len),
-                Note::Remade(maker, own, name) => {
+                Note::Remade(maker, own, _) => {
                     let news = list.get(maker.known.max(settled)..).unwrap_or_default();
                     for (by, claims) in frames::<(u32, Vec<Claim>)>(&mut news.to_vec()) {
                         let meets =
                             |late: &Claim| by < maker.incarnation && own.iter().any(|it| it.overlaps(late));
-                        suspects
-                            .extend(claims.into_iter().filter(meets).map(|late| (by, late, name.clone())));
+                        lates.extend(claims.into_iter().filter(meets).map(|late| (by, late)));
                     }
+                }
+            }
+        }
+        // Whatever else was missing may have waited in the same machine's cache, and landed with the late call.
+        for (by, late) in &lates {
+            for note in notes {
+                let Note::Remade(maker, own, name) = note else { continue };
+                for mut claim in own.iter().filter(|_| *by < maker.incarnation).cloned() {
+                    if claim.overlaps(late) {
+                        claim.range =
+                            claim.range.start.min(late.range.start)..claim.range.end.max(late.range.end);
+                    }
+                    suspects.push((*by, claim, name.clone()));
                 }
             }
         }
