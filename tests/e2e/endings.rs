@@ -193,8 +193,15 @@ fn nor_does_one_that_the_program_has_taken_without_a_handler() {
 }
 
 #[test]
+fn nor_does_one_that_a_wrapper_has_passed_on() {
+    let (job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", "flag 0 0").through("forwarding.sh"));
+    assert!(rank.parent().and_then(Process::find).unwrap().signal(Signal::TERM));
+    job.assert_halts(&["rank 2 had been sent SIGTERM"]);
+}
+
+#[test]
 fn the_systems_sigterm_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own() {
-    for how in ["flag 0 0", "take 0 0"] {
+    for how in ["flag 0 0", "take 0 0", "peek 0 0"] {
         let (mut job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", how));
         job.expect_restart_of(&[2]);
         succeed(Command::new(Program::new("as_init.c", "").path).arg(rank.pid.to_string()));
@@ -223,9 +230,11 @@ fn a_program_that_sends_itself_sigterm_keeps_its_code_and_can_be_resumed_if_it_a
     job.resume("").tell("quit").end_leg(0);
     assert_eq!(job.command("resume --check job").0, 0);
     drop(job);
-    let mut job = Job::run("-n 5 --machines 5", &Program::new("shutdown.c", "take 0 0"));
-    job.tell("quit");
-    job.finish();
+    for how in ["take 0 0", "peek 0 0"] {
+        let mut job = Job::run("-n 5 --machines 5", &Program::new("shutdown.c", how));
+        job.tell("quit");
+        job.finish();
+    }
 }
 
 #[test]

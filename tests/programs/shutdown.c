@@ -9,7 +9,7 @@
  *   shutdown read CODE LAST         likewise from a `signalfd`
  *   shutdown peek CODE LAST         likewise, but it only sees it by `sigpending`
  *
- * Rank 2 sends the signal to itself when it is told "quit".
+ * Rank 2 sends the signal to itself when it is told "quit". It has sent one before, to a process that does not exist.
  */
 #include "testing.h"
 
@@ -41,6 +41,7 @@ int main(int argc, char **argv) {
     signal(SIGTERM, leave);
     sigprocmask(SIG_BLOCK, &term, NULL);
     int queue = reads ? signalfd(-1, &term, SFD_NONBLOCK) : -1;
+    if (rank == 2) kill(INT32_MAX, SIGTERM);
     /* A test signals a rank as soon as rank 0 is ready. */
     MPI_Barrier(MPI_COMM_WORLD);
     int is_cut_short = 0;
@@ -58,7 +59,7 @@ int main(int argc, char **argv) {
         is_cut_short = flag;
         if (sets_flag) MPI_Allreduce(MPI_IN_PLACE, &is_cut_short, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     }
-    sigprocmask(SIG_UNBLOCK, &term, NULL);
+    if (!peeks) sigprocmask(SIG_UNBLOCK, &term, NULL);
     printf("rank %d %s\n", rank, is_cut_short ? "cut short" : "done");
     MPI_Finalize();
     return rank == 2 ? atoi(argv[3]) : 0;

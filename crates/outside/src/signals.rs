@@ -18,7 +18,10 @@ use crate::syscall::{Returned, Syscall};
 use crate::{children, script, threads};
 use libc::*;
 use regrow_shm::Board;
+use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
+use std::ffi::CStr;
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 /// These say that the rank has crashed, whoever sends them. The last two are the C library's.
@@ -70,7 +73,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     // SAFETY: the kernel has filled it.
     let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
     match sender {
-        Some(sender) if signal == SIGTERM => admit_termination(Some(sender)),
+        Some(sender) if signal == SIGTERM => admit_termination(sender),
         _ if !DUMPING.contains(&signal) => mark(signal, sender),
         _ => {}
     }
@@ -144,35 +147,67 @@ pub fn carry_termination() {
     }
 }
 
-/// Returns if the program may act on this `SIGTERM`. The sender of one that is only seen to be pending is not known.
-fn admit_termination(sender: Option<Sender>) {
+/// Returns if the program may act on this `SIGTERM`.
+fn admit_termination((pid, user): Sender) {
     let Some(board) = Board::inherited().filter(|_| threads::is_rank() || script::is_watched()) else {
         return;
     };
-    let call = |number, [a, b, c, d]: [usize; 4]| Syscall { number, args: [a, b, c, d, 0, 0] }.execute();
-    let group_of = |pid: pid_t| call(SYS_getpgid, [pid as usize, 0, 0, 0]);
+    let group_of = |pid: pid_t| execute(SYS_getpgid, [pid as usize, 0, 0, 0]);
     // A script may end a helper of its own, and give it little time. A sender in another namespace has no id.
-    let is_from_job = match sender {
-        Some((pid, _)) => {
-            pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0))
-        }
-        None => board.terminator().is_some() || board.is_terminated(),
-    };
-    if is_from_job {
+    if pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0)) {
         return;
     }
     IS_TERMINATING.store(true, SeqCst);
     // Another signal would cut the wait short.
     without_signals(|| {
         let _ = rustix::thread::nanosleep(&SHUTDOWN);
-        if sender.is_some_and(|(pid, user)| pid <= 1 || user != rustix::process::getuid().as_raw()) {
+        if pid <= 1 || user != rustix::process::getuid().as_raw() {
             script::end_incarnation(&board);
         }
-        // A shutdown would reach a running rank too, which answers for itself.
-        if threads::is_rank() || board.rank_process().is_none() || board.has_rank_left() {
+        // A wrapper may pass the signal on as its own, or skip its last lines. A helper beside a running rank can do neither.
+        if threads::is_rank() || board.has_rank_left() || board.rank_process().is_none_or(is_descendant) {
             board.note_terminated();
         }
     });
+}
+
+fn execute(number: c_long, [a, b, c, d]: [usize; 4]) -> Returned {
+    Syscall { number, args: [a, b, c, d, 0, 0] }.execute()
+}
+
+/// Whether `pid` descends from this process. It allocates nothing, since a handler asks.
+fn is_descendant(pid: u32) -> bool {
+    let parent = |&pid: &u32| {
+        let (mut path, mut stat) = ([0; 32], [0; 128]);
+        write!(&mut path[..], "/proc/{pid}/stat").ok()?;
+        let path = CStr::from_bytes_until_nul(&path).ok()?;
+        let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
+        rustix::io::read(file, &mut stat[..]).ok()?;
+        // The state and the parent follow the name, which is in brackets and may contain anything.
+        let rest = stat.rsplit(|&byte| byte == b')').next()?;
+        str::from_utf8(rest).ok()?.split_whitespace().nth(1)?.parse().ok()
+    };
+    std::iter::successors(Some(pid), parent).any(|pid| pid == threads::real_pid() as u32)
+}
+
+/// Only taking a pending `SIGTERM` shows who has sent it, so it is taken and queued again.
+fn sender_of_pending() -> Option<Sender> {
+    // SAFETY: zeroes are a valid value.
+    let mut info: siginfo_t = unsafe { std::mem::zeroed() };
+    let (set, at_once, mut is_taken) = (1u64 << (SIGTERM - 1), Timespec::default(), false);
+    without_signals(|| {
+        let (at, signal) = (&raw mut info as usize, SIGTERM as usize);
+        is_taken =
+            execute(SYS_rt_sigtimedwait, [&raw const set as usize, at, &raw const at_once as usize, 8]) > 0;
+        // The kernel lets a thread name any sender if it names itself as the receiver.
+        let thread = rustix::thread::gettid().as_raw_nonzero().get() as usize;
+        if is_taken && info.si_code == SI_TKILL {
+            execute(SYS_rt_tgsigqueueinfo, [threads::real_pid() as usize, thread, signal, at]);
+        } else if is_taken {
+            execute(SYS_rt_sigqueueinfo, [thread, signal, at, 0]);
+        }
+    });
+    sender(&info).filter(|_| is_taken)
 }
 
 /// Notes a `SIGTERM` that this call sends, and makes the call if the program may take a signal by it without a handler.
@@ -185,8 +220,12 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
         SYS_signalfd4 => HAS_SIGNALFD.store(true, SeqCst),
         SYS_rt_sigpending if is_watched() => {
             let result = call.execute();
-            if result == 0 && has_term(0) {
-                admit_termination(None);
+            if result == 0
+                && has_term(0)
+                && Board::inherited().is_some_and(|board| !board.is_terminated())
+                && let Some(sender) = sender_of_pending()
+            {
+                admit_termination(sender);
             }
             return Some(result);
         }
@@ -197,8 +236,8 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             if result > 0 {
                 call.output(1, info);
             }
-            if result == SIGTERM.into() && sender(&info).is_some() {
-                admit_termination(sender(&info));
+            if let Some(sender) = sender(&info).filter(|_| result == SIGTERM.into()) {
+                admit_termination(sender);
             } else if result > 0 {
                 mark(result as c_int, sender(&info));
             }
@@ -209,7 +248,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             for at in (0..result.max(0) as usize).step_by(size_of::<signalfd_siginfo>()) {
                 let info: signalfd_siginfo = call.with(1, call.args[1] + at).input(1)?;
                 let sender = is_sent(info.ssi_code).then_some((info.ssi_pid as pid_t, info.ssi_uid));
-                if info.ssi_signo == SIGTERM as u32 && sender.is_some() {
+                if let Some(sender) = sender.filter(|_| info.ssi_signo == SIGTERM as u32) {
                     admit_termination(sender);
                 } else {
                     mark(info.ssi_signo as c_int, sender);
