@@ -1,7 +1,7 @@
 //! Each line that a rank prints appears exactly once, whole, and in that rank's order.
 
 use regrow_tests::{Job, Outcome, Program};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const RANKS: usize = 12;
 const LINES: usize = 3000;
@@ -98,10 +98,11 @@ fn when_a_second_console_has_a_copy_of_the_directory() {
     assert_lines(&job.finish(), 3, 200);
 }
 
+const SMALL_LOGS: &str = "-n 2 --machines 5 --log-memory 1MiB --log-spill 4MiB --checkpoint-every 1h";
+
 /// A job whose rank 0 has printed more than it has room for, with no console.
-fn torrent() -> Job {
-    let options = "-n 2 --machines 5 --log-memory 1MiB --log-spill 4MiB --checkpoint-every 1h";
-    let mut job = Job::run(options, &Program::new("torrent.c", ""));
+fn torrent(args: &str) -> Job {
+    let mut job = Job::run(SMALL_LOGS, &Program::new("torrent.c", args));
     job.wait_for_line("ready").kill_launcher();
     job.tell("go").wait_for_file("printed");
     job
@@ -114,7 +115,7 @@ fn assert_whole_torrent(stdout: &str) {
 
 #[test]
 fn a_rank_goes_on_without_a_console_when_its_log_is_full_and_can_be_restarted() {
-    let mut job = torrent();
+    let mut job = torrent("");
     job.kill_rank(0).wait_for_recovery();
     job.attach();
     assert_whole_torrent(&job.stop().stdout);
@@ -122,8 +123,45 @@ fn a_rank_goes_on_without_a_console_when_its_log_is_full_and_can_be_restarted() 
 
 #[test]
 fn what_such_a_rank_has_left_with_the_job_is_carried_into_the_next_leg() {
-    let mut job = torrent();
+    let mut job = torrent("");
     assert_eq!(job.command("stop job").0, 75);
     job.resume("").tell("stop").end_leg(0);
     assert_whole_torrent(&job.regrow("attach job"));
+}
+
+#[test]
+fn its_replay_is_compared_with_the_first_time_though_there_is_no_console() {
+    let mut job = torrent("unrepeatable");
+    job.kill_rank(0);
+    job.wait("the job to halt", |job| {
+        job.regrow("status job --json").contains(r#""state":"halted""#).then_some(())
+    });
+    job.attach();
+    job.assert_halts(&["what it printed differs from the first time"]);
+}
+
+/// Rank 0 has had time to print more than it has room for, with no console, on a machine that has a copy of the job directory.
+fn torrent_from_a_copy() -> Job {
+    let mut job = Job::init(SMALL_LOGS, &Program::new("torrent.c", ""));
+    job.start_node_from_copy("m0").tell("go");
+    (1..5).for_each(|number| _ = job.start_node(&format!("m{number}"), ""));
+    job.wait_until("the job to run", |status| status.state == "running");
+    let end = Instant::now() + Duration::from_secs(10);
+    job.wait("all to be printed", |job| (job.path("printed").exists() || Instant::now() > end).then_some(()));
+    job
+}
+
+#[test]
+fn output_is_not_given_up_to_a_copy_of_the_job_directory() {
+    let mut job = torrent_from_a_copy();
+    job.attach();
+    assert_whole_torrent(&job.stop().stdout);
+}
+
+/// A known issue. What it left in its copy would be lost with the machine, and no console would find it.
+#[test]
+#[should_panic(expected = "the rank waits for a console")]
+fn a_rank_goes_on_without_a_console_with_a_copy_of_the_job_directory_too() {
+    let has_printed = torrent_from_a_copy().path("printed").exists();
+    assert!(has_printed, "the rank waits for a console");
 }

@@ -5,9 +5,9 @@ use regrow_control::{Event, What};
 use regrow_transport::{Credentials, Key};
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -258,10 +258,25 @@ impl JobDir {
         let directory = self.leg_path.join(STARTED);
         files::private_directory(&directory)
             .and_then(|()| File::create_new(directory.join(name)))
-            .and_then(|mark| mark.sync_all())
+            .and_then(|mut mark| {
+                // Only `is_shared_by` needs this, and a full disk must not cost a founder its place.
+                let _ =
+                    mark.metadata().and_then(|status| mark.write_all(status.ino().to_string().as_bytes()));
+                mark.sync_all()
+            })
             .and_then(|()| files::sync_directory(&directory))
             .is_ok()
             && !self.is_under_way()
+    }
+
+    /// Whether a daemon other than `name` has started from this very directory. A mark holds its own inode number, which a copy of it has not.
+    pub fn is_shared_by(&self, name: &str) -> bool {
+        let directory = self.leg_path.join(STARTED);
+        let is_original = |mark: PathBuf| {
+            let number = fs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
+            fs::metadata(&mark).is_ok_and(|status| Some(status.ino()) == number)
+        };
+        files::published(&directory).any(|other| other != name && is_original(directory.join(other)))
     }
 
     /// Whether the history has the start of this leg, as of each before it.

@@ -249,3 +249,12 @@ fn no_wrong_bit_in_its_description_makes_a_job_another() {
         }
     }
 }
+
+#[test]
+fn a_copy_is_not_taken_for_a_directory_that_another_machine_shares() {
+    let (scratch, job) = job();
+    assert!(job.claim("m0") && job.is_shared_by("m1") && !job.is_shared_by("m0"));
+    let copy = scratch.path().join("copy");
+    assert!(std::process::Command::new("cp").arg("-a").args([job.path(), &copy]).status().unwrap().success());
+    assert!(!JobDir::open(&copy).unwrap().is_shared_by("m1"));
+}

@@ -7,6 +7,7 @@ use crate::clock::Clock;
 use crate::console::Console;
 use crate::cores::Cores;
 use crate::gauges::Totals;
+use crate::left_output::Sharing;
 use crate::log::{Log, Part};
 use crate::loopback::Loopback;
 use crate::member::Member;
@@ -62,6 +63,7 @@ pub struct DaemonState {
     pub console: Option<Console>,
     /// When output was last transmitted to a console.
     pub last_output: Time,
+    pub sharing: Sharing,
     pub totals: Totals,
     pub tuning: Tuning,
     pub sent: Sent,
@@ -215,7 +217,9 @@ impl SenderLogs for DaemonIo<'_> {
     }
 
     fn is_output_full(&mut self, rank: Rank) -> bool {
-        self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_output_full())
+        let is_full = self.rank_process(rank).is_some_and(|rank_process| rank_process.log.is_output_full());
+        let DaemonState { sharing, job, name, workers, clock, roster, .. } = &mut *self.state;
+        is_full && (roster.machines.len() == 1 || sharing.is_shared(job, name, workers, clock.now()))
     }
 
     fn leave_output(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> bool {

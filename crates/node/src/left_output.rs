@@ -9,6 +9,29 @@ use std::time::Duration;
 const PART: u64 = 16 << 20;
 const RETRY: Duration = Duration::from_secs(2);
 
+/// What is known of whether other machines have this job directory too. What is left in a copy is lost with its machine.
+#[derive(Default)]
+pub struct Sharing {
+    is_shared: bool,
+    looking: Option<Pending<bool>>,
+    look_at: Time,
+}
+
+impl Sharing {
+    /// False until it has been seen to be. `name` is this machine's.
+    pub fn is_shared(&mut self, job: &Job, name: &str, workers: &Workers, now: Time) -> bool {
+        if let Some(outcome) = self.looking.as_ref().and_then(Pending::poll) {
+            (self.is_shared, self.looking, self.look_at) = (outcome.unwrap_or(false), None, now + RETRY);
+        }
+        if !self.is_shared && self.looking.is_none() && now >= self.look_at {
+            let (job, name) = (job.clone(), name.to_owned());
+            let look = move |blocking: &Blocking| Ok(job.directory(blocking).is_shared_by(&name));
+            self.looking = Some(workers.run("left-output", look));
+        }
+        self.is_shared
+    }
+}
+
 /// Of one stream of one incarnation.
 #[derive(Default)]
 pub struct LeftOutput {

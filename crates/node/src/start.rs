@@ -161,6 +161,7 @@ pub fn start(
             me,
             name,
             job: Job::new(job),
+            sharing: Default::default(),
             store,
             clock,
             launcher,

@@ -90,7 +90,7 @@ pub trait SenderLogs {
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 
-    /// Whether the rank has to wait before it can print more.
+    /// Whether the rank has to wait before it can print more, and what is left with the job would outlive this machine.
     fn is_output_full(&mut self, _: Rank) -> bool {
         false
     }
