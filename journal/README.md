@@ -216,3 +216,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | nothing could take back what they had changed |
 | [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |
 | [Marks halted jobs that used to survive](bug-marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
+| [A dead mount](bug-dead-mount.md) | a look at one in a search path halted the job |

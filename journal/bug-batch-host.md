@@ -30,3 +30,4 @@ The small job must start before Slurm forgets the failed one, which is five minu
 
 `batch::requeueing::the_script_requeues_a_job_whose_batch_host_is_shut_down`, `batch::requeueing::a_job_is_requeued_if_its_batch_host_wakes_after_a_deputy_has_taken_over`
 and `batch::failures::without_its_batch_host_a_job_that_loses_its_quorum_gives_its_nodes_back_too`.
+An independent review saw the first of these, and the two tests of a paused and a killed launcher, fail with the old script.

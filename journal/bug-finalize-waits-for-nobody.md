@@ -44,3 +44,4 @@ A rank that leaves sends up to 32 more, or one to every rank if it is among the 
 `mpi::mpi_finalize_waits_for_the_others_when_some_ranks_have_exited_without_it` covers the second meeting, and the test after it a job that rank 0 has left.
 An independent review killed ranks and machines, and stopped and resumed jobs, while ranks waited in the barrier or had skipped it.
 A second review let other sets of ranks leave, in jobs of 3 to 23 ranks, and the rest always waited for each other.
+A third killed ranks and machines while those that stayed waited without rank 0, and none returned too early.

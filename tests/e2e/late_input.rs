@@ -163,3 +163,17 @@ fn a_poll_beside_it_finds_the_output_of_a_child_and_so_does_its_replay() {
     drop(pipe);
     assert_eq!(job.finish().stdout, "started\nheard\nsum 6\n");
 }
+
+/// A known issue. The daemon sees only a thread that is held in a read of the pipe.
+#[test]
+#[should_panic(expected = "rank 0 waits for ever")]
+fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
+    let (mut job, pipe) =
+        Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "awaits"));
+    job.wait_for_line("started");
+    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let has_ended = job.has_ended();
+    drop((job, pipe));
+    assert!(has_ended, "rank 0 waits for ever");
+}

@@ -5,12 +5,14 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/filter.h>
+#include <linux/magic.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <stddef.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 
 #define DO(call) REQUIRE((call) >= 0, "%s: %s", #call, strerror(errno))
@@ -60,9 +62,26 @@ static int look(const char *what) {
     return pass("outage");
 }
 
+/* Looks for a file many times. On a machine where `server` is a mount, that fails for good, after one answer if it `has_lived`. */
+static int look_in_vain(int has_lived) {
+    struct stat status;
+    struct statfs system = {0};
+    DO(dup2(open(".", O_RDONLY), FILE_NUMBER));
+    if (has_lived) access("server/file", F_OK);
+    long result = SYS_statfs;
+    __asm__ volatile("syscall" : "+a"(result) : "D"("server"), "S"(&system) : "rcx", "r11", "memory");
+    if (system.f_type == RAMFS_MAGIC) begin_outage(SYS_newfstatat, 0), failures = 1 << 30;
+    for (int look = 0; look < 100; look++) {
+        REQUIRE(fstatat(FILE_NUMBER, "server/file", &status, 0), "it has found a file");
+        REQUIRE(errno == (has_lived ? ENOENT : EBADFD), "it got: %s", strerror(errno));
+    }
+    return pass("outage");
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying");
     const char *what = argv[1];
+    if (!strcmp(what, "dead") || !strcmp(what, "dying")) return look_in_vain(!strcmp(what, "dying"));
     char seen[16] = "";
     int file = open("server/file", O_RDWR | O_CREAT | (strcmp(what, "append") ? 0 : O_APPEND), 0666);
     DO(dup2(file, FILE_NUMBER) | close(file));

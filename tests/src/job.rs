@@ -250,7 +250,8 @@ impl Job {
         }
     }
 
-    pub(crate) fn give_cores_back(&mut self) {
+    /// For a job that mostly waits.
+    pub fn give_cores_back(&mut self) {
         self._cores = Reservation::wait_for(0);
     }
 

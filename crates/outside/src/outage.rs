@@ -16,6 +16,12 @@ pub fn patiently<T>(attempt: impl FnMut(Duration) -> Result<T>) -> Result<T> {
     regrow_undo::outage::wait_out(|&errno| is_outage(errno) || errno == Errno::AGAIN, attempt)
 }
 
+/// For a call that changes nothing. A signal may end the opening of a named pipe.
+pub(crate) fn outage_of(result: Returned) -> Option<Errno> {
+    let errno = (result < 0).then(|| Errno::from_raw_os_error(-result as i32));
+    errno.filter(|&errno| is_outage(errno) && errno != Errno::INTR)
+}
+
 impl Session<'_> {
     /// The same, with a warning if it takes long. `doing` follows "cannot".
     pub(crate) fn patiently<T>(
@@ -45,18 +51,13 @@ impl Session<'_> {
 
     /// The same for a call of the program's that changes nothing. Programs take any error of such a call to mean that there is no file.
     pub(crate) fn look_for_program(&mut self, mut call: impl FnMut() -> Returned) -> Returned {
-        // A signal may end the opening of a named pipe.
-        let outage = |result: Returned| {
-            let errno = (result < 0).then(|| Errno::from_raw_os_error(-result as i32));
-            errno.filter(|&errno| is_outage(errno) && errno != Errno::INTR)
-        };
         let result = call();
-        if outage(result).is_none() {
+        if outage_of(result).is_none() {
             return result;
         }
         self.wait_out("look at a file", |_| {
             let result = call();
-            outage(result).map_or(Ok(result), Err)
+            outage_of(result).map_or(Ok(result), Err)
         })
     }
 

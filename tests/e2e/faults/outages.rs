@@ -33,6 +33,28 @@ fn so_do_a_stat_and_an_open_that_changes_nothing() {
 }
 
 #[test]
+fn a_mount_that_has_never_answered_gives_the_program_its_error() {
+    let outcome = with_outage_in("dead").finish();
+    outcome.assert_passed();
+    assert!(outcome.stderr.contains("has never had an answer from"), "{}", outcome.stderr);
+}
+
+/// A known issue. A rank cannot tell its own mount from the server. This waits for five minutes.
+#[test]
+#[should_panic(expected = "one machine's mount has halted the job")]
+fn a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good() {
+    let mut cluster = Cluster::init("-n 1 --machines 3 --spares 1 -k 2", &Program::new("outage.c", "dying"));
+    cluster.boot_after("m0", "mkdir server && mount -t ramfs server server").boot_all().give_cores_back();
+    cluster.wait("the job to end", |job| job.has_ended().then_some(()));
+    let stderr = std::fs::read_to_string(cluster.path("console.err")).unwrap();
+    drop(cluster);
+    assert!(
+        !stderr.contains("it could not look at a file for 300 s"),
+        "one machine's mount has halted the job"
+    );
+}
+
+#[test]
 fn a_failed_write_to_a_scratch_file_halts_the_job() {
     let stderr = with_outage_in("write-scratch").finish_with(70).stderr;
     assert!(stderr.contains("server/file could not be stored"), "{stderr}");

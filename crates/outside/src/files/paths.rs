@@ -52,7 +52,7 @@ fn components(path: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// Whether `path` is one of `places`, or lies in one, however it is spelt.
-fn is_within(path: &[u8], places: &[&[u8]]) -> bool {
+pub(super) fn is_within(path: &[u8], places: &[&[u8]]) -> bool {
     let is_in = |place: &&[u8]| {
         let mut parts = components(path);
         components(place).all(|part| parts.next() == Some(part))

@@ -58,7 +58,7 @@ impl Session<'_> {
             }
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
-        let mut answer = vec![0; room];
+        let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
         let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
             session.require_all(asked);
             let mut make = || {
@@ -71,9 +71,11 @@ impl Session<'_> {
                 answer[..given.len()].copy_from_slice(given);
                 result
             };
-            let is_of_file =
-                crate::route::place_of(call).is_some() || matches!(call.number, SYS_fstat | SYS_getdents64);
-            let result = if is_of_file { session.look_for_program(make) } else { make() };
+            let result = match place {
+                Some(place) => session.look_by_path(call, place, make),
+                None if matches!(call.number, SYS_fstat | SYS_getdents64) => session.look_for_program(make),
+                None => make(),
+            };
             let len = match filled {
                 _ if result < 0 => 0,
                 Filled::Whole(..) => room,
@@ -82,6 +84,7 @@ impl Session<'_> {
             session.disguise_inode(call.number, &mut answer[..len]);
             ((result, len), len)
         });
+        place.into_iter().for_each(|place| self.note_look(call, place, result));
         // SAFETY: the kernel would have filled this much of the buffer.
         let given = unsafe { buffer(call.args[argument], len) };
         given.copy_from_slice(&answer[..given.len()]);
