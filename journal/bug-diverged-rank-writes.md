@@ -10,14 +10,17 @@ A rank printed a value that is not recorded. Its successor had another value, an
 
 A print is not a numbered call. The receipts say what was printed, but not where among the rank's calls, so nothing shows that a successor has passed that place.
 
-## What was considered
+## What was tried
 
 The successor's sends and changes could be held until it has printed all that its predecessor did. But a predecessor may have flushed its buffer as it died, and then a
 sound successor sends and writes for days before it prints those bytes. The daemon sees the same in both cases, so that rule would hang the job of
 `a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_line`. Two restarted ranks could also each need the other's message to get as far as their prints.
 No such rule was built.
 
-What is left to try is a receipt for each print that the main thread makes outside a signal handler.
+A receipt for each print to stdout was built, for a rank that has one thread and has handled no signal. The test then passed. But a program that flushes its output
+when `rdtsc` says so prints the same bytes at other places in replay. It survives a failure now, and halted with those receipts. Nothing in the rank's calls tells it from one that has
+diverged, and the same holds for flushes by other threads and by handlers, which had to be left out. Each print would also make the next send wait for the loggers.
+So the change was undone: it halts a job that would have been right, to spare one that halts anyway a file that `regrow resume` takes back.
 
 ## Test
 

@@ -23,7 +23,7 @@ On an alternate stack the mark is written from a stack of Regrow's.
 A second thread counts its datagrams in its memory, and writes the count to the job directory before each. A successor leaves out those that are counted there. The order of several threads
 is not the same in replay, so a third thread still leaves a mark. A port that the kernel has chosen counts as none.
 
-A handler that runs after a child of `vfork` first has the variables compared. One that runs just before the child is made is still taken for it, which can only halt the job.
+A handler that runs after a child of `vfork` first has the variables compared. One that runs just before the child is made is still taken for it, which can only halt the job. That is still open. To take the digest again after each handler would never end under a fast timer, and to leave it out would forget a store.
 
 ## Cost
 
@@ -34,3 +34,4 @@ A handler that runs after a child of `vfork` first has the variables compared. O
 In `unrecorded`: `the_signals_of_a_pause_or_a_terminal_do_not_halt_a_replay`, `a_hangup_or_an_interrupt_leaves_a_daemon_that_gets_it_too_the_time_to_end_the_rank`,
 `a_signal_is_handled_and_marked_on_a_small_alternate_stack`, `the_datagrams_of_one_other_thread_are_sent_once`, `a_rank_that_has_sent_a_datagram_from_any_port_is_replayed` and
 `a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork`.
+`nor_is_that_of_a_handler_which_runs_just_before_the_child` is expected to fail.

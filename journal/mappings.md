@@ -16,8 +16,9 @@ another rank could answer its last message with a change that the successor then
 
 A program that races with the writer may see a change sooner than replay does. Replay then either says something else, which halts the job, or is a run that
 could have happened. One that spins on the mapping with no call at all never sees the change in replay, and hangs, as it did before.
-A timer cannot end that: it cannot tell a spin from a long computation that must still see the old bytes. What is left to try is a look before each send as well, whose changes replay
-would show from the end of the call before.
+A timer cannot end that: it cannot tell a spin from a long computation that must still see the old bytes. A look before each send as well was built, whose changes replay
+showed from the end of the call before. That ended the hang in the test. But a program that reads a flag at the start of each step, computes and then sends, has the same receipts if the flag changes
+while it computes. Its replay saw the change a step too early and halted, where it survives now. So the change was undone. It would not have helped a rank that is killed while it spins, either.
 
 The price is a wait for the loggers in each step of a rank that has such a mapping. It has not been measured on a quiet computer. A write-protected file is not followed, and costs nothing.
 A file's time spares the comparison only until the first change, because a write sets the time before it copies the bytes.

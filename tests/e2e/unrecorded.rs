@@ -240,6 +240,15 @@ fn a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork() {
     job.stop();
 }
 
+/// A known issue. The handler stores after the digest of the variables has been taken, and before the child is made.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn nor_is_that_of_a_handler_which_runs_just_before_the_child() {
+    let mut job = loose_end("launch-beside-a-timer");
+    job.wait_for_file("ready").kill_rank(0);
+    job.stop();
+}
+
 fn received(server: &UnixDatagram) -> String {
     let mut byte = [0];
     std::iter::from_fn(|| server.recv(&mut byte).ok().map(|_| char::from(byte[0]))).collect()

@@ -12,6 +12,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -55,6 +56,10 @@ static volatile int was_told;
 
 static void tell(int signal) {
     was_told = 1;
+}
+
+static void count_tick(int signal) {
+    was_told++;
 }
 
 /* Says when it has been told. Once there is a file called `stop` it says the same anyway, so that any replay agrees. */
@@ -254,6 +259,12 @@ int main(int argc, char **argv) {
         sigaction(SIGVTALRM, &(struct sigaction){.sa_handler = tell, .sa_flags = SA_ONSTACK}, NULL);
         for (int *number = (int[]){SIGHUP, SIGINT, SIGTSTP, SIGCONT, SIGWINCH, 0}; *number; number++) signal(*number, tell);
         report_signal();
+    } else if (is("launch-beside-a-timer")) {
+        /* To read this heap takes many ticks. */
+        sbrk(200 << 20), signal(SIGALRM, count_tick), setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+        if (vfork() == 0) _exit(execlp("true", "true", NULL));
+        setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), wait(NULL);
+        gate();
     } else if (is("launch-beside-a-handler")) {
         /* The child ends a sibling, whose `SIGCHLD` then waits until the child has gone. */
         int sibling = fork();
