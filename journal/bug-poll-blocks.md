@@ -12,18 +12,19 @@ says that it was in vain, and a source that is itself in replay cannot say so.
 
 ## Fix
 
-A poll that missed the last time, or has never been made, is not forecast, so a successor breaks new ground there. A resumed rank
+No poll is forecast any more, so a successor breaks new ground at the first that has no receipt. A resumed rank
 [starts on new ground](bug-clock-stands-still.md), where it neither follows forecasts nor keeps others waiting for an answer.
 
-A poll that succeeded the last time is still forecast. If the rank and its source are both restarted, it waits until
-the source's replay has sent the message or ended. Nothing else can show that the predecessor's did not succeed. The only other remedy is to forecast no poll, which was not built.
+At first only polls that had missed the last time, or had never been made, were left out. Any other still waited until its source's replay had sent the message or ended,
+since nothing else can show that the predecessor's did not succeed.
 
 ## Cost
 
-Such a poll makes a receipt when it succeeds, and no longer a correction each time that it misses. Each poll searches a list of up to 64, and a loop of more different polls than that is not forecast. Neither was measured.
+Each poll that succeeds makes a receipt, which holds the next send. Before [loops of polls](forecasts.md#loops-of-polls) were forecast, a step of `testall` took 516 us against 155 to 354,
+and one of `testany` or `testsome` some five times as long. That is to be expected again, and was not measured anew. The receipt for a forecast poll that missed is gone.
 
 ## Test
 
 `a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart`, in `crates/protocol/tests/engine`.
 An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which now passes.
-`nor_does_a_poll_that_succeeded_the_last_time` is expected to fail.
+So does `nor_does_a_poll_that_succeeded_the_last_time`. That test had restarted the rank from its beginning, where the first poll has to succeed again, and now restores the checkpoint. The tests of polls that hold out went with that code.

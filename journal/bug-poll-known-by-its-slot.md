@@ -11,11 +11,11 @@ The two runs then numbered their choices differently.
 
 ## Fix
 
-Each request also has a name, which is given and taken back only in the program's own calls (`protocol/src/rank/requests.rs`). Polls are known by that.
+At first each request was given a name that only the program's own calls decided. Now [no poll is forecast](bug-poll-blocks.md), so none has to be known again.
 
 ## Cost
 
-A few instructions for each request, which were not measured.
+That of the other fix.
 
 ## Test
 

@@ -59,7 +59,7 @@ that have the option. The engine can still do without forecasts: with protection
 | a receive that names its source | that it gets a message from there, for up to 8,192 receives. [MPI's rule](#a-rule-in-place-of-a-list) says which | a `Delivery` receipt |
 | wildcard receives whose sources repeat | a cycle of sources, for as many | the same |
 | `Waitany`, `Waitsome` | the first request, or all of them. The rank [waits a while](#how-long-to-hold-out) for that | a `Decided` receipt |
-| a test that does not follow a miss | [that it succeeds](#loops-of-polls), as the wait of its kind would | the same |
+| a test that does not follow a miss | [that it succeeds](#loops-of-polls), until that was removed | the same |
 | a probe that names its source | the message that a receive would get | the same |
 | `MPI_Wtime` | the intervals of a few steps ago, [since removed](forecast-clock.md) | the same |
 
@@ -142,6 +142,8 @@ Nearly every step then had a miss, and it was slower in seven turns of seven, by
 where daemons have cores of their own the result may differ. It is in commit 3bd8f5c, as `crates/rank/src/hold_out.rs`.
 
 ## Loops of polls
+
+**This has [been removed](bug-poll-blocks.md),** since it made polls wait in replay.
 
 A loop of `MPI_Test` or its like made a receipt for its success, which held the next send. Now the first poll of a loop is a choice like
 `Waitany`, forecast to succeed. If it misses, that gets a receipt of its own, and the rest of the loop is recorded as before. Forecasting every poll

@@ -23,7 +23,7 @@ fn traffic_that_never_repeats_is_retraced_by_its_rule() {
 }
 
 #[test]
-fn polls_that_were_foreseen_succeed_again_and_those_that_missed_miss_again() {
+fn polls_that_succeeded_succeed_again_and_those_that_missed_miss_again() {
     lose_neighbours_and_make_a_zombie("polled.c");
 }
 

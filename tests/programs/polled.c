@@ -1,7 +1,7 @@
-/* A ring that completes its receives by loops of polls, which are forecast to succeed at once.
+/* A ring that completes its receives by loops of polls.
  *
  * How often each poll missed, and the order of completion, go into the rank's `history`, and that into every message.
- * Now and then a rank is very late, so that its neighbours' polls hold out in vain.
+ * Now and then a rank is very late, so that its neighbours' polls miss many times.
  *
  * It goes on until there is a file named `enough`.
  */

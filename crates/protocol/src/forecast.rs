@@ -27,8 +27,8 @@ pub enum Outcomes {
     /// Wildcard receives get messages from these sources, round and round. The cycle began `lead` of them before
     /// the first. A source that is no rank of the job forecasts nothing.
     Wildcards { count: u32, lead: u32, cycle: Vec<Rank> },
-    /// A wait or test for any of several receives returns the first, and one for some or all of them returns all.
-    /// A probe that names its source finds the message that a receive would get. A poll that follows a miss is no choice.
+    /// A wait for any of several receives returns the first, and one for some of them returns all.
+    /// A probe that names its source finds the message that a receive would get. A poll is no choice.
     Choices { count: u32 },
 }
 

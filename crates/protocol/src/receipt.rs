@@ -108,8 +108,6 @@ pub enum Outcome {
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// A poll that was forecast to succeed found nothing. [`Receipt::Missed`] does not cover such a poll.
-    Nothing,
 }
 
 impl Receipt {

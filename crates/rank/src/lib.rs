@@ -15,7 +15,6 @@ mod leaving;
 mod link;
 mod lost_link;
 mod owner_lock;
-mod poll_patience;
 mod recorder;
 mod runtime;
 mod stack;

@@ -5,10 +5,8 @@ use crate::guest;
 use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
-use crate::poll_patience::PollPatience;
 use crate::recorder::Recorder;
 use regrow_outside::{Caller, Entrance, Outside, Patience, Session};
-use regrow_protocol::lateness::Awaited;
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::Record;
@@ -68,7 +66,6 @@ pub struct Runtime {
     progress: u64,
     misses_in_a_row: u32,
     hold_out: HoldOut,
-    poll_patience: PollPatience,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -165,7 +162,6 @@ impl Runtime {
             progress: 0,
             misses_in_a_row: 0,
             hold_out: HoldOut::default(),
-            poll_patience: PollPatience::default(),
             pid: 0,
         };
         runtime.begin_incarnation();
@@ -265,20 +261,16 @@ impl Runtime {
     }
 
     pub fn ask(&mut self, query: Query) -> Answer {
-        let is_first = query.blocking || !self.engine.is_polling();
-        if !query.blocking {
-            self.poll_patience.begin_poll();
-        }
         if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
             daemon.ship();
             daemon.read_sockets();
         }
-        let is_choice = is_first && query.probe.is_none();
+        let is_choice = query.blocking && query.probe.is_none();
         if is_choice {
             self.hold_out.begin_choice(query.requests.len(), self.engine.has_requests_left());
         }
         let answer = self.call(|engine, link| engine.poll_query(link, query));
-        if query.probe.is_none() && answer != Answer::Missed {
+        if is_choice {
             self.hold_out.end_choice(if let Answer::Several(given) = &answer { given.len() } else { 1 });
         }
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
@@ -287,13 +279,6 @@ impl Runtime {
         if self.misses_in_a_row > EAGER_POLLS {
             // What it polls for has to come through a daemon, which may need this core.
             rustix::thread::sched_yield();
-        }
-        if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
-            let is_in_loop = self.engine.is_polling();
-            if !is_in_loop && self.poll_patience.take_verdict() {
-                self.engine.note_work_between_polls();
-            }
-            self.poll_patience.end_poll(is_in_loop, self.engine.polls_only_to_wait(), daemon.cost_of_hold());
         }
         answer
     }
@@ -375,15 +360,8 @@ impl Runtime {
 
     fn hold_out(&mut self) {
         let Some(daemon) = self.link.daemon() else { return self.engine.stop_holding_out() };
-        if self.engine.would_miss() {
-            let deadline = self.poll_patience.deadline(daemon.cost_of_hold());
-            if !daemon.hold_out(Awaited::Message, deadline, self.checkpointer.not_before) {
-                self.engine.stop_holding_out();
-            }
-            return;
-        }
         let Range { start, end } = self.hold_out.span(daemon.cost_of_hold(), self.engine.patience());
-        if !daemon.hold_out(Awaited::Choice, end, self.checkpointer.not_before) {
+        if !daemon.hold_out(end, self.checkpointer.not_before) {
             // The rest of the wait was earned by a program that has been waiting for all its requests anyway.
             daemon.note_held_out_in_vain(daemon.cost_of_hold().min(end - start));
             self.engine.stop_holding_out();
@@ -437,7 +415,7 @@ impl Runtime {
         self.session(|session| session.after_capture(is_restored));
         if is_restored {
             // Its times are another machine's.
-            (self.hold_out, self.poll_patience) = Default::default();
+            self.hold_out = HoldOut::default();
             self.begin_incarnation();
             self.session(|session| session.lose_script());
             self.join();

@@ -341,10 +341,10 @@ impl RankEnd {
     }
 
     /// Holds out for a forecast outcome: waits for mail or for a capture, and says whether either has come by `deadline`.
-    pub fn hold_out(&mut self, awaited: Awaited, deadline: Duration, capture_from: Duration) -> bool {
+    pub fn hold_out(&mut self, deadline: Duration, capture_from: Duration) -> bool {
         let is_ready =
             |end: &mut RankEnd| end.has_mail() || end.is_capture_wanted() && crate::clock() >= capture_from;
-        crate::clock() < deadline && self.wait_at_most(deadline, awaited, is_ready)
+        crate::clock() < deadline && self.wait_at_most(deadline, Awaited::Choice, is_ready)
     }
 
     pub fn waited_for_messages(&self) -> Duration {

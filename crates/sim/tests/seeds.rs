@@ -95,8 +95,6 @@ fn every_promise_holds_whatever_is_forecast() {
         "corrected choices",
         "choices that held out in vain",
         "foreseen probes",
-        "corrected polls",
-        "polls that held out in vain",
         "captures while following forecasts",
         "crashes while replaying",
         "payloads shipped by zombies",

@@ -43,40 +43,27 @@ pub enum State<B> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Slot<B> {
     state: State<B>,
-    /// `None` once the request is forgotten.
-    name: Option<u32>,
+    forgotten: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Requests<B> {
     slots: Vec<Slot<B>>,
     vacant: Vec<Request>,
-    free_names: Vec<u32>,
-    names: u32,
 }
 
 impl<B> Requests<B> {
     pub fn new() -> Self {
-        Requests { slots: Vec::new(), vacant: Vec::new(), free_names: Vec::new(), names: 0 }
+        Requests { slots: Vec::new(), vacant: Vec::new() }
     }
 
     pub fn insert(&mut self, state: State<B>) -> Request {
         let request = self.vacant.pop().unwrap_or_else(|| {
-            self.slots.push(Slot { state: State::Vacant, name: None });
+            self.slots.push(Slot { state: State::Vacant, forgotten: false });
             Request(self.slots.len() as u32 - 1)
         });
-        let name = self.free_names.pop().unwrap_or_else(|| {
-            self.names += 1;
-            self.names
-        });
-        *self.slot(request) = Slot { state, name: Some(name) };
+        *self.slot(request) = Slot { state, forgotten: false };
         request
-    }
-
-    /// Tells it from the program's other requests, and is the same in replay. Its own number may not be, since timing
-    /// decides when a forgotten request leaves its slot.
-    pub fn name(&self, request: Request) -> Option<u32> {
-        self.slots[request.0 as usize].name
     }
 
     pub fn get(&self, request: Request) -> &State<B> {
@@ -161,7 +148,7 @@ impl<B> Requests<B> {
         place: Option<(Rank, u64)>,
     ) {
         *self.get_mut(request) = State::Complete { status, buffer, place };
-        if self.name(request).is_none() {
+        if self.slot(request).forgotten {
             self.collect(request);
         }
     }
@@ -173,18 +160,12 @@ impl<B> Requests<B> {
         }
         let State::Complete { status, buffer, .. } = self.take(request) else { unreachable!() };
         self.vacant.push(request);
-        self.free_name(request);
         Some((status, buffer))
     }
 
     pub fn forget(&mut self, request: Request) {
-        self.free_name(request);
+        self.slot(request).forgotten = true;
         self.collect(request);
-    }
-
-    fn free_name(&mut self, request: Request) {
-        let name = self.slot(request).name.take();
-        self.free_names.extend(name);
     }
 
     fn slot(&mut self, request: Request) -> &mut Slot<B> {

@@ -194,52 +194,19 @@ fn a_message_that_overtakes_very_many_gets_a_receipt() {
     }
 }
 
-/// One step of a program that tests until its message has come. Says whether its first poll held out.
-fn tests_until_complete(rank: &mut Solo, between_polls: impl Fn(&mut Solo)) -> bool {
-    let requests = [rank.post(from(1))];
-    let has_held_out = rank.ask(test_any(&requests)) == Err(Stall::Pending);
-    if !has_held_out {
-        between_polls(rank);
+#[test]
+fn a_program_that_only_tests_is_never_kept_waiting_and_its_replay_misses_as_often() {
+    let mut first = used_to_choosing();
+    for _ in 0..100 {
+        let requests = [first.post(from(1))];
+        assert_eq!(first.ask(test_any(&requests)), Ok(Answer::Missed));
+        first.hear_from([1]);
+        assert_eq!(first.ask(test_any(&requests)), Ok(Answer::One(0)));
+        first.wait(requests[0]).unwrap();
+        first.send(1);
     }
-    rank.hear_from([1]);
-    assert_eq!(rank.ask(test_any(&requests)), Ok(Answer::One(0)));
-    rank.wait(requests[0]).unwrap();
-    rank.send(1);
-    has_held_out
-}
-
-fn used_to_spinning() -> Solo {
-    let mut rank = Solo::new(Timing::Ahead);
-    (0..20).for_each(|_| _ = tests_until_complete(&mut rank, |_| {}));
-    rank
-}
-
-#[test]
-fn a_loop_that_only_tests_needs_no_receipts() {
-    let mut rank = used_to_spinning();
-    rank.link.reports.clear();
-    assert!((0..100).all(|_| tests_until_complete(&mut rank, |_| {})));
-    assert_eq!(rank.receipts().filter(|it| it.holds_sends()).count(), 0);
-}
-
-#[test]
-fn a_program_that_does_anything_between_its_polls_is_never_kept_waiting() {
-    let probes = |rank: &mut Solo| _ = rank.ask(probe(from(2))).unwrap();
-    let works: [fn(&mut Solo); 3] =
-        [|rank| rank.send(2), |rank| rank.engine.note_work_between_polls(), probes];
-    for work in works {
-        let mut rank = Solo::new(Timing::Ahead);
-        assert!((0..100).all(|_| !tests_until_complete(&mut rank, work)));
-    }
-}
-
-#[test]
-fn a_poll_that_held_out_in_vain_misses_and_does_so_in_replay_too() {
-    let mut first = used_to_spinning();
     let checkpoint = first.checkpoint();
     let requests = [first.post(from(1))];
-    assert_eq!(first.ask(test_any(&requests)), Err(Stall::Pending));
-    first.engine.stop_holding_out();
     (0..3).for_each(|_| assert_eq!(first.ask(test_any(&requests)), Ok(Answer::Missed)));
     first.send(2);
 

@@ -172,9 +172,7 @@ fn a_poll_is_known_again_whenever_a_forgotten_receive_completes() {
     assert_eq!(numbers(&[1, 2], &[3]), numbers(&[2], &[1, 3]));
 }
 
-/// A known issue. The poll is forecast to succeed, and a source that is itself in replay cannot say that it did not.
 #[test]
-#[should_panic(expected = "the poll blocks")]
 fn nor_does_a_poll_that_succeeded_the_last_time() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Named { count: 100 });
@@ -182,7 +180,8 @@ fn nor_does_a_poll_that_succeeded_the_last_time() {
     first.hear_from([1]);
     assert!(matches!(first.ask(probe(from(1))), Ok(Answer::Probed(_))));
     first.receive(from(1));
-    assert_eq!(first.checkpoint().successor().ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
+    let checkpoint = first.checkpoint();
+    assert_eq!(first.successor_from(checkpoint).ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
 }
 
 #[test]

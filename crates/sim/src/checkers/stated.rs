@@ -104,8 +104,7 @@ impl Statements {
             Sight::Answer { call, choice, ref outcome, of } => match self.decisions.get(&call) {
                 Some((end, stated)) => (*end, stated == outcome),
                 None => {
-                    let in_order =
-                        [Outcome::One(0), Outcome::Several((0..of as u32).collect()), Outcome::All];
+                    let in_order = [Outcome::One(0), Outcome::Several((0..of as u32).collect())];
                     (self.in_force(CHOICES, choice?)?.0, in_order.contains(outcome))
                 }
             },
@@ -122,12 +121,9 @@ impl Statements {
                 let gist = |it: &Letter| (it.peer, it.context, it.tag, it.payload.position);
                 (end, letters(source, sequence).iter().any(|sent| gist(sent) == gist(&letter)))
             }
-            Sight::Miss { call, choice } => match self.decisions.get(&call) {
-                Some((end, stated)) => (*end, *stated == Outcome::Nothing),
-                None => {
-                    (self.miss(call)?, choice.is_none_or(|choice| self.in_force(CHOICES, choice).is_none()))
-                }
-            },
+            Sight::Miss { call, choice } => {
+                (self.miss(call)?, choice.is_none() && !self.decisions.contains_key(&call))
+            }
         };
         is_true.then_some(end)
     }
@@ -144,7 +140,7 @@ impl Statements {
                 let is_foreseen = !self.decisions.contains_key(&call);
                 return self.in_force(CHOICES, choice?).filter(|_| is_foreseen).map(|_| "foreseen probes");
             }
-            Sight::Miss { choice, .. } => return self.in_force(CHOICES, choice?).map(|_| "corrected polls"),
+            Sight::Miss { .. } => return None,
         };
         let foreseen = ["foreseen named receives", "foreseen wildcards", "foreseen choices"];
         let corrected = ["corrected named receives", "corrected wildcards", "corrected choices"];

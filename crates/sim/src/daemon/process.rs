@@ -198,8 +198,7 @@ impl Process {
             }
         }
         if self.holds_out_until.take_if(|deadline| env.now >= *deadline).is_some() {
-            let is_poll = self.program.engine.would_miss();
-            env.count(if is_poll { "polls that held out in vain" } else { "choices that held out in vain" });
+            env.count("choices that held out in vain");
             self.program.engine.stop_holding_out();
         }
         if self.link.events.len() >= env.scenario.lanes.map_or(MOST_EVENTS, |lanes| lanes.most_events) {

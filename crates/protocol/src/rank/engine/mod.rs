@@ -7,7 +7,7 @@ mod waits;
 
 use super::envelope::{self, Envelope, Header};
 use super::mailbox::Mailbox;
-use super::predictor::{Choices, Cycles, Named, Polls, Timing};
+use super::predictor::{Choices, Cycles, Named, Timing};
 use super::replay_log::ReplayLog;
 use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
 use crate::lateness::{Occasion, Reason};
@@ -48,7 +48,6 @@ pub struct Engine<B> {
     named: Named,
     cycles: Cycles,
     choices: Choices,
-    polls: Polls,
     reliance: Reliance,
     call: Call,
     /// The latest missed poll that has no receipt yet.
@@ -86,7 +85,6 @@ impl<B: Buffer> Engine<B> {
             named: Named::new(),
             cycles: Cycles::new(),
             choices: Choices::new(),
-            polls: Polls::default(),
             reliance: Reliance::default(),
             call: ORIGIN,
             missed: None,
@@ -133,7 +131,6 @@ impl<B: Buffer> Engine<B> {
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
         (self.has_sent, self.has_only_passed) = (true, false);
         self.choices.note_send();
-        self.polls.note_work();
         let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();
         Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
     }
@@ -159,7 +156,6 @@ impl<B: Buffer> Engine<B> {
         // message from elsewhere, by a forecast whose correction was lost.
         let probed = self.probed.take_if(|probed| pattern.includes(*probed));
         let pattern = Pattern { source: probed.unwrap_or(pattern).source, ..pattern };
-        self.polls.note_work();
         let (index, expected) = self.expect(port, pattern);
         self.mailbox.post(pattern, index, expected, buffer)
     }

@@ -55,7 +55,7 @@ impl<B: Buffer> Engine<B> {
         self.throttled.clear();
         self.needed = None;
         self.reliance.restart();
-        (self.choices.is_holding_out, self.polls.is_holding_out) = (false, false);
+        self.choices.is_holding_out = false;
         self.replay_receipts(port).map(drop)
     }
 

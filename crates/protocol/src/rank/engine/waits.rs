@@ -46,7 +46,6 @@ impl<B: Buffer> Engine<B> {
                 }
                 self.record_passes(port);
                 self.choices.note_wait();
-                self.polls.note_work();
                 return Ok((status, buffer));
             }
             if self.is_in_replay() && missing != Some(Missing::Message) {
@@ -65,10 +64,7 @@ impl<B: Buffer> Engine<B> {
 
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
-        let foreseeable = self.in_order(query);
-        let first = query.requests.first().and_then(|&request| self.mailbox.requests.name(request));
-        let gist = (first, query.requests.len(), query.probe);
-        let in_order = foreseeable.filter(|_| query.blocking || self.polls.is_choice(gist));
+        let in_order = self.in_order(query);
         let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
             None => self.decide_query(port, query, in_order)?,
@@ -76,15 +72,10 @@ impl<B: Buffer> Engine<B> {
         if let (Some(Pattern { source: None, context, .. }), Answer::Probed(found)) = (query.probe, &answer) {
             self.probed = Some(Pattern { source: Some(found.source), context, tag: Some(found.tag) });
         }
-        if foreseeable.is_some() && !query.blocking {
-            self.polls.note_poll(gist, answer == Answer::Missed);
-        } else {
-            self.polls.note_work();
-        }
         if in_order.is_some() {
             self.record_passes(port);
             match answer {
-                Answer::Missed | Answer::Probed(_) => self.choices.pass(),
+                Answer::Probed(_) => self.choices.pass(),
                 _ => self.choices.made(query.requests.len()),
             }
             if self.timing == Timing::Ahead
@@ -99,27 +90,7 @@ impl<B: Buffer> Engine<B> {
     /// Whether the pending query could be answered now, though not as forecast. Its driver must then
     /// call `stop_holding_out` soon, since the forecast outcome may never come.
     pub fn is_holding_out(&self) -> bool {
-        self.choices.is_holding_out || self.polls.is_holding_out
-    }
-
-    /// Whether that query is a poll which would otherwise miss.
-    pub fn would_miss(&self) -> bool {
-        self.polls.is_holding_out
-    }
-
-    /// Whether the program's latest loops of polls have done nothing else.
-    pub fn polls_only_to_wait(&self) -> bool {
-        self.polls.is_only_waiting(self.evidence)
-    }
-
-    /// Whether a poll has missed, and none has succeeded since.
-    pub fn is_polling(&self) -> bool {
-        self.polls.is_in_loop()
-    }
-
-    /// For a driver that has seen the program compute between its polls.
-    pub fn note_work_between_polls(&mut self) {
-        self.polls.distrust();
+        self.choices.is_holding_out
     }
 
     /// For as long as how many corrections would take it is worth holding out.
@@ -133,7 +104,7 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub fn stop_holding_out(&mut self) {
-        if self.polls.is_holding_out { self.polls.give_up() } else { self.choices.give_up() }
+        self.choices.give_up();
     }
 
     /// Cancels a receive, unless it has been matched. Either way it must still be waited for.
@@ -158,14 +129,15 @@ impl<B: Buffer> Engine<B> {
         Ok(())
     }
 
-    /// If the query is of a kind that can be forecast, the requests that it then returns.
+    /// If the query is of a kind that can be forecast, the requests that it then returns. No poll is: replay waits for
+    /// a forecast outcome, and a poll must not wait for a source that is itself in replay.
     fn in_order<'a>(&self, query: Query<'a>) -> Option<&'a [Request]> {
         let chosen = match query.how_many {
+            _ if !query.blocking => return None,
             _ if let Some(probe) = query.probe => {
                 return (probe.source.is_some() && query.requests.is_empty()).then_some(&[]);
             }
             HowMany::One => query.requests.get(..1)?,
-            HowMany::All if !query.blocking && !query.requests.is_empty() => query.requests,
             HowMany::Several if (1..=MOST_INDICES).contains(&query.requests.len()) => query.requests,
             HowMany::Several | HowMany::All => return None,
         };
@@ -255,11 +227,9 @@ impl<B: Buffer> Engine<B> {
         in_order: Option<&[Request]>,
     ) -> Result<Answer, Stall> {
         let forecast = in_order.and_then(|chosen| Some((chosen, self.choices.forecast()?)));
-        let may_wait = forecast.is_some() && (query.blocking || self.polls_only_to_wait());
-        let may_hold_out = may_wait
+        let may_hold_out = forecast.is_some()
             && query.probe.is_none()
             && self.choices.is_worth_waiting(query.requests.len(), self.evidence);
-        self.polls.is_holding_out = false;
         let mut pieces = 0;
         loop {
             if let Some((chosen, serial)) = forecast
@@ -282,12 +252,8 @@ impl<B: Buffer> Engine<B> {
             pieces += 1;
             match self.take_or_stall(port, query.probe) {
                 Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
-                Ok(()) | Err(Stall::Pending) if !query.blocking && may_wait => {
-                    self.polls.is_holding_out = !self.choices.is_holding_out;
-                    return Err(Stall::Pending);
-                }
                 Ok(()) | Err(Stall::Pending) if !query.blocking => {
-                    self.note_for(POLL, port, forecast.map(|_| Outcome::Nothing));
+                    self.note_for(POLL, port, None);
                     return Ok(Answer::Missed);
                 }
                 stall => return stall.map(|()| unreachable!("a blocking query goes on")),
@@ -322,7 +288,6 @@ impl<B: Buffer> Engine<B> {
             &Outcome::One(index) => Some(Answer::One(index)),
             Outcome::Several(indices) => Some(Answer::Several(indices.clone())),
             Outcome::All => Some(Answer::All),
-            Outcome::Nothing => Some(Answer::Missed),
             _ => None,
         }
     }
@@ -350,7 +315,6 @@ fn named(query: Query, outcome: &Outcome) -> Result<Vec<Request>, Stall> {
     let request = |&index: &u32| query.requests.get(index as usize).copied().ok_or(OTHER_CALLS);
     match (outcome, query.how_many) {
         (Outcome::Probed { .. }, _) if query.probe.is_some() => Ok(Vec::new()),
-        (Outcome::Nothing, _) if !query.blocking => Ok(Vec::new()),
         (Outcome::One(index), HowMany::One) => Ok(vec![request(index)?]),
         (Outcome::Several(indices), HowMany::Several) => indices.iter().map(request).collect(),
         (Outcome::All, HowMany::All) => Ok(query.requests.to_vec()),

@@ -69,7 +69,7 @@ impl Choices {
         (self.left, self.is_holding_out) = (requests, false);
     }
 
-    /// Counts a choice that returned no request: a probe, or a poll that missed.
+    /// Counts a choice that returned no request: a probe.
     #[inline]
     pub fn pass(&mut self) {
         (self.next, self.streak) = (self.next + 1, self.streak.saturating_add(1));

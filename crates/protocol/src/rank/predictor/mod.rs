@@ -6,12 +6,10 @@
 mod choices;
 mod cycles;
 mod named;
-mod polls;
 
 pub use choices::Choices;
 pub use cycles::Cycles;
 pub use named::Named;
-pub use polls::Polls;
 
 use crate::forecast::Forecast;
 use std::collections::VecDeque;
