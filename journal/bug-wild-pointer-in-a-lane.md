@@ -8,11 +8,12 @@ One rank overwrote a word in the memory of a lane. Another rank on its machine r
 
 All receivers on a lane can write all of its rings, since any of them fills the others' from the socket. A frame's checksum ended at the socket, and within a machine there was none.
 A daemon also believed the inlet, which says how far a receiver has got, and would have left a gap in the stream.
+It believed the outlet too, which says how far the sender has got. After a receiver had raised that and was restarted, it waited for ever for a message that was forecast and never sent.
 
 ## Fix
 
 A ring holds whole frames, with the sender's checksum. The receiver copies each to its own memory, checks the copy, and takes that. The marks in an inlet have a check too.
-Damage to either breaks the lane, and the daemons repair its streams from the last mark that was whole. The other words of a lane can only make it lose or repeat frames.
+Damage to either breaks the lane, and the daemons repair its streams from the last mark that was whole. The outlets have a page of their own, which receivers can only read. The other words of a lane can only make it lose or repeat frames.
 
 ## Cost
 
@@ -22,3 +23,5 @@ A receiver has a buffer of up to 32 KiB for each lane. The layout of shared memo
 ## Test
 
 `faults::lanes::a_wild_pointer_damages_no_message_of_a_neighbour`, and `a_wild_store_into_an_inlet_is_not_taken_for_a_mark` in `crates/shm`.
+An independent review overwrote each word of the outlets and inlets, with and without kills. That showed the wait, whose test is `faults::lanes::nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent`.
+A sender can still overwrite its own outlets, as it can its log.

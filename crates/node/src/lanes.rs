@@ -10,7 +10,7 @@ use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
 use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_shm::lane::{
-    Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role, Stream,
+    Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Outlet, Role, Stream,
 };
 use regrow_transport::{Channel, Connection, Credentials};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -87,8 +87,12 @@ impl End {
         self.0.stream(self.1)
     }
 
+    fn outlet(&self) -> &Outlet {
+        self.0.outlet(self.1)
+    }
+
     pub fn note_shipped_by_daemon(&self, end: u64) {
-        self.stream().outlet.note_shipped_by_daemon(end);
+        self.outlet().note_shipped_by_daemon(end);
     }
 }
 
@@ -401,7 +405,7 @@ impl Lane {
         let open = |(index, &to): (usize, &IncarnationId)| {
             let sent = machine.open_outlet(self.from, to, now, io)?;
             let process = io.rank_process(self.from.rank).expect("a hosted rank has a process");
-            self.memory.stream(index).outlet.open(sent);
+            self.memory.outlet(index).open(sent);
             process.lanes.outlets.insert(to.rank, End(self.memory.clone(), index));
             Some((to.rank, process.log.origin(to.rank)))
         };
@@ -422,7 +426,7 @@ impl Lane {
 
     fn note_use(&mut self, now: Time, io: &mut DaemonIo) {
         let sum = (0..self.to.len())
-            .map(|index| self.memory.stream(index).outlet.bytes_shipped())
+            .map(|index| self.memory.outlet(index).bytes_shipped())
             .fold(0, u64::wrapping_add);
         if sum != self.used.0 {
             let gained = sum.saturating_sub(std::mem::replace(&mut self.used, (sum, now)).0);
@@ -475,12 +479,12 @@ impl machine::Lanes for DaemonIo<'_> {
     fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
         let process = self.rank_process(rank).expect("a rank that has lanes has a process");
         let is_away = process.link.is_away();
-        let state = process.lanes.outlets[&to].stream().outlet.state();
+        let state = process.lanes.outlets[&to].outlet().state();
         OutletState { kept_from: if is_away { u64::MAX } else { state.kept_from }, ..state }
     }
 
     fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
-        self.close(|io| io.ends(rank).outlets.remove(&to)).stream().outlet.close()
+        self.close(|io| io.ends(rank).outlets.remove(&to)).outlet().close()
     }
 
     fn inlet(&mut self, rank: Rank, from: Rank) -> Option<Mark> {

@@ -308,6 +308,7 @@ impl RankEnd {
         match role {
             Role::Sender(to) => self.sending.add(memory, &to, socket, doorbells),
             Role::Receiver { source, stream } => {
+                memory.protect_outlets().ok()?;
                 self.receiving.add(memory, source, stream, socket, doorbells)
             }
         }
@@ -708,7 +709,7 @@ mod tests {
         let (mut daemon, mut sender) = link(0, 4096);
         let (memory, file) = LaneMemory::create().unwrap();
         let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
-        let outlet = &memory.stream(0).outlet;
+        let outlet = memory.outlet(0);
         outlet.open(ORIGIN);
         daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
         sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);

@@ -303,6 +303,19 @@ fn a_wild_pointer_damages_no_message_of_a_neighbour() {
 }
 
 #[test]
+fn nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent() {
+    let mut cluster = Cluster::run(
+        "-n 3 --machines 3 --slots 3 -k 2 --checkpoint-every 1h",
+        &Program::new("wild_outlet.c", ""),
+    );
+    cluster.wait_for_lanes(0, 1, NONE);
+    cluster.tell("go");
+    cluster.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
+    cluster.tell("enough");
+    cluster.finish().assert_passed();
+}
+
+#[test]
 fn a_rank_that_has_more_lanes_than_it_may_have_descriptors_sleeps_while_it_waits() {
     let mut cluster = Cluster::run(
         "-n 2 --machines 3 --slots 1 -k 2 --checkpoint-every 1h",

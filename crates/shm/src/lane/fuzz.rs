@@ -1,7 +1,7 @@
 //! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-garbage`.
 
 use super::frame::{Frame, HEADER};
-use super::{FURTHEST, LaneMemory, MOST_STREAMS, Stream};
+use super::{FURTHEST, LaneMemory, MOST_STREAMS, Outlet, Stream};
 use std::os::unix::fs::FileExt;
 
 /// Whatever is taken for a frame must be exactly what a sender would have written.
@@ -21,11 +21,14 @@ pub fn frame_samples() -> Vec<Vec<u8>> {
 /// The bytes are repeated over the whole header. Then the daemon does all that it ever does with a lane's memory.
 pub fn memory(bytes: &[u8]) {
     let (memory, file) = LaneMemory::create().expect("there is memory");
-    let wild = bytes.repeat(((MOST_STREAMS + 1) * size_of::<Stream>()).div_ceil(bytes.len().max(1)));
+    let wild = bytes.repeat(
+        ((MOST_STREAMS + 1) * (size_of::<Outlet>() + size_of::<Stream>())).div_ceil(bytes.len().max(1)),
+    );
     std::fs::File::from(file).write_all_at(&wild, 0).expect("there is memory");
 
     let _ = (memory.is_broken(), memory.current_read());
-    for Stream { outlet, inlet, .. } in (0..MOST_STREAMS).map(|index| memory.stream(index)) {
+    for (outlet, inlet) in (0..MOST_STREAMS).map(|index| (memory.outlet(index), &memory.stream(index).inlet))
+    {
         outlet.note_shipped_by_daemon(outlet.bytes_shipped());
         let state = outlet.state();
         assert!(state.shipped <= state.claimed && outlet.close() == state);

@@ -1,11 +1,11 @@
 //! The memfd of one lane on one machine. Pages that are never touched cost nothing, as a sender's are if it has a socket.
 //!
 //! ```text
-//! | header, with the ends of each stream | an unfinished frame | ring of stream 0 | ring of stream 1 | ...
+//! | outlets | the rest of the header | an unfinished frame | ring of stream 0 | ring of stream 1 | ...
 //! ```
 //!
-//! A record in a ring is a [frame](super::frame). Every rank on the lane can write all of this memory, so nothing in it
-//! is believed without its checksum.
+//! A record in a ring is a [frame](super::frame). Every rank on the lane can write all of this memory but the outlets,
+//! so nothing in it is believed without its checksum.
 
 use super::ends::{Inlet, Outlet};
 use super::frame::{HEADER, LONGEST_PIECE};
@@ -13,7 +13,7 @@ use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring, footprint};
 use crate::sync::{AtomicU32, AtomicU64};
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mprotect, munmap};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -43,9 +43,11 @@ pub(super) const FIRST_CREDIT: u64 = RING as u64 - cost(LONGEST_PIECE);
 #[repr(C, align(128))]
 struct Line<T>(T);
 
+#[repr(C, align(4096))]
+struct Pages<T>(T);
+
 #[repr(C)]
 pub struct Stream {
-    pub outlet: Outlet,
     pub inlet: Inlet,
     pub(super) receiver: Doorbell,
     /// What all its pieces may cost together, which is zero until the receiver has the lane. A sender on another machine
@@ -56,6 +58,7 @@ pub struct Stream {
 
 #[repr(C)]
 struct Header {
+    outlets: Pages<[Outlet; MOST_STREAMS]>,
     state: Line<AtomicU32>,
     /// The lock on the socket, which counts and is odd while held, and the length of the unfinished frame.
     reading: Line<[AtomicU64; 2]>,
@@ -114,6 +117,21 @@ impl LaneMemory {
     #[inline]
     pub fn stream(&self, index: usize) -> &Stream {
         &self.header().streams[index]
+    }
+
+    #[inline]
+    pub fn outlet(&self, index: usize) -> &Outlet {
+        &self.header().outlets.0[index]
+    }
+
+    /// For a receiver. An outlet has no checksum, and a daemon that believed a wild one would let replay wait for bytes
+    /// that were never sent.
+    pub(crate) fn protect_outlets(&self) -> io::Result<()> {
+        let outlets = &self.header().outlets;
+        // SAFETY: these are whole pages of the mapping, which a receiver never uses.
+        Ok(unsafe {
+            mprotect((&raw const *outlets).cast_mut().cast(), size_of_val(outlets), MprotectFlags::READ)
+        }?)
     }
 
     /// Asks the daemon to retire the lane.

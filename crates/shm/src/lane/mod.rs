@@ -21,7 +21,7 @@ mod memory;
 mod receiving;
 mod sending;
 
-pub use ends::FURTHEST;
+pub use ends::{FURTHEST, Outlet};
 #[cfg(all(test, loom))]
 pub(crate) use ends::{Inlet, Outlet};
 pub use grant::{Grant, Role};

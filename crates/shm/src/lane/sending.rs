@@ -99,7 +99,7 @@ impl Sending {
         let mut streams = Vec::new();
         for (index, (rank, origin)) in to.iter().enumerate().filter_map(|(index, to)| Some((index, (*to)?))) {
             self.routes[rank as usize] = Some((self.lanes.len() as u8, streams.len() as u8));
-            memory.stream(index).outlet.keep_from(origin + self.appended[rank as usize]);
+            memory.outlet(index).keep_from(origin + self.appended[rank as usize]);
             streams.push(Stream { index, origin, backlog: Backlog::default(), credit: 0, spent: 0 });
         }
         let way = match socket {
@@ -249,14 +249,14 @@ impl Sending {
 impl Stream {
     fn leave_to_daemon(&mut self, pieces: usize, memory: &LaneMemory) {
         if let Some(last) = self.backlog.pieces.drain(..pieces).next_back() {
-            memory.stream(self.index).outlet.keep_from(last.at + last.len);
+            memory.outlet(self.index).keep_from(last.at + last.len);
         }
     }
 
     /// Claims the next bytes that may leave, and gives their position and their place in the log.
     #[inline]
     fn claim(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Range<usize>)> {
-        let outlet = &memory.stream(self.index).outlet;
+        let outlet = memory.outlet(self.index);
         let Some(at) = outlet.next() else {
             self.backlog.pieces.clear();
             return None;
@@ -290,7 +290,7 @@ impl Lane {
             Way::Socket(connection) => {
                 if connection.ship(streams, memory, log, cleared).is_err() {
                     memory.note_broken();
-                    streams.iter().for_each(|stream| _ = memory.stream(stream.index).outlet.close());
+                    streams.iter().for_each(|stream| _ = memory.outlet(stream.index).close());
                 }
                 !connection.unwritten.is_empty()
             }
@@ -315,10 +315,10 @@ fn copy_to_ring(
     while let Some((at, place)) = stream.claim(memory, cleared) {
         let frame = Frame { stream: stream.index, position: at, bytes: log.written(place) };
         if !ring.push([&frame.header(), frame.bytes]) {
-            shared.outlet.close();
+            memory.outlet(stream.index).close();
             return memory.note_broken();
         }
-        shared.outlet.note_shipped();
+        memory.outlet(stream.index).note_shipped();
         if shared.receiver.ring() {
             crate::sync::wake_rank(receiver, crate::fd::inherited(crate::fd::WAKE));
         }
@@ -342,7 +342,7 @@ impl Connection {
             self.unwritten.drain(..written);
         }
         while self.unwritten.is_empty() {
-            streams.iter().for_each(|stream| memory.stream(stream.index).outlet.note_shipped());
+            streams.iter().for_each(|stream| memory.outlet(stream.index).note_shipped());
             self.frames.clear();
             for stream in streams.iter_mut() {
                 while self.frames.len() < MOST_FRAMES_IN_A_WRITE
