@@ -217,3 +217,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |
 | [Marks halted jobs that used to survive](bug-marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
 | [A dead mount](bug-dead-mount.md) | a look at one in a search path halted the job |
+| [Exact timers counted the daemon's work](bug-timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |

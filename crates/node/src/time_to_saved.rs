@@ -1,4 +1,5 @@
 //! Measures how long each receipt that holds sends takes to be saved, from when its rank wrote it.
+//! One that did not wake the daemon counts from when that found it.
 
 use hdrhistogram::Histogram;
 use regrow_job::Delays;

@@ -14,6 +14,7 @@ use crate::tally::{Adder, Counted};
 use regrow_protocol::lane::{Clearance, Gate};
 use regrow_protocol::lateness::{Awaited, Occasion, Reason};
 use regrow_protocol::rank::{Capture, Port, Report};
+use regrow_protocol::receipt::{Receipt, is_glance};
 use regrow_protocol::{Mark, Rank};
 use rustix::process::{Resource, getrlimit};
 use std::io;
@@ -641,10 +642,20 @@ impl Port for RankEnd {
             }
             self.has_unsaved = true;
         }
+        // A daemon that a reading woke would take the rank's core inside the very interval that the program is timing.
+        // The other two come before a reading's receipt. Whatever has to wait for any of them wakes the daemon.
+        let can_wait = match report {
+            Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
+            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
+            _ => false,
+        };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
             self.reasons.note_receipt();
-            if !std::mem::replace(&mut self.has_stamped, true) {
-                self.tell(&Record::Stamp(crate::clock()));
+            if can_wait {
+                self.has_stamped = false;
+                self.mention(&Record::Stamp(None));
+            } else if !std::mem::replace(&mut self.has_stamped, true) {
+                self.tell(&Record::Stamp(Some(crate::clock())));
             }
         }
         self.gate.note_report(&report);
@@ -662,6 +673,7 @@ impl Port for RankEnd {
             Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
                 self.mention(&Record::Report(report))
             }
+            _ if can_wait => self.mention(&Record::Report(report)),
             _ => self.tell(&Record::Report(report)),
         }
     }
@@ -727,6 +739,21 @@ mod tests {
         outlet.note_shipped_by_daemon(ORIGIN + 4096);
         assert_eq!(sender.append(1, [&[7; 100], &[]]), 100);
         assert_eq!(outlet.state().shipped, ORIGIN + 4196);
+    }
+
+    #[test]
+    fn a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it() {
+        let (mut daemon, mut rank) = link(0, 4096);
+        assert!((0..8).all(|page| daemon.give_page(page)));
+        let reading = Receipt::Decided { call: 2, outcome: regrow_protocol::receipt::Outcome::Number(5) };
+        for receipt in [Receipt::Sent(Default::default()), Receipt::Missed { through: 1 }, reading] {
+            rank.report(Report::Receipt(receipt));
+        }
+        rank.leave();
+        assert!(!daemon.has_urgent_news());
+        rank.append(1, [&[7; 8], &[]]);
+        rank.leave();
+        assert!(daemon.has_urgent_news());
     }
 
     #[test]

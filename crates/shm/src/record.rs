@@ -45,8 +45,9 @@ pub enum Record {
     Resumed {
         after: Duration,
     },
-    /// The receipts that follow were written in one go, from this time by [`clock`](crate::clock).
-    Stamp(Duration),
+    /// The receipts that follow were written in one go, from this time by [`clock`](crate::clock). `None` for those
+    /// that were left for the daemon's next look, which count from then.
+    Stamp(Option<Duration>),
     /// How much a capture contains of the next few sources' streams. All of them might not fit in the outbox.
     Taken(Vec<(Rank, Mark)>),
     /// Why the capture that is being finished could not be restored. This completes a sentence about the rank.

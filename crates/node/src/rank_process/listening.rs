@@ -183,7 +183,7 @@ impl RankProcess {
                 news.events.push(RankEvent::Report(report));
             }
             Record::Held(hold) => self.held_time.begin(hold),
-            Record::Stamp(written) => self.unsaved.stamp(written),
+            Record::Stamp(written) => self.unsaved.stamp(written.unwrap_or_else(regrow_shm::clock)),
             Record::Paused => {
                 (self.flaw, self.rooting) = (None, None);
                 news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
