@@ -19,3 +19,4 @@ None for other ranks.
 ## Test
 
 `faults::lanes::a_rank_that_has_more_lanes_than_it_may_have_descriptors_sleeps_while_it_waits`.
+An independent review killed ranks that had lowered their limit to three, and the job went on.

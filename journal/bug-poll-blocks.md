@@ -16,7 +16,7 @@ No poll is forecast any more, so a successor breaks new ground at the first that
 [starts on new ground](bug-clock-stands-still.md), where it neither follows forecasts nor keeps others waiting for an answer.
 
 At first only polls that had missed the last time, or had never been made, were left out. Any other still waited until its source's replay had sent the message or ended,
-since nothing else can show that the predecessor's did not succeed.
+since nothing else can show that the predecessor's did not succeed. By reading, a wildcard receive or `MPI_Waitany`, which may block anyway, can still be delayed in that way.
 
 ## Cost
 

@@ -26,3 +26,4 @@ A program that seldom reads a clock loses nothing. `job.json` and a rank's setup
 
 `clocks::timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, `clocks::a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare`
 and `clocks::no_clock_ticks_unless_the_user_allows_it`. The tests of ticking clocks, and the audit's `ticking-clock`, now give the option.
+An independent review killed ranks that spun on a clock for 100 million readings, where no daemon grew beyond 150 MiB, and some of 128 that timed every step. It found that [timers counted the daemon's work](bug-timers-count-the-daemon.md).

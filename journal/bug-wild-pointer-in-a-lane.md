@@ -24,4 +24,9 @@ A receiver has a buffer of up to 32 KiB for each lane. The layout of shared memo
 
 `faults::lanes::a_wild_pointer_damages_no_message_of_a_neighbour`, and `a_wild_store_into_an_inlet_is_not_taken_for_a_mark` in `crates/shm`.
 An independent review overwrote each word of the outlets and inlets, with and without kills. That showed the wait, whose test is `faults::lanes::nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent`.
-A sender can still overwrite its own outlets, as it can its log.
+
+## Still open
+
+A sender can overwrite its own outlets, and its own log. A receiver that is restarted afterwards is then given other bytes than its predecessor
+(`a_wild_store_into_a_log_does_not_change_a_message_in_replay`, which is expected to fail). The sender's daemon knows the digest at the predecessor's last acknowledgement, and could
+check its log against that and halt. That means reading the whole log, spill included, without holding up the daemon, and would miss what came after that acknowledgement. It was not built.
