@@ -19,3 +19,4 @@ None.
 ## Test
 
 `a_suspect_is_not_drained_if_the_job_would_need_its_kind_once_it_answers` in `crates/control/tests/rules/orders.rs`.
+An independent review ran the simulator's drains on 1,500 new seeds.

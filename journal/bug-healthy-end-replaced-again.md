@@ -19,3 +19,4 @@ The ledger has one more field.
 ## Test
 
 `the_end_that_was_spared_is_lost_if_the_trouble_stays_with_it` in `crates/control/tests/rules/losses.rs`.
+An independent review read it.

@@ -19,3 +19,4 @@ Dates follow the clock that was furthest ahead among those that have led, until 
 ## Test
 
 `time_goes_on_in_the_history_after_a_leader_whose_clock_was_ahead` in `crates/control/tests/network/failures.rs`. The job with 24 losses was not run again.
+An independent review read it.

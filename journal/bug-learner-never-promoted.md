@@ -19,3 +19,4 @@ None.
 ## Test
 
 `a_learner_that_only_the_leader_cannot_reach_makes_way_for_another` in `crates/control/tests/network/links.rs`.
+An independent review read it.

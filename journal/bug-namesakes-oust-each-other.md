@@ -20,3 +20,4 @@ A machine that comes back at a new address before it is missed joins about two s
 ## Test
 
 `a_daemon_at_another_address_gets_a_name_only_once_its_holder_is_silent` in `crates/control/tests/rules/placing.rs`.
+An independent review read it, and ran the case again.

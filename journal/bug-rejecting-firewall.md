@@ -23,3 +23,4 @@ A killed daemon is found two ticks later, which is 0.2 s by default. The protoco
 ## Test
 
 `a_machine_whose_firewall_rejects_what_comes_in_gets_the_whole_failure_timeout` in `crates/control/tests/network/failures.rs`. The one after it is expected to fail.
+An independent review read it, and ran the audit's cuts.

@@ -25,3 +25,4 @@ Availability: a job of which half the machines or more never come no longer star
 
 `wiped_voters_that_are_cut_off_do_not_found_a_second_job` and the next in `crates/control/tests/network/founding.rs`, and `and_none_once_the_job_is_under_way_though_its_mark_is_gone`
 in `crates/job/tests/directory.rs`. `nor_do_most_of_all_founders` is expected to fail.
+An independent review read it, and ran the simulator with the real control plane on 4,500 new seeds.

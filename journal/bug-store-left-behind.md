@@ -21,3 +21,4 @@ The launcher waits up to 5 s for a store that hangs.
 ## Test
 
 `kill::the_launcher_clears_the_store_of_a_daemon_that_was_killed_on_its_machine`. The one after it is expected to fail.
+An independent review started three jobs on the store of one that was running. Each was refused, and no checkpoint was deleted.

@@ -20,3 +20,4 @@ None. The figure is as old as the rank's latest capture. The events of a repair 
 ## Test
 
 `kill::a_job_can_lose_no_machine_while_a_rank_cannot_be_restored`, and `a_rack_that_is_too_large_to_lose_is_warned_of` in `crates/cli/tests/command`.
+An independent review sampled `can_lose` under `system`, `popen` and wrappers with `flock` and `tee`, and then took a machine away. It was 0 only where that halted the job.

@@ -20,3 +20,4 @@ Traffic alone is not enough: a link that loses only large packets carries short 
 ## Test
 
 `faults::network::a_link_that_works_between_two_short_cuts_costs_no_machine`. The tests before it hold the links that must still be reported.
+An independent review ran the case again, with the audit's resets and cuts.

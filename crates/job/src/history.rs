@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 
 const HISTORY: &str = "history.jsonl";
+const SIGN_OF_LIFE: &str = "sign-of-life";
 
 impl JobDir {
     /// Adds `events`, some of which may be there already.
@@ -24,6 +25,25 @@ impl JobDir {
         }
         let path = self.path().join(HISTORY);
         OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(&lines)
+    }
+
+    /// Shows machines that are cut off that the job is still running. Each `sign` must differ from those before it.
+    pub fn give_sign_of_life(&self, sign: &str) -> io::Result<()> {
+        if self.is_replaced() {
+            return Ok(());
+        }
+        let path = self.leg_path().join(SIGN_OF_LIFE);
+        OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)?
+            .write_all(sign.as_bytes())
+    }
+
+    pub fn sign_of_life(&self) -> Option<Vec<u8>> {
+        fs::read(self.leg_path().join(SIGN_OF_LIFE)).ok()
     }
 
     /// Whether the machine `name` has been declared lost after all that it has `known`, and nobody has said since that the job is over.

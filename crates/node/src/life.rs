@@ -53,6 +53,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
+    let first_sign = options.has_served.then(|| job.sign_of_life()).flatten();
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
     event_loop.signal = signal.clone();
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
@@ -61,7 +62,10 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let mut parting = serve(&mut event_loop, &signal)?;
     event_loop.state.rank_processes.values_mut().for_each(RankProcess::evict);
     let has_served = options.has_served || event_loop.view.roster.version > 0;
-    if matches!(parting, Parting::CutOff(_)) && has_served && is_outlived(&mut event_loop, &signal)? {
+    if matches!(parting, Parting::CutOff(_))
+        && has_served
+        && is_outlived(&mut event_loop, first_sign, &signal)?
+    {
         parting = Parting::Lost;
     }
     let code = match parting {
@@ -139,6 +143,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
             return Ok(Parting::Superseded);
         }
         lookout.tell_of_losses(&event_loop.state, &event_loop.view, &event_loop.clients.mesh);
+        lookout.give_sign_of_life(&event_loop.state, &event_loop.view);
         if let Some(end) = lookout.poll(&event_loop.state, event_loop.view.has_quorum) {
             return Ok(Parting::Missed(end));
         }
@@ -214,14 +219,21 @@ fn serve_until(
 
 /// Whether the job has gone on without this machine, as far as the job directory tells. If it does not answer, this
 /// machine is most likely cut off from that too, and the next daemon looks again when it does.
-fn is_outlived(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<bool> {
+///
+/// A daemon that has waited in vain to join also needs another sign of life than the `first_sign`, which it found as it started.
+fn is_outlived(
+    event_loop: &mut EventLoop,
+    first_sign: Option<Vec<u8>>,
+    signal: &AtomicUsize,
+) -> io::Result<bool> {
     let (job, name) = (event_loop.state.job.clone(), event_loop.state.name.clone());
     let known = event_loop.view.events.clone();
     let patience = crate::watchdog::patience(job.description().failure_timeout);
-    let looking = event_loop
-        .state
-        .workers
-        .run("lookout", move |blocking| Ok(job.directory(blocking).goes_on_without(&name, &known)));
+    let has_joined = event_loop.view.roster.version > 0;
+    let looking = event_loop.state.workers.run("lookout", move |blocking| {
+        let job = job.directory(blocking);
+        Ok(job.goes_on_without(&name, &known) && (has_joined || job.sign_of_life() != first_sign))
+    });
     let mut found = None;
     serve_until(event_loop, Instant::now() + patience, signal, |_| {
         found = looking.poll();

@@ -9,6 +9,8 @@ use regrow_transport::Mesh;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// How many signs of life the job gives while a machine that is cut off waits for it.
+const SIGNS_IN_A_WAIT: u32 = 8;
 
 pub struct Lookout {
     since: Instant,
@@ -18,6 +20,8 @@ pub struct Lookout {
     /// When it last had no reason to write the history, or tried to, and the last event that it has written.
     told: (Instant, u64),
     telling: Option<Pending<u64>>,
+    signed: Instant,
+    signing: Option<Pending<()>>,
 }
 
 impl Lookout {
@@ -29,6 +33,8 @@ impl Lookout {
             check: None,
             told: (Instant::now(), 0),
             telling: None,
+            signed: Instant::now(),
+            signing: None,
         }
     }
 
@@ -66,6 +72,24 @@ impl Lookout {
                     job.directory(blocking).keep_history(&new).map(|()| last)
                 }));
             }
+        }
+    }
+
+    /// A job that is killed leaves no farewell, so a machine that is cut off keeps calling only while these come.
+    pub fn give_sign_of_life(&mut self, state: &DaemonState, view: &View) {
+        self.signing.take_if(|signing| signing.poll().is_some());
+        let job = state.job.description();
+        let period = job.wait_for_machines.max(2 * job.failure_timeout) / SIGNS_IN_A_WAIT;
+        let is_first = view.roster.placement(0).is_some_and(|it| it.machine == state.me);
+        let is_wanted = is_first && view.has_quorum && !view.roster.departed.is_empty();
+        if is_wanted && self.signing.is_none() && self.signed.elapsed() > period {
+            self.signed = Instant::now();
+            let (job, sign) = (state.job.clone(), format!("{:?} {:?}\n", state.me, state.clock.now()));
+            self.signing = Some(
+                state
+                    .workers
+                    .run("history", move |blocking| job.directory(blocking).give_sign_of_life(&sign)),
+            );
         }
     }
 

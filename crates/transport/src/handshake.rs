@@ -173,7 +173,8 @@ pub(crate) fn blank<const N: usize>() -> [u8; N] {
     message
 }
 
-/// Lets a dialler that knows the job's id tell another leg of that job from another job, and tells nobody else anything.
+/// Lets a dialler that knows the job's id tell another leg of that job from another job.
+/// Anybody else learns only which daemons belong together.
 fn mark(credentials: &Credentials, greeting: &[u8; GREETING]) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &credentials.job.to_le_bytes()), greeting)
 }

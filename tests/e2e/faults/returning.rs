@@ -55,6 +55,20 @@ fn so_it_does_with_no_console() {
     cluster.end_orphans();
 }
 
+/// For as long as it stays, `regrow resume` takes the job for one that is running.
+#[test]
+fn but_it_leaves_once_the_job_has_died_without_a_word() {
+    let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
+    cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
+    cluster.lose_console().crash(&["m0", "m2", "m3", "m4", "m5"]).heal("m1");
+    assert_eq!(cluster.wait_for_exit("m1"), Some(70));
+    assert_eq!(
+        cluster.command("resume --check job").0,
+        1,
+        "it has no archive, and nothing else is in the way"
+    );
+}
+
 /// A known issue. Nothing tells the machine that the job has gone on, and the daemons of one that has halted must leave.
 #[test]
 #[should_panic(expected = "the daemon of m1 has exited")]
