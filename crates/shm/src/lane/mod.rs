@@ -21,9 +21,9 @@ mod memory;
 mod receiving;
 mod sending;
 
-pub use ends::{FURTHEST, Outlet};
 #[cfg(all(test, loom))]
-pub(crate) use ends::{Inlet, Outlet};
+pub(crate) use ends::Inlet;
+pub use ends::{FURTHEST, Outlet};
 pub use grant::{Grant, Role};
 pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
