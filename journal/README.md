@@ -78,7 +78,7 @@ The [bugs](#bugs) follow the decisions.
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
 | [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |
 | [Suspicions about scripts](suspicions-scripts.md) | all are fixed |
-| [Suspicions about children](suspicions-children.md) | one is fixed, and one remains an assumption |
+| [Suspicions about children](suspicions-children.md) | both were real, and are fixed |
 
 ## Bugs
 
@@ -204,7 +204,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
 | [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |
-| [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has finished a file, and for other children |
+| [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |
+| [A child's writes to a second file system were not synced](bug-second-file-system.md) | only that of the working directory was |
 | [Commands leaked memory, and died of their own limits](bug-costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |
 | [Empty blocks and alike members had other extents than under MPICH](bug-empty-blocks-and-alike-members.md) | bounds followed the standard where MPICH does not |
 | [A wild pointer damaged a neighbour's message](bug-wild-pointer-in-a-lane.md) | nothing checked what a rank took from a lane |

@@ -10,20 +10,25 @@ The receipts said only that the command had been announced. The wait for the lea
 
 ## Fix
 
-Each command has a trail, `claims/command-RANK`, in which its processes write down a step before they take it, under their lease (`files/trail.rs`). The announcement has the trail's identity, so
-a copy of the job directory proves nothing. A successor waits for the old lease to run out, and runs the command again if it had done nothing lasting. One new file that is still open is deleted first, if the claims
-and its time of last access show that nobody else has used it. The file system is synced before the command's status is recorded, and the lease is awaited before any child is announced.
+Each command has a trail, `claims/command-RANK`, which its processes end, under their lease, before they first do something that lasts (`files/trail.rs`). The announcement has the trail's identity, so
+a copy of the job directory proves nothing. A successor waits for the old lease to run out, and runs the command again if it had done nothing lasting.
+The file system is synced before the command's status is recorded, and the lease is awaited before any child is announced.
 
-**Still open.** The job halts once the command has finished a file or changed an old one. Archives could take those changes back, but a rank that only reads claims nothing. It may have seen the file
+A first version also deleted one new file that was still open, if the claims and its time of last access showed no other use. An independent review got a wrong answer with exit code 0 from that: another rank had
+opened the file, and read the first run's half after the second had ended. A file that the command had deleted again was not checked for readers at all.
+So a call that may make or change a file now ends the trail whatever is there, as do a device, an unknown `ioctl` and `pidfd_open`.
+
+**Still open.** The job halts once the command has made or changed a file, as `gzip` does at once. Archives could take those changes back, but a rank that only reads claims nothing. It may have seen the file
 and gone on, and would then disagree with the second run, with exit code 0. To rule that out, every look at a file would have to use the job directory.
 It also halts for a child of `popen`, `fork` or `posix_spawn`, whose id and output the program has already been given, and in the moment between a command's status and the receipts that follow it.
 A child that a signal handler has reaped has no receipt for its end. One could be made only at a point that timing decides, which replay could not find again. None of these was tried.
 
 ## Cost
 
-Each command waits once more for the loggers, and writes one small file in the job directory, which is synced if that is on a file server. Its processes write there again at most twice for each file until their first lasting change, and read the board
-at each call. This was not measured. A new file's time of last access is set back by a second or two. A process that relies on the mere presence of a file that a command has not finished may find it missing for a moment. The receipt that announces a command has changed.
+Each command waits once more for the loggers, and writes one small file in the job directory, which is synced if that is on a file server. Its processes write there once more at their first lasting change, and read the board
+at each call. This was not measured. The receipt that announces a command has changed.
 
 ## Test
 
 `cut_short`, `loose_ends::a_rank_that_fails_while_it_waits_for_a_lease_has_left_no_child_in_doubt`, and `promises/lost-during-a-child`.
+An independent review tried ranks that open or read the command's file, inherited named pipes, two failures in a row, Python, and a script that tees its output.

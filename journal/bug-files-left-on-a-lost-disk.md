@@ -46,5 +46,7 @@ files on a machine's own disk no longer survives the loss of that machine.
 The tests are `limits::a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job`, `limits::one_that_a_later_command_has_moved_and_deleted_does_not` and
 `limits::a_file_that_the_rank_has_renamed_on_that_disk_halts_the_job_though_another_wrote_it`.
 
-**Still open:** what a program that cannot be watched writes there is not counted, and what it deletes still is. Short of searching the whole disk, nothing tells its `rm` from its `gzip`, or shows what it has made.
+Before a program that cannot be watched starts, each of its arguments that could name a new file on that disk is listed too, at the cost of a look-up for each: `limits::so_does_one_that_an_unwatched_program_was_told_to_make`.
+
+**Still open:** whatever else such a program writes there is not counted, and what it deletes still is. Short of searching the whole disk, nothing tells its `rm` from its `gzip`, or shows what it has made.
 To halt after every such program would stop jobs that never use that disk.

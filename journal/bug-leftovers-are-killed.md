@@ -21,7 +21,7 @@ So a resume no longer refuses because such a process went on working after a cut
 ## Cost
 
 A job that leaves an idle helper running ends `--wait-for-machines` later, or 12 s later for a server, and the helper outlives it. A
-helper that is busy for ever keeps the job for ever, as under MPICH. While a process that a rank has started runs in the
+helper that is busy for ever keeps the job for six hours. While a process that a rank has started runs in the
 background, there is no new archive and a stop is refused. A rank that leaves nothing costs three more system calls.
 
 ## Test
@@ -34,10 +34,12 @@ seconds, so the job exited with 0 before its file was whole. The second test now
 
 ## Idle helpers
 
-To be idle proved nothing: a helper that waited for a queue was left behind, and the job exited with 0 before its file was whole. It is now waited for without limit, unless it is
-`sleep`, `tail` or `cat`, or has a session of its own. **So a monitor that loops for ever keeps the job, as it does under MPICH,** with a warning that names it. With protection off, a
+To be idle proved nothing: a helper that waited for a queue was left behind, and the job exited with 0 before its file was whole. To wait without limit was tried next, and then a monitor that loops for ever kept the job's machines for ever.
+An independent review found that MPICH does that too with a monitor that a shell has started, which inherits its descriptors, but not with one that Python has. So the wait ends after `--wait-for-machines` of idleness, or
+after six hours, and the job then exits with 1 in place of 0 and says why. It does not halt, since other ranks may still be writing their results. The code stays 0 for `sleep`, `tail`, a `cat` that writes no file, and a process
+with a session of its own. **The cost is that a job which leaves a monitor running exits with 1,** even where MPICH gives 0. With protection off, a
 child now inherits the daemon's pipes at descriptors 1005 and 1006, which shows a redirected one. The tests are `a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file`,
-`nor_is_one_that_has_no_work_of_its_own` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
+`nor_while_cat_has`, `the_wait_for_a_process_that_is_never_idle_has_an_end`, `nor_is_one_that_has_no_work_of_its_own` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
 
 **Still open:** a helper with a session of its own is given 10 s, since nothing tells it from a server. And a stop is still refused beside a helper that never ends. Its test runs the same
 loop as the one whose file must not be cut off, so no rule can tell them apart. An archive without the helper would lose its work at a resume, with exit code 0. One that a resume

@@ -5,4 +5,4 @@ An independent review of files, locks, children and scripts listed what it had o
 | Suspicion | What became of it |
 |---|---|
 | After a restore, a signal to the parent goes to whoever has its id | Fixed. It goes to the present parent, or halts the job if that is a script which has no process (`signal_parent` in `outside/src/identity.rs`) |
-| What a child writes to another shared file system than the working directory's is not synced | Not fixed, and no fix was tried. It is [an assumption](../docs/limits.md#what-regrow-has-to-assume). NFS writes a file back when it is closed, but elsewhere a machine that is lost within seconds of a command's end can take the data with it |
+| What a child writes to another shared file system than the working directory's is not synced | Real, and [fixed](bug-second-file-system.md) |

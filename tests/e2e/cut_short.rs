@@ -38,15 +38,9 @@ fn kill(job: &mut Job) {
     cut_short(job, |job| job.kill_rank(1)).tell("go").tell("stop");
 }
 
-/// Otherwise nothing proves that a file has not been read.
-fn keeps_times_of_access(job: &Job) -> bool {
-    !rustix::fs::statvfs(job.path("")).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::NOATIME)
-}
-
 #[test]
 fn a_command_that_had_changed_nothing_is_run_again_with_the_inputs_that_it_had() {
-    let command =
-        "mkdir -p .; rm -f absent; cat <&7; read a <&8; echo $a >/dev/stdout; WAIT; echo once >>log; exit 3";
+    let command = "cat <&7; read a <&8; echo $a >/dev/stdout; WAIT; echo once >>log; exit 3";
     let mut job = running(command, "nothing");
     cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
     let outcome = job.stop();
@@ -54,16 +48,12 @@ fn a_command_that_had_changed_nothing_is_run_again_with_the_inputs_that_it_had()
 }
 
 #[test]
-fn so_is_one_that_was_making_a_file_however_often_it_is_cut_short() {
-    let mut job = running("set -C; (echo first; WAIT; echo second) >out && mv out final", "nothing");
-    if !keeps_times_of_access(&job) {
-        job.kill_rank(1);
-        job.assert_halts(&["another process may have used"]);
-        return;
-    }
+fn so_it_is_however_often_it_is_cut_short() {
+    let mut job =
+        running("x=$(bash -c 'id -un; ls -l; sort input' 2>/dev/null); WAIT; echo once >>log", "nothing");
     kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
     let outcome = job.stop();
-    assert_eq!([outcome.read("final"), outcome.stdout], ["first\nsecond\n", "0 1 a\nb\n"]);
+    assert_eq!([outcome.read("log"), outcome.stdout], ["once\n", "0 1 a\nb\n"]);
 }
 
 fn assert_not_run_again(command: &str, reason: &str) {
@@ -74,8 +64,8 @@ fn assert_not_run_again(command: &str, reason: &str) {
 
 #[test]
 fn one_that_had_finished_a_file_is_not() {
-    assert_not_run_again("echo result >out; WAIT", "finished a file");
-    assert_not_run_again("cp input out; WAIT", "finished a file");
+    assert_not_run_again("echo result >out; WAIT", "since it had changed");
+    assert_not_run_again("cp input out; WAIT", "since it had changed");
 }
 
 #[test]
@@ -93,6 +83,22 @@ fn nor_is_one_that_had_reached_another_process() {
     assert_not_run_again("flock 7; WAIT", "used a lock");
 }
 
+/// Another rank may have seen it, and to a process that has it open, a second file of that name is no help.
+#[test]
+fn nor_is_one_that_had_begun_a_file() {
+    let mut job = running("(echo first; WAIT; echo second) >out", "open");
+    kill(job.tell("meddle").wait_for_file("meddled"));
+    job.assert_halts(&["since it had changed"]);
+}
+
+#[test]
+fn nor_is_one_whose_file_was_read_before_it_deleted_that() {
+    let mut job =
+        running("(echo first; until [ -e meddled ]; do sleep 0.05; done; rm out; WAIT) >out", "early");
+    kill(&mut job);
+    job.assert_halts(&["since it had changed"]);
+}
+
 #[test]
 fn a_file_that_another_process_has_used_is_not_taken_back() {
     for (other, meddling) in [
@@ -105,7 +111,7 @@ fn a_file_that_another_process_has_used_is_not_taken_back() {
         let mut job = running("(echo first; WAIT) >out", other);
         fs::write(job.path("meddling"), meddling).unwrap();
         kill(job.tell("meddle").wait_for_file("meddled"));
-        job.assert_halts(&["/out, which another process may have used"]);
+        job.assert_halts(&["since it had changed"]);
     }
 }
 
@@ -125,4 +131,22 @@ fn a_rank_survives_a_failure_in_a_command_that_has_already_changed_a_file() {
     let mut job = running("echo once >>log; WAIT", "nothing");
     kill(&mut job);
     assert_eq!(job.stop().read("log"), "once\n");
+}
+
+/// A known issue. Another rank may have it open, and would be left with the first one.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_does_in_one_that_is_making_a_file() {
+    let mut job = running("(echo first; WAIT; echo second) >out", "nothing");
+    kill(&mut job);
+    assert_eq!(job.stop().read("out"), "first\nsecond\n");
+}
+
+/// A known issue. The program has been given the child's id, and may have read from it.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_does_in_a_child_of_popen_which_has_changed_nothing() {
+    let mut job = running("WAIT", "popen");
+    kill(&mut job);
+    job.stop();
 }

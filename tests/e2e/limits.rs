@@ -90,7 +90,16 @@ fn a_file_that_the_rank_has_renamed_on_that_disk_halts_the_job_though_another_wr
     job.assert_halts(&["/left to the own disk of a lost machine"]);
 }
 
-/// A known issue. Nothing shows which files such a program makes.
+#[test]
+fn so_does_one_that_an_unwatched_program_was_told_to_make() {
+    for how in ["unwatched-named", "unwatched-option"] {
+        let mut job = moved_while_doing(how);
+        job.tell("stop");
+        job.assert_halts(&["/left to the own disk of a lost machine"]);
+    }
+}
+
+/// A known issue. Nothing shows which other files such a program makes.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 0")]
 fn a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job() {

@@ -87,15 +87,29 @@ fn nor_is_one_that_has_no_work_of_its_own() {
     assert!(job.finish().stderr.contains("is no longer waited for"));
 }
 
+/// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
 #[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
-    let mut job = packing("-n 1 --wait-for-machines 5s", "");
-    job.tell("stop").wait_for_warning("the job waits for");
-    // This is longer than any other process is given.
-    std::thread::sleep(Duration::from_secs(14));
-    assert!(!job.has_ended(), "the file is not whole");
-    job.tell("more");
-    assert_eq!(job.finish().read("packed"), "first\nsecond\n");
+    for redirection in ["", ">/dev/null 2>&1"] {
+        let mut job = packing("-n 1 --wait-for-machines 5s", redirection);
+        job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+        job.tell("more");
+        let outcome = job.finish_with(1);
+        assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
+        assert!(outcome.stderr.lines().last().unwrap().contains("may not be whole"), "{}", outcome.stderr);
+        assert_eq!(outcome.read("packed"), "first\nsecond\n");
+    }
+}
+
+#[test]
+fn nor_while_cat_has() {
+    let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
+    std::fs::write(job.path("command"), "mkfifo tape; cat <>tape >copy & echo $! >pid").unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let pid = std::fs::read_to_string(job.path("pid")).unwrap();
+    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+    job.finish_with(1);
 }
 
 /// A known issue. Nothing tells it from a server, which never ends.

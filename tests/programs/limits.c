@@ -53,7 +53,9 @@ static void begin(const char *what) {
     static const char *const commands[][3] = {
         {"delegate-move", "mkdir d; echo result >d/draft; mv d left", "true"},
         {"delegate-clear", "echo result >draft; gzip draft", "mv draft.gz left; rm left"},
-        {"unwatched", "env -u LD_PRELOAD touch left", "true"},
+        {"unwatched-named", "env -u LD_PRELOAD touch left", "true"},
+        {"unwatched-option", "env -u LD_PRELOAD dd if=/dev/zero of=left count=1", "true"},
+        {"unwatched", "env -u LD_PRELOAD sh -c 'touch left'", "true"},
         {"unwatched-clear", "touch left", "env -u LD_PRELOAD rm left"},
         {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},
     };
@@ -64,7 +66,7 @@ static void begin(const char *what) {
     }
     if (!strcmp(what, "delegate-append") || !strcmp(what, "adopt")) {
         /* This stands for another process of the job, whose files the rank does not know. */
-        REQUIRE(system("env -u LD_PRELOAD touch left draft") == 0, "the command has failed");
+        REQUIRE(system("env -u LD_PRELOAD sh -c 'touch left draft'") == 0, "the command has failed");
         REQUIRE((*what == 'a' ? rename("draft", "left") : system("echo result >>left")) == 0, "it cannot be changed");
         return;
     }

@@ -438,6 +438,7 @@ impl Consensus for DaemonIo<'_> {
         {
             let rank_process = self.state.rank_processes.get(&incarnation_id.rank);
             finish.is_terminated = rank_process.is_some_and(|it| it.is_terminated);
+            finish.has_left_work = rank_process.is_some_and(|it| it.has_left_work());
         }
         tracing::debug!("proposes {proposal:?}");
         self.state.member.propose(proposal);

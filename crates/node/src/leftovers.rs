@@ -1,7 +1,8 @@
 //! What a rank or its script has left running when it exits, such as `tee` or a `gzip` in the background.
 //!
 //! The exit is reported only once those have ended, so that the job's output and files are whole. MPICH waits too, even
-//! for a process whose output goes elsewhere. To be idle proves nothing, since it may be waiting for a queue or a tape.
+//! for a process whose output goes elsewhere. But the wait has an end, and a process that is idle then may be a monitor, or
+//! may be waiting for a queue or a tape. Nothing tells which, so the job does not end with 0.
 
 use crate::blocking::{self, Blocking};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -19,7 +20,9 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The least time for which they must all have been idle before they are taken for helpers that never end.
 /// It is all that is given to those with a session of their own, which are servers such as `ssh-agent`.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
-/// These do no work of their own, however long they are waited for.
+/// How long they are waited for if they stay busy, unless they may be idle for longer than that.
+const LONGEST_WAIT: Duration = Duration::from_secs(6 * 3600);
+/// These do no work of their own, unless `cat` is copying into a file.
 const PASSIVE: [&str; 3] = ["sleep", "tail", "cat"];
 const NAP: Duration = Duration::from_millis(10);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -31,6 +34,8 @@ pub enum Report {
     Awaited(String),
     /// The named process is not worth waiting for.
     Left(String),
+    /// It has been waited for long enough, though it may have a file to finish.
+    Unfinished(String),
     Gone,
 }
 
@@ -58,13 +63,20 @@ impl Traces<&File> {
         let (sender, reports) = mpsc::channel();
         blocking::spawn("leftovers", move |blocking| {
             let traces = Traces { pipes: pipes.each_ref(), board: &board };
-            let _ = sender.send(traces.wait(patience.max(LEAST_PATIENCE), &sender, blocking));
+            let (idle, busy) = (patience.max(LEAST_PATIENCE), patience.max(LONGEST_WAIT));
+            let _ = sender.send(traces.wait(idle, busy, &sender, blocking));
         })?;
         Ok(reports)
     }
 
-    fn wait(&self, patience: Duration, reports: &Sender<Report>, blocking: &Blocking) -> Report {
-        let (mut nap, mut since) = (GRACE, None);
+    fn wait(
+        &self,
+        patience: Duration,
+        longest: Duration,
+        reports: &Sender<Report>,
+        blocking: &Blocking,
+    ) -> Report {
+        let (mut nap, mut since, exited) = (GRACE, None, Instant::now());
         while !self.are_gone_within(std::mem::replace(&mut nap, LOOK_EVERY), blocking) {
             let found = self.find(blocking);
             // The relay of a child's output is a `cat`, which would tell the user nothing.
@@ -82,11 +94,11 @@ impl Traces<&File> {
                     .pipes
                     .iter()
                     .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
-            let may_have_work = |it: &Leftover| !it.has_own_session && !PASSIVE.contains(&it.name.as_str());
-            if is_busy || found.iter().any(may_have_work) {
+            if exited.elapsed() > longest || !is_busy && began.elapsed() > patience {
+                let may_have_work = is_busy || found.iter().any(|it| !it.has_own_session && !it.is_passive);
+                return if may_have_work { Report::Unfinished(name) } else { Report::Left(name) };
+            } else if is_busy {
                 since = None;
-            } else if began.elapsed() > patience {
-                return Report::Left(name);
             }
             if reports.send(Report::Awaited(name)).is_err() {
                 break;
@@ -130,7 +142,10 @@ impl Traces<&File> {
                     .filter_map(|it| it.parse::<u64>().ok())
                     .sum()
             };
+            let is_passive =
+                |name: &str| PASSIVE.contains(&name) && !(name == "cat" && process.join("fd/1").is_file());
             is_ours.then(|| Leftover {
+                is_passive: is_passive(read("comm").trim()),
                 name: read("comm").trim().into(),
                 has_own_session: rustix::process::getsid(number(&process).and_then(Pid::from_raw))
                     != rustix::process::getsid(None),
@@ -144,6 +159,31 @@ impl Traces<&File> {
 struct Leftover {
     name: String,
     has_own_session: bool,
+    is_passive: bool,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::fd::OwnedFd;
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "a test may wait")]
+    fn the_wait_for_a_process_that_is_never_idle_has_an_end() {
+        let (pipe, entrance) = io::pipe().unwrap();
+        let mut busy = std::process::Command::new("yes").stdout(entrance).spawn().unwrap();
+        let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
+        let (sender, reports) = mpsc::channel();
+        let wait = move |blocking: &Blocking| {
+            let (traces, (awaited, _kept)) = (Traces { pipes: [&pipe; 2], board: &board }, mpsc::channel());
+            let _ = sender.send(traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, blocking));
+        };
+        blocking::spawn("leftovers", wait).unwrap();
+        let report = reports.recv_timeout(Duration::from_secs(120));
+        let _ = busy.kill();
+        busy.wait().unwrap();
+        assert!(matches!(report, Ok(Report::Unfinished(_))));
+    }
 }

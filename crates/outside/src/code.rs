@@ -143,7 +143,7 @@ fn with_path(call: Syscall, argument: usize, path: &[u8]) -> Returned {
 }
 
 /// The arguments or the environment of an `execve`.
-fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
+pub(crate) fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
     let addresses = (0..).take_while(|_| call.args[argument] != 0).map_while(|index| {
         let slot = call.with(0, call.args[argument] + index * size_of::<usize>());
         slot.input::<usize>(0).filter(|&address| address != 0)

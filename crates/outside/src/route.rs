@@ -201,7 +201,10 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     files::note_unseen_reads(call);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
-        Kind::Sleep if matches!(call.number, SYS_sendto | SYS_sendmsg) && undoing::others::is_child() => {
+        Kind::Sleep
+            if matches!(call.number, SYS_sendto | SYS_sendmsg | SYS_sendmmsg)
+                && undoing::others::is_child() =>
+        {
             undoing::others::route(call)
         }
         Kind::Memory | Kind::Sleep | Kind::Termination => None,

@@ -57,6 +57,8 @@ pub const MOST_WORDS: usize = 63;
 const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
 const JOB_ID: u64 = KEY_DIGEST + 8;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
+/// One byte for each class of device numbers.
+const SYSTEMS: u64 = HAS_LATE_INPUT + 768;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -99,6 +101,10 @@ impl Board<BorrowedFd<'static>> {
         // SAFETY: the descriptor is open, as its name shows, and the program is not allowed to close it.
         name[..len].starts_with(b"/memfd:regrow-board").then(|| Board(unsafe { BorrowedFd::borrow_raw(fd) }))
     }
+}
+
+fn class_of(device: u64) -> usize {
+    rustix::fs::major(device).wrapping_mul(131).wrapping_add(rustix::fs::minor(device)) as usize % 256
 }
 
 impl<F: AsFd> Board<F> {
@@ -302,23 +308,27 @@ impl<F: AsFd> Board<F> {
         self.set_word(IS_TERMINATED, 1);
     }
 
-    /// The family of the command that could still be run again, or zero, and then three words about the file that it is making.
-    pub fn command(&self) -> [u64; 4] {
-        let mut words = [[0; 8]; 4];
-        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), COMMAND);
-        words.map(u64::from_ne_bytes)
+    /// The family of the command that could still be run again, or zero.
+    pub fn command(&self) -> u64 {
+        self.long_word(COMMAND)
     }
 
-    pub fn begin_command(&self, family: u64) {
-        self.write_despite_limit([family, 0, 0, 0].map(u64::to_ne_bytes).as_flattened(), COMMAND);
+    pub fn set_command(&self, family: u64) {
+        self.write_despite_limit(&family.to_ne_bytes(), COMMAND);
     }
 
-    pub fn set_draft(&self, draft: [u64; 3]) {
-        self.write_despite_limit(draft.map(u64::to_ne_bytes).as_flattened(), COMMAND + 8);
+    /// A child or a script is about to change the file system with this device number.
+    pub fn note_changed_system(&self, device: u64) {
+        if !self.changed_systems()(device) {
+            self.write_despite_limit(&[1], SYSTEMS + class_of(device) as u64);
+        }
     }
 
-    pub fn end_command(&self) {
-        self.begin_command(0);
+    /// Says of a device number whether it may have been noted.
+    pub fn changed_systems(&self) -> impl Fn(u64) -> bool + use<F> {
+        let mut marks = [0; 256];
+        let _ = rustix::io::pread(&self.0, &mut marks, SYSTEMS);
+        move |device| marks[class_of(device)] != 0
     }
 
     /// The latest cut that the job has passed. Zero if none.

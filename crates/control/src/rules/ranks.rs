@@ -144,6 +144,7 @@ impl Ledger {
             Proposal::Exited { incarnation_id, code, finish } => {
                 self.note_finish(incarnation_id.rank, finish);
                 self.caught_up(incarnation_id);
+                let code = if code == 0 { finish.has_left_work.into() } else { code };
                 self.revise().ranks.update(incarnation_id.rank, |rank| rank.exit = rank.exit.or(Some(code)));
                 self.notes.entry(incarnation_id.rank).and_modify(|notes| notes.is_encore = false);
                 // Only a finished replay shows that what a rank did first fits what others have done since.
@@ -151,6 +152,13 @@ impl Ledger {
                     && !self.notes.values().any(|notes| notes.is_encore)
                 {
                     match self.first_failure() {
+                        Some((rank, code)) if self.finishes.get(&rank).is_some_and(|it| it.has_left_work) => self.end(
+                            code,
+                            format!(
+                                "every rank has exited, but a process that rank {rank} left running has not, so the \
+                                 files which that writes may not be whole. Wait for it, or end it, before the rank exits."
+                            ),
+                        ),
                         Some((rank, code)) => self.end(code, format!("rank {rank} exited with code {code}.")),
                         None => self.end_by_program(0, String::new()),
                     }

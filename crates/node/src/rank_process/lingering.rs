@@ -12,11 +12,12 @@ pub struct Lingering {
     patience: Duration,
     watch: Option<(Death, Receiver<Report>)>,
     has_warned: bool,
+    has_left_work: bool,
 }
 
 impl Lingering {
     pub fn new(patience: Duration) -> Lingering {
-        Lingering { patience, watch: None, has_warned: false }
+        Lingering { patience, watch: None, has_warned: false, has_left_work: false }
     }
 }
 
@@ -46,6 +47,12 @@ impl RankProcess {
             Report::Left(name) => warn(format!(
                 "has exited, and left `{name}` running. That is no longer waited for, and what it prints is lost"
             )),
+            Report::Unfinished(name) => {
+                self.lingering.has_left_work = true;
+                warn(format!(
+                    "has exited, and left `{name}` running. That is no longer waited for, and its files may not be whole"
+                ));
+            }
             Report::Awaited(name) => {
                 if !std::mem::replace(&mut self.lingering.has_warned, true) {
                     warn(format!("has exited, and the job waits for `{name}`, which it left running"));
@@ -55,6 +62,10 @@ impl RankProcess {
         }
         self.lingering.watch = None;
         Some(death)
+    }
+
+    pub fn has_left_work(&self) -> bool {
+        self.lingering.has_left_work
     }
 
     /// Call before the process is dropped, which kills whatever has not been released.

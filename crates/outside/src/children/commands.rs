@@ -112,13 +112,13 @@ impl Session<'_> {
             let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
             let (board, before) = (Board::inherited().filter(|_| trail.is_some()), Used::in_kernel());
-            board.as_ref().inspect(|board| board.begin_command(lent.family));
+            board.as_ref().inspect(|board| board.set_command(lent.family));
             let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
             drop(loan);
             printed = Some(diverted.end());
             // This may take long, and once the status is saved the command can no longer be run again.
             if !has_descendants() {
-                crate::files::sync_working_directory();
+                crate::files::sync_for_others();
                 lent.is_synced = true;
             }
             (status, Used::in_kernel().since(before))
@@ -133,7 +133,7 @@ impl Session<'_> {
 
     /// Replay has ended within the command, and has left the rank no other child.
     fn prepare_to_run_again(&mut self, command: &[u8], trail: Option<&Trail>) {
-        if let Err(deed) = trail.map_or(Err(None), |trail| self.take_command_back(trail)) {
+        if let Err(deed) = trail.map_or(Err(None), |trail| self.require_no_trace(trail)) {
             self.recorder.halt(format!(
                 "it failed while it was running the command `{}`, and how far that got cannot be known{}",
                 String::from_utf8_lossy(command),

@@ -376,7 +376,7 @@ impl Session<'_> {
         if !self.outside.children.has_descendants {
             return;
         } else if !has_descendants() {
-            crate::files::sync_working_directory();
+            crate::files::sync_for_others();
             self.outside.children.has_descendants = false;
             self.follow_descendants();
         }

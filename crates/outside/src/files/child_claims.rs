@@ -65,7 +65,7 @@ fn claim_for_thread(claims: &[Claim]) -> Result<()> {
     family().and_then(|(mut log, family)| log.open_claims(&format!("{family}.{}", thread()), claims))
 }
 
-pub(super) fn claim_for_family(claims: &[Claim]) -> Result<()> {
+fn claim_for_family(claims: &[Claim]) -> Result<()> {
     if claims.is_empty() {
         return Ok(());
     }
@@ -110,7 +110,7 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
 }
 
 /// Tells the rank of a name that is about to be made or removed, if it is on the machine's own disk.
-pub(super) fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
+fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
     name.directory.host.map_or(Ok(()), |_| list_for_rank(&name.path(), is_made))
 }
 
@@ -252,11 +252,25 @@ pub fn claim_everything() -> Result<()> {
 
 /// In a child, or in a rank that has lent the board to the program that is to take its place.
 pub fn claim_before_exec(call: Syscall) -> Result<()> {
-    if call.number != SYS_execve || crate::script::cannot_be_watched(call) {
+    if call.number != SYS_execve {
         claim_everything()
+    } else if crate::script::cannot_be_watched(call) {
+        claim_everything().and_then(|()| note_new_names(call))
     } else {
         Ok(())
     }
+}
+
+/// A program that cannot be watched is mostly told what to make, as in `-o new` or `--out=new`. The rank counts what appears.
+fn note_new_names(call: Syscall) -> Result<()> {
+    for word in crate::code::words(call, 1).iter().skip(1) {
+        let value = word.iter().position(|&byte| byte == b'=').map(|at| &word[at + 1..]);
+        for path in [Some(&word[..]), value].into_iter().flatten() {
+            let name = super::names::unless_absent(Name::of(AT_FDCWD, path))?;
+            name.filter(|name| name.file.is_none()).map_or(Ok(()), |name| note_own_disk(&name, true))?;
+        }
+    }
+    Ok(())
 }
 
 /// Call as a child's program starts, and in a rank that has lent the board to a copy of itself.

@@ -356,13 +356,7 @@ impl Log {
 
     /// The open claims of children that concern one of `own`.
     fn open_rivals(&self, own: &[Claim]) -> Result<Vec<Claim>> {
-        self.open_rivals_among("", own)
-    }
-
-    /// The same for the holders whose names start with `prefix`.
-    pub(super) fn open_rivals_among(&self, prefix: &str, own: &[Claim]) -> Result<Vec<Claim>> {
-        let holders = self.holders()?.into_iter().filter(|holder| holder.starts_with(prefix));
-        let all = holders.map(|holder| self.claims_of(&holder));
+        let all = self.holders()?.into_iter().map(|holder| self.claims_of(&holder));
         let mut claims = all.collect::<Result<Vec<_>>>()?.concat();
         claims.retain(|claim| own.iter().any(|own| own.overlaps(claim)));
         Ok(claims)

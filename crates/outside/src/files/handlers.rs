@@ -6,7 +6,7 @@
 use super::child_claims::claims_of_call;
 use super::claims::Log;
 use super::table::is_listed;
-use super::{concerns_us, flags_of, paths, sync_working_directory};
+use super::{concerns_us, flags_of, paths, sync_for_others};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::{complaint, others};
@@ -207,7 +207,7 @@ impl Session<'_> {
         crate::signals::carry_termination();
         if EPOCH.fetch_add(1, SeqCst) <= MARKED[Deed::Call as usize].load(SeqCst) {
             self.outside.has_had_helpers = true;
-            sync_working_directory();
+            sync_for_others();
             if flaw().is_some() {
                 self.in_job_directory(|log| mark(log, Deed::Call));
             }

@@ -32,7 +32,7 @@ const MOST_KEPT: usize = 1 << 20;
 /// Longer than a tick of the clock by which the kernel stamps files.
 const JIFFY: Duration = Duration::from_millis(20);
 /// There once a process of the job has asked to read without moving the time of last access.
-pub(super) const UNSEEN_READS: &[u8] = b"unseen-reads";
+const UNSEEN_READS: &[u8] = b"unseen-reads";
 
 #[derive(Default)]
 pub struct Remade {

@@ -62,14 +62,23 @@ fn changed_for_certain(fd: RawFd) -> Option<Stamp> {
 }
 
 /// What another process has written must not die in this machine's cache, since replay will not write it again.
-/// Where that was is not known, so this takes the file system of the working directory.
-pub fn sync_working_directory() {
-    if let Ok(directory) = rustix::fs::open(c".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
-        && super::own_disk::own_host(directory.as_fd()).is_none()
-    {
-        let _ = rustix::fs::syncfs(&directory);
-        // That much does reach the server of a FUSE file system.
-        let _ = rustix::fs::fsync(directory);
+/// Not every such write is seen, so this takes the file system of the working directory, besides those that have been noted.
+pub fn sync_for_others() {
+    let open = |path: &[u8]| rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let working = open(b".");
+    let device = working.iter().find_map(|it| rustix::fs::fstat(it).ok()).map(|it| it.st_dev);
+    let board = regrow_shm::Board::inherited();
+    let others = board.map_or(Vec::new(), |board| super::writing_through::changed_mounts(&board, device));
+    let others = others.iter().map(|mount| {
+        // The top of a file system may be closed to the user.
+        open(mount).inspect_err(|&errno| _ = (errno == rustix::io::Errno::ACCESS).then(rustix::fs::sync))
+    });
+    for directory in [working].into_iter().chain(others).flatten() {
+        if super::own_disk::own_host(directory.as_fd()).is_none() {
+            let _ = rustix::fs::syncfs(&directory);
+            // That much does reach the server of a FUSE file system.
+            let _ = rustix::fs::fsync(directory);
+        }
     }
 }
 
@@ -127,7 +136,7 @@ impl Session<'_> {
                 is_live = true;
                 let has_descendants = crate::undoing::others::has_descendants();
                 if !lent.is_synced {
-                    sync_working_directory();
+                    sync_for_others();
                 }
                 session.end_claims_of_children();
                 session.require_unchanged_copies();

@@ -61,7 +61,7 @@ pub use descriptors::{
 };
 pub use late::{note_late_call, note_unseen_reads};
 pub use leg::require_own_directory;
-pub use lending::{Lent, sync_working_directory};
+pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};
 pub use locks::{is_lock_call, lock_for_child, locks_shown_by};
 pub use mapping::before_remapping;

@@ -3,14 +3,58 @@
 
 use super::{flags_of, parent};
 use crate::syscall::{Returned, Syscall, borrow};
+use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use std::os::fd::BorrowedFd;
 
 fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
     let file = rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     Ok(rustix::fs::fstatfs(file)?.f_type == FUSE_SUPER_MAGIC)
+}
+
+/// Comes before each call, and tells the rank which file system it has to sync.
+pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
+    let status = match crate::route::place_of(call) {
+        Some(place) if crate::script::may_change(call, Some(place)) => {
+            let (directory, path) = (super::change::at(place.directory), call.path(place.argument));
+            let holder = if path.contains(&b'/') { parent(path) } else { b"." };
+            // A link may lead from one to another.
+            [holder, path].map(|path| rustix::fs::statat(directory, path, AtFlags::empty()).ok())
+        }
+        Some(_) => return,
+        None => [changed_through_descriptor(call).and_then(|(fd, _)| crate::script::named_file(fd)), None],
+    };
+    status.into_iter().flatten().for_each(|status| board.note_changed_system(status.st_dev));
+}
+
+/// Where the file systems that have been noted are mounted, other than that of the device `except`.
+pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> Vec<Vec<u8>> {
+    let (is_changed, mut table, mut piece) = (board.changed_systems(), Vec::new(), vec![0; 1 << 16]);
+    if let Ok(file) = rustix::fs::open(c"/proc/thread-self/mountinfo", OFlags::CLOEXEC, Mode::empty()) {
+        while let Ok(len @ 1..) = rustix::io::retry_on_intr(|| rustix::io::read(&file, &mut piece[..])) {
+            table.extend_from_slice(&piece[..len]);
+        }
+    }
+    let mount = |line: &[u8]| {
+        let mut fields = line.split(|&byte| byte == b' ');
+        let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
+        let device = makedev(major.parse().ok()?, minor.parse().ok()?);
+        fields.nth(1).filter(|_| is_changed(device) && Some(device) != except).map(unescape)
+    };
+    table.split(|&byte| byte == b'\n').filter_map(mount).collect()
+}
+
+/// The kernel writes a space or a backslash as three octal digits.
+fn unescape(path: &[u8]) -> Vec<u8> {
+    let mut parts = path.split(|&byte| byte == b'\\');
+    let mut plain = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        plain.push(digits.iter().fold(0, |sum: u8, digit| sum << 3 | digit & 7));
+        plain.extend_from_slice(rest);
+    }
+    plain
 }
 
 /// Makes the call, if it opens such a file for writing.
@@ -27,4 +71,25 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     };
     let call = call.with(place.argument + 1, flags as usize);
     Some(crate::lease::change(board, call, call).unwrap_or_else(|| call.execute()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::fd::AsFd;
+
+    #[test]
+    fn the_file_system_in_which_a_child_makes_a_file_is_synced_wherever_the_rank_works() {
+        let file = tempfile::tempfile().unwrap();
+        let board = Board(file.as_fd());
+        let open = |flags: i32| {
+            let args = [c"/dev/shm/absent".as_ptr() as usize, flags as usize, 0, 0, 0, 0];
+            note_system(&board, Syscall { number: SYS_open, args });
+            changed_mounts(&board, None)
+        };
+        assert!(open(O_RDONLY).is_empty());
+        let device = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| status.st_dev);
+        assert!(open(O_WRONLY | O_CREAT).iter().any(|mount| device(mount) == device(b"/dev/shm")));
+        assert_eq!(unescape(br"/a\040b\134"), br"/a b\");
+    }
 }

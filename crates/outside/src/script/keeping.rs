@@ -146,7 +146,7 @@ impl Session<'_> {
                 "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
                  rank fails before a checkpoint without that process"
             )),
-            None if had_detached => crate::files::sync_working_directory(),
+            None if had_detached => crate::files::sync_for_others(),
             _ => {}
         }
     }

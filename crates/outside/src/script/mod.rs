@@ -25,7 +25,7 @@ pub mod uses;
 mod waiting;
 mod witness;
 
-pub use changes::{cannot_be_watched, is_a_file, may_change};
+pub use changes::{cannot_be_watched, is_a_file, may_change, named_file};
 pub use family::{link, read};
 pub use history::require_same_changes;
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_use};
@@ -154,7 +154,7 @@ impl Outside {
         self.files.join();
         self.has_had_helpers |= is_in_script || board.has_changed_files();
         if board.has_changed_files() {
-            crate::files::sync_working_directory();
+            crate::files::sync_for_others();
         }
         if is_in_script {
             board.note_script();

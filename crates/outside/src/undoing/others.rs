@@ -149,15 +149,9 @@ fn answer(call: Syscall) -> Option<Returned> {
             let board = Board(borrow(fd::LENT_BOARD));
             crate::script::uses::note(&board, call);
             let pinned = Pinned::of(call);
-            let (form, sequel) = (pinned.as_ref().map_or(call, |pinned| pinned.call), Cell::new(None));
+            let form = pinned.as_ref().map_or(call, |pinned| pinned.call);
             if pinned.as_ref().is_none_or(|pinned| pinned.failure.is_none()) {
-                insist_on(|| match trail::before(form)? {
-                    None => crate::files::claim_for_child(form),
-                    claimed => {
-                        sequel.set(claimed);
-                        Ok(())
-                    }
-                });
+                insist_on(|| trail::before(form).and_then(|()| crate::files::claim_for_child(form)));
             }
             let result = crate::script::ids::check(&board, call, crate::route::place_of(call))
                 .or_else(|| prepare(&board, call))
@@ -165,9 +159,7 @@ fn answer(call: Syscall) -> Option<Returned> {
                 .or_else(|| crate::files::lock_for_child(&board, call))
                 .or_else(|| crate::lease::change(&board, call, form));
             let Some(pinned) = pinned else { return result };
-            let result = pinned.answer(result.unwrap_or_else(|| form.execute()));
-            sequel.take().inspect(|sequel| trail::after(sequel, result));
-            Some(result)
+            Some(pinned.answer(result.unwrap_or_else(|| form.execute())))
         }
     }
 }
@@ -175,6 +167,7 @@ fn answer(call: Syscall) -> Option<Returned> {
 /// Comes last before a call by a child or a script, which may be on a machine that was paused and has been replaced.
 /// The result is the call's, if it must not be made.
 pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    writing_through::note_system(board, call);
     // A record of how a file was must not come late either, and making one may take long.
     await_lease(board, call);
     keep_for(board, call).or_else(|| {

@@ -127,6 +127,8 @@ pub struct Finish {
     pub is_early: bool,
     /// As [`Proposal::Terminated`] says, which this may overtake.
     pub is_terminated: bool,
+    /// A process that it left running was given up, and may have a file to finish. So its 0 counts as 1.
+    pub has_left_work: bool,
 }
 
 /// A change that a daemon asks for. Each is idempotent, and void if its `incarnation_id` has been replaced.
