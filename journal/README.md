@@ -214,7 +214,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
 | [Clocks that tick gave wrong timers by default](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
 | [Replay could disagree on whether a poll was forecast](bug-poll-known-by-its-slot.md) | a poll was known by a number that timing decides |
-| [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | nothing could take back what they had changed |
+| [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | even a new directory counted as a change that could not be repeated |
 | [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |
 | [Marks halted jobs that used to survive](bug-marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
 | [A dead mount](bug-dead-mount.md) | a look at one in a search path halted the job |

@@ -7,31 +7,35 @@ their first change. Lines that had only asked a server for something, as `sbatch
 
 ## Cause
 
-Lines that run again find what they did the first time, and may skip the rest. Nothing could take that back.
+Lines that run again find what they did the first time, and may skip the rest. So any change counted against them.
 
 ## Fix
 
-The lines keep the records that a resume uses, on a shelf of their own. A successor rolls those back, and runs the lines as if for the first time.
+Lines that have changed nothing run again as if for the first time. A connection to a server, a FIFO or a signal now counts as a change, and so does a watcher's having been
+told that the script's process has gone.
 
-The claims cannot prove that this is safe, since they say nothing of reads: another script may have seen `final`, and be about to copy it. So after `MPI_Finalize`
-every rank, child and script writes down each path before it uses it. The successor reads those logs before and after the roll-back, and halts if one meets a changed path,
-or is missing or incomplete. A watcher that has been told that the script's process has gone halts it too.
+A new directory is noted in the job directory. After a failure it stays, and is hidden from the script until that makes it again. If it does not, the job halts at the end.
+This holds only if the lines had looked at none of the user's files before, since another script may take the directory for leave to overwrite what they had read.
 
-A directory that others have used cannot be removed. If it came before any other change it says nothing of those, so it stays, and is hidden from the script until that
-makes it again. If it does not, the job halts at the end.
+**Taking every change back was tried, and undone.** The lines kept the records that a resume uses, and a successor rolled those back if logs showed that no other process of the job
+had used those files. An independent review broke that in four ways, each with exit code 0, by a process outside the job:
 
-Whatever a record cannot undo, and any error in making one, only removes the file that says that the records are whole. The lines go on, and a failure halts as before.
+| The lines | The other process | The outcome |
+|---|---|---|
+| `cat out >>all.csv` | appends its own line | that line was taken out |
+| count up a file under a `mkdir` lock | does the same | its count was lost |
+| `cp out spool/` | takes the file away | it was delivered twice |
+| write a result, and `touch DONE` | sees `DONE`, and reads the result | it got half |
 
-**Still open.** Scripts that append to one file, or list the directory in which another has made a file, halt the job. Taking back one append among others would move their
-bytes, and the logs have no order that could show that a listing came first.
+Comparing the files could show the first three. Nothing shows the last, since a reader leaves no trace.
+
+**Still open.** A failure halts the job once the lines have changed a file.
 
 ## Cost
 
-The lines copy what they delete or overwrite, up to 1 GiB for each rank and a quarter of the free room in all, and sync a record for each name. In a job with scripts each
-rank makes one more file at `MPI_Finalize`, and each process then appends once for each path that it uses. None of that was measured. A process outside the job that
-reads or changes those files during the recovery is not noticed, and nor is a rank's [own system call](bug-own-system-calls.md). The roll-back looks at the lease before each step, with half a second to spare, and not inside its calls.
+Two synced appends for each new directory. That was not measured. Lines that have opened a FIFO or sent a signal used to run again until their first change, and now halt the job.
 
 ## Test
 
-All of `last_lines`, and `scripts::lines_after_the_program_that_have_changed_a_file_do_not_skip_their_work`, which used to expect the halt.
-`they_take_effect_once_if_every_script_appends_to_one_file` is expected to fail.
+All of `last_lines`, and `scripts::lines_after_the_program_that_have_made_a_directory_do_not_skip_their_work`, which used to expect the halt.
+`what_another_job_has_added_to_their_file_is_not_lost` fails if changes are taken back. `they_take_effect_once_if_they_have_changed_a_file` is expected to fail.

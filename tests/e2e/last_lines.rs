@@ -1,16 +1,14 @@
-//! A failure during the lines after the program: they are taken back and run again, unless another can have seen them.
+//! A failure during the lines after the program: they run again if they have at most made directories. Nothing is taken back.
 
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
+use std::io::Write;
 
 /// Rank 0's script has come to its pause.
 fn paused(how: &str, options: &str) -> Job {
     let mut job =
         Job::init(&format!("-n 2 {options}"), &Program::new("last_lines.c", how).through("last_lines.sh"));
-    std::fs::create_dir_all(job.path("work/deep")).unwrap();
-    for name in ["input", "all", "work/deep/file"] {
-        std::fs::write(job.path(name), "old\n").unwrap();
-    }
+    std::fs::write(job.path("all"), "old\n").unwrap();
     job.start_nodes(if options == SPARE { 4 } else { 1 }).attach().wait_for_line("paused");
     job
 }
@@ -35,20 +33,12 @@ fn kill_script(job: &mut Job) {
 fn assert_is_tidy(mut job: Job) {
     job.tell("more");
     let outcome = job.finish_with(0);
-    let read =
-        ["all", "results/copy", "latest/old/input", "diary", "once/log"].map(|name| outcome.read(name));
-    assert_eq!(read, ["old\nwhole\n", "part\n", "old\n", "tidied\n", "done\n"]);
-    let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
-    let names = Vec::from_iter(names.map(|name| name.into_string().unwrap()));
-    assert!(names.contains(&"part.0.gz".into()), "{names:?}");
-    let is_left =
-        |name: &String| ["input", "part.0", "work"].contains(&&**name) || name.starts_with("scratch");
-    assert!(!names.iter().any(is_left), "{names:?}");
+    assert_eq!(["all", "results/old/part.0"].map(|name| outcome.read(name)), ["old\npart\n", "part\n"]);
     assert_eq!(outcome.stdout, "paused\n");
 }
 
 #[test]
-fn they_take_effect_once_if_their_machine_is_lost() {
+fn they_take_effect_once_if_their_machine_is_lost_when_they_have_made_directories() {
     let mut job = paused("tidy", SPARE);
     let status = job.wait_to_see("a machine to spare", |status| status.is_up("m3") && status.can_lose > 0);
     job.regrow(&format!("kill job --force --machine {}", status.ranks[0].machine.as_ref().unwrap()));
@@ -60,7 +50,14 @@ fn they_take_effect_once_if_their_machine_is_lost() {
 fn and_after_two_failures() {
     let mut job = paused("tidy", ALONE);
     kill_script(&mut job);
-    job.wait_for_warning("which run again").wait_for_file("once");
+    let daemon = job.wait_to_see("its status", |_| true).machines[0].pid;
+    let is_script = |it: Process| it.parent() == daemon && it.read("cmdline").contains("__finish");
+    job.wait("the lines to run again", |_| Process::all().any(is_script).then_some(()));
+    let is_pause = |it: Process| {
+        let above = std::iter::successors(Some(it), |it| it.parent().and_then(Process::find));
+        it.read("comm") == "sleep\n" && above.take(4).any(is_script)
+    };
+    job.wait("their pause", |_| Process::all().any(is_pause).then_some(()));
     kill_script(&mut job);
     assert_is_tidy(job);
 }
@@ -73,7 +70,7 @@ fn they_may_change_files_if_they_had_not_come_so_far() {
     assert_eq!(job.finish_with(0).read("log"), "done\n");
 }
 
-/// Rank 1's script has used rank 0's files and has ended before rank 0's fails.
+/// Rank 1's script has answered rank 0's and has ended before that fails.
 fn failed_after_the_other(how: &str) -> Job {
     let mut job = paused(how, ALONE);
     job.tell("go").wait_for_file("moved");
@@ -85,31 +82,32 @@ fn failed_after_the_other(how: &str) -> Job {
 #[test]
 fn a_directory_that_another_script_has_filled_stays_and_is_made_again() {
     let outcome = failed_after_the_other("shared").finish_with(0);
-    let read = ["results/header", "results/part.0", "results/part.1", "names"].map(|name| outcome.read(name));
-    assert_eq!(read, ["header\n", "part\n", "part\n", "res*\n"]);
+    let read = ["results/header", "results/part.0", "results/part.1"].map(|name| outcome.read(name));
+    assert_eq!(read, ["header\n", "part\n", "part\n"]);
 }
 
 #[test]
 fn the_job_halts_if_it_is_not_made_again() {
     let mut job = paused("fickle", ALONE);
-    job.tell("go").wait_for_file("moved").tell("fickle");
+    job.tell("go").wait_for_file("moved");
     kill_script(&mut job);
     job.assert_halts(&["have not made a directory"]);
 }
 
+/// Rank 1's script waits for the directory, and then overwrites the file.
 #[test]
-fn nothing_is_taken_back_that_another_can_have_seen() {
-    for how in ["seen", "listed", "linked", "by-rank"] {
-        let outcome =
-            failed_after_the_other(how).assert_halts(&["/final, which another rank or script may have used"]);
-        assert_eq!(outcome.read("final"), "part\n");
-    }
-    failed_after_the_other("unseen").assert_halts(&["nothing shows which files"]);
+fn lines_that_have_read_a_file_and_said_so_by_a_directory_do_not_read_it_again() {
+    failed_after_the_other("answered").assert_halts(&["they may have changed files"]);
 }
 
 #[test]
-fn nor_is_what_came_before_a_directory_that_another_has_seen() {
-    failed_after_the_other("signalling").assert_halts(&["/done, which another rank or script may have used"]);
+fn nor_do_lines_that_have_read_a_fifo_or_sent_a_signal_run_again() {
+    for how in ["fed", "signalling"] {
+        let mut job = paused(how, ALONE);
+        kill_script(&mut job);
+        job.tell("more");
+        job.assert_halts(&["they may have changed files"]);
+    }
 }
 
 /// It watches an inner shell, which has ended.
@@ -119,17 +117,20 @@ fn a_script_that_has_been_taken_to_have_ended_does_not_run_again() {
 }
 
 #[test]
-fn nor_is_anything_after_a_lock_or_a_program_that_cannot_be_watched() {
-    for how in ["locking", "unwatched"] {
-        let mut job = paused(how, ALONE);
-        kill_script(&mut job);
-        assert_eq!(job.assert_halts(&["something that cannot be taken back"]).read("final"), "part\n");
-    }
+fn what_another_job_has_added_to_their_file_is_not_lost() {
+    let mut job = paused("appending", ALONE);
+    job.tell("go").wait_for_file("moved");
+    let mut all = std::fs::File::options().append(true).open(job.path("all")).unwrap();
+    all.write_all(b"other\n").unwrap();
+    kill_script(&mut job);
+    job.tell("more");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert_eq!(std::fs::read_to_string(job.path("all")).unwrap(), "old\npart\nother\n");
 }
 
-/// A known issue. One append cannot be taken back from among others.
+/// A known issue. A change cannot be taken back, since any process may have seen it.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]
-fn they_take_effect_once_if_every_script_appends_to_one_file() {
-    assert_eq!(failed_after_the_other("appending").finish_with(0).read("all"), "old\npart\npart\n");
+fn they_take_effect_once_if_they_have_changed_a_file() {
+    assert_eq!(failed_after_the_other("appending").finish_with(0).read("all"), "old\npart\n");
 }

@@ -162,7 +162,7 @@ fn a_child_that_starts_before_mpi_init_does_not_run_again_after_it() {
 }
 
 #[test]
-fn lines_after_the_program_that_have_changed_a_file_do_not_skip_their_work() {
+fn lines_after_the_program_that_have_made_a_directory_do_not_skip_their_work() {
     let program = Program::new("early.c", "locked").through("around.sh");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
     job.tell("go").wait_for_file("joined");
@@ -430,6 +430,19 @@ fn a_lock_that_the_script_alone_has_halts_the_job_at_a_failure() {
         job.kill_rank(1).tell("stop");
         job.assert_halts(&["its script alone had a lock on", "/lock"]);
     }
+}
+
+/// A known issue. The kernel has freed the lock, and nothing shows that no other process has had it meanwhile.
+#[test]
+#[should_panic(expected = "the job has halted for the lock")]
+fn a_job_survives_a_failure_while_its_script_alone_has_a_lock() {
+    let mut job = locking("private");
+    job.kill_rank(1).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(
+        !job.regrow("status job --json").contains(r#""state":"halted""#),
+        "the job has halted for the lock"
+    );
 }
 
 #[test]

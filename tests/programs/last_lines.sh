@@ -1,50 +1,29 @@
 #!/bin/bash
-# Does what the program's argument says after it. The first script to finish pauses, until there is a file `more`.
+# Does what the program's argument says after it. Rank 0's script pauses, until there is a file `more`.
 await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
-# It says so on the console, since a file would be taken back.
+# It says so on the console, since a file would be a change.
 pause() { echo paused; await more; }
-exec 3>>"diary.$2"
 if [ $2 = watched ]; then bash -c '"$@" && echo $$ >pid' - "$@"; else "$@"; fi
 rank=$?
 case $2.$rank in
 tidy.0)
     mkdir -p results/old
-    cp part.0 results/copy
-    mv input results/old
-    cat part.0 >>all
-    sed -i s/part/whole/ all
-    gzip part.0
-    rm -r work
-    ln -s results latest
-    temporary=$(mktemp -d scratch.XXXXXX)
-    echo tidied >&3
-    mv diary.tidy diary
-    if mkdir once; then pause; echo done >>once/log; fi
-    rmdir "$temporary"
+    if mkdir once; then pause; cat part.0 >>all; fi
+    mv part.0 results/old
     ;;
-shared.0 | fickle.0)
-    [ -e fickle ] && echo paused && exit
-    names=(res*)
-    if [ ! -d results ]; then mkdir results; echo header >results/header; fi
-    mv part.0 results
-    pause
-    echo "${names[@]}" >names
-    ;;
+shared.0) if mkdir results; then pause; echo header >results/header; fi; mv part.0 results ;;
+# A restored script has another id than the one that it remembers.
+fickle.0) if read -r id _ </proc/self/stat && [ $id = $$ ]; then mkdir results; pause; else echo paused; fi ;;
 shared.1 | fickle.1) await go; mkdir -p results; mv part.1 results; touch moved ;;
-seen.0 | listed.0 | unseen.0 | linked.0) cp part.0 final; pause ;;
-seen.1) await go; cat final >copy; touch moved ;;
-listed.1) await go; echo * >copy; touch moved ;;
-linked.1) await go; ln -s . here; cat here/final >copy; touch moved ;;
-unseen.1) await go; env -u LD_PRELOAD cat final >copy; touch moved ;;
-signalling.0) cp part.0 final; mkdir done; pause ;;
-signalling.1) await done; touch moved ;;
+answered.0) read -r it <all; mkdir taken; pause; echo $it >copy ;;
+answered.1) await taken; echo new >all; touch moved ;;
+fed.0) await fifo; read -r it <fifo; pause; echo $it >copy ;;
+fed.1) mkfifo fifo; echo token >fifo ;;
+signalling.0) kill -WINCH $$; pause ;;
 watched.0) pause ;;
 watched.1) await go; kill -0 "$(<pid)" 2>/dev/null || touch moved ;;
 appending.0) cat part.0 >>all; pause ;;
-appending.1) await go; cat part.1 >>all; touch moved ;;
-by-rank.0) cp part.0 final; pause ;;
-locking.0) flock lock cp part.0 final; pause ;;
-unwatched.0) env -u LD_PRELOAD cp part.0 final; pause ;;
+appending.1) await go; touch moved ;;
 later.0) pause; echo done >>log ;;
 esac
 exit 0

@@ -62,7 +62,7 @@ pub fn finish() -> ! {
     if board.is_directory_owed() {
         board.complain(
             "it failed while the lines after the program were running, and the second time they have not made a \
-             directory that other ranks have used. Run those after `regrow run`",
+             directory that they made the first time. Run those after `regrow run`",
         );
         crash()
     }

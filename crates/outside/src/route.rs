@@ -197,7 +197,6 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);
-    script::note_use(call);
     files::note_unseen_reads(call);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),

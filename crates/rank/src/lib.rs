@@ -58,7 +58,7 @@ pub fn finalize() {
         runtime.call(|engine, link| engine.poll_finish(link));
         runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
-        runtime.session(|session| session.note_finalized());
+        regrow_outside::note_finalized();
     });
 }
 

@@ -47,9 +47,9 @@ const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
 const IS_TERMINATED: u64 = TERMINATOR + 4;
 const ENDING_SIGNALS: u64 = IS_TERMINATED + 4;
 const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
-const ROOM_FOR_RECORDS: u64 = BLIND_SINCE + 8;
-const USES: u64 = ROOM_FOR_RECORDS + 8;
-const IS_DIRECTORY_OWED: u64 = USES + 4;
+const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
+const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
+const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
 /// Each of the latest families has room here for the words of its command.
 const WORDS: u64 = HAS_LATE_INPUT + 1024;
 const FAMILIES: u64 = 16;
@@ -69,15 +69,6 @@ pub enum Turn {
     Repeated,
     /// It may have been, in whole or in part.
     InDoubt,
-}
-
-/// Whether the paths that the rank and the processes around it use are being written down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Uses {
-    Unnoted,
-    Noted,
-    /// Some have been left out.
-    Lost,
 }
 
 pub struct Board<F>(pub F);
@@ -146,13 +137,22 @@ impl<F: AsFd> Board<F> {
         self.set_word(WITNESS, incarnation.map_or(0, |it| it + 1));
     }
 
-    /// How much more the lines after the program may keep of what they change, while they keep records.
-    pub fn room_for_records(&self) -> Option<u64> {
-        self.word(ROOM_FOR_RECORDS).checked_sub(1).map(|kibibytes| u64::from(kibibytes) << 10)
+    /// Whether the rank has passed `MPI_Finalize`, so that other ranks' scripts may be past their programs.
+    pub fn has_finalized(&self) -> bool {
+        self.word(HAS_FINALIZED) != 0
     }
 
-    pub fn set_room_for_records(&self, bytes: Option<u64>) {
-        self.set_word(ROOM_FOR_RECORDS, bytes.map_or(0, |it| (it >> 10) as u32 + 1));
+    pub fn note_finalized(&self) {
+        self.set_word(HAS_FINALIZED, 1);
+    }
+
+    /// Whether the lines after the program have looked at any of the user's files.
+    pub fn has_looked(&self) -> bool {
+        self.word(HAS_LOOKED) != 0
+    }
+
+    pub fn note_look(&self) {
+        self.set_word(HAS_LOOKED, 1);
     }
 
     /// Whether those lines have yet to make a directory again that has stayed from their first attempt.
@@ -162,18 +162,6 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_directory_owed(&self, is_owed: bool) {
         self.set_word(IS_DIRECTORY_OWED, is_owed.into());
-    }
-
-    pub fn uses(&self) -> Uses {
-        match self.word(USES) {
-            0 => Uses::Unnoted,
-            1 => Uses::Noted,
-            _ => Uses::Lost,
-        }
-    }
-
-    pub fn set_uses(&self, uses: Uses) {
-        self.set_word(USES, uses as u32);
     }
 
     /// The number of ranks in a resumed job, whose locks are known only once all have started. Otherwise zero.
@@ -207,8 +195,6 @@ impl<F: AsFd> Board<F> {
     /// signal whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
         self.set_cut(0);
-        self.set_room_for_records(None);
-        self.set_uses(Uses::Unnoted);
         self.set_long_word(LEASE, u64::MAX);
         self.set_first_process(i32::MAX as u32);
     }

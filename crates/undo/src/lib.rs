@@ -15,7 +15,6 @@
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
-//! | `own_shelf` | the same for one script, while the job goes on |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
 mod attributes;
@@ -24,7 +23,6 @@ mod error;
 pub mod identity;
 mod keeping;
 pub mod outage;
-mod own_shelf;
 mod record;
 mod rolling;
 pub mod search;
@@ -197,5 +195,5 @@ unsafe fn system_call(number: i64, [a, b, c, d, e]: [u64; 5]) -> rustix::io::Res
 fn step() -> rustix::io::Result<()> {
     #[cfg(test)]
     tests::crash_if_due()?;
-    own_shelf::GUARD.get().map_or(Ok(()), |guard| guard())
+    Ok(())
 }

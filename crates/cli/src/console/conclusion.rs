@@ -70,9 +70,6 @@ impl Console {
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
             let _ = regrow_undo::Undo::in_job(self.job.path()).forget_all();
-            let claims = std::fs::read_dir(self.job.claims()).into_iter().flatten().flatten();
-            let of_scripts = claims.filter(|it| it.file_name().to_string_lossy().starts_with("last-lines-"));
-            of_scripts.for_each(|it| _ = std::fs::remove_dir_all(it.path()));
         }
         if is_in_doubt { INCOMPLETE } else { code }
     }

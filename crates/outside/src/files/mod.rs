@@ -129,10 +129,6 @@ impl Files {
         self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
     }
 
-    pub fn ranks(&self) -> u32 {
-        self.claims.ranks
-    }
-
     pub fn comes_from_archive(&self) -> bool {
         self.leg.is_new
     }
@@ -210,7 +206,7 @@ pub fn refuse(call: &'static str, errno: Errno) -> Option<Returned> {
     Some(crate::syscall::failure(errno.raw_os_error()))
 }
 
-pub fn sleep(time: Duration) {
+fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
 }
 
@@ -222,7 +218,7 @@ pub fn parent(path: &[u8]) -> &[u8] {
     &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0).max(1).min(path.len())]
 }
 
-pub fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
+fn join(directory: &[u8], name: &[u8]) -> Vec<u8> {
     [directory.strip_suffix(b"/").unwrap_or(directory), b"/", name].concat()
 }
 

@@ -2,22 +2,13 @@
 //!
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
-use super::{board, halt, history, turn, witness};
+use super::{board, halt, history, turn};
 use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::Turn;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use std::os::fd::RawFd;
-
-/// A server may be asked for anything, as by `sbatch`.
-pub fn remove_witness_before(call: Syscall, place: Option<Place>) {
-    if (may_change(call, place) || crate::route::reaches_server(call))
-        && let Some(incarnation) = board().witness()
-    {
-        witness::remove(incarnation);
-    }
-}
 
 pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
     let is_first = turn() == Turn::First;

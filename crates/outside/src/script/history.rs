@@ -123,7 +123,7 @@ pub fn repeat_seed(call: Syscall) -> Option<Returned> {
     Some(result)
 }
 
-fn is_command(names: &[&str]) -> bool {
+pub fn is_command(names: &[&str]) -> bool {
     rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
 }
 

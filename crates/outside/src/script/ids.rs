@@ -9,7 +9,7 @@ use crate::files::{Log, Place, this_host};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
-use regrow_shm::{Board, Uses};
+use regrow_shm::Board;
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
@@ -68,7 +68,7 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
         result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
     let is_noted = || patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None);
     // The script may be in its last lines, which would run again. A successor notes the id before it looks for this.
-    if is_gone && board.uses() != Uses::Unnoted && !is_noted() {
+    if is_gone && board.has_finalized() && !is_noted() {
         let (mark, _lifted) = (missed(&name(pid)), crate::lift_limits());
         if let Err(errno) = patiently(|_| Log::of_rank(board).open(&mark, OFlags::SYNC)) {
             super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));

@@ -4,7 +4,7 @@
 
 use super::sharing::{Named, argument};
 use super::waiting::{IMAGE, REFUSAL};
-use super::{board, family, last_lines, nameless, uses, witness};
+use super::{board, family, last_lines, nameless, witness};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
@@ -28,11 +28,10 @@ pub fn note_running() {
     HAS_SCRIPT.store(true, Relaxed);
 }
 
-/// Comes before each of the program's own calls.
-pub fn note_use(call: Syscall) {
-    if HAS_FINALIZED.load(Relaxed) && crate::threads::is_rank() && !crate::threads::is_inside() {
-        uses::note(&board(), call);
-    }
+/// The program has called `MPI_Finalize`. An exit before that fails the job, whatever becomes of the script.
+pub fn note_finalized() {
+    HAS_FINALIZED.store(true, Relaxed);
+    regrow_shm::Board::inherited().inspect(regrow_shm::Board::note_finalized);
 }
 
 pub fn is_lost() -> bool {
@@ -111,18 +110,6 @@ fn image_of(pid: u32) -> Result<Vec<u8>, String> {
 }
 
 impl Session<'_> {
-    /// The program has called `MPI_Finalize`. An exit before that fails the job, whatever becomes of the script.
-    pub fn note_finalized(&mut self) {
-        HAS_FINALIZED.store(true, Relaxed);
-        if let Some(board) = regrow_shm::Board::inherited() {
-            let is_beside =
-                self.outside.detached.is_some() || matches!(self.outside.script, Script::Kept(Err(_)));
-            let has_company =
-                is_beside || self.outside.may_change_unasked() || crate::undoing::others::has_descendants();
-            uses::begin(&board, has_company || !crate::threads::is_rank());
-        }
-    }
-
     /// Timing decides when a checkpoint is taken, so this must make no receipt.
     pub(crate) fn keep_script(&mut self) {
         if matches!(self.outside.script, Script::Running) {
@@ -210,7 +197,7 @@ impl Session<'_> {
             self.keep_ids(&ids);
         }
         if HAS_FINALIZED.load(Relaxed) {
-            self.note_finalized();
+            note_finalized();
         }
         IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
     }
@@ -220,12 +207,7 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::None) {
             return;
         }
-        let intent = self.intend(Question::about(libc::SYS_exit_group, 0), |_| {
-            if awaits_rank() {
-                last_lines::begin();
-            }
-            witness::leave()
-        });
+        let intent = self.intend(Question::about(libc::SYS_exit_group, 0), |_| witness::leave());
         let in_doubt = intent.in_doubt;
         self.await_lease_for_others();
         if let Some(name) = self.file_locked_by_script().filter(|_| in_doubt) {
@@ -242,15 +224,11 @@ impl Session<'_> {
                  they have ended. Wait for a file instead"
                     .into(),
             );
-        } else if in_doubt
-            && !witness::exists(intent.before)
-            && let Err(reason) = self.take_back_last_lines()
-        {
+        } else if in_doubt && let Err(reason) = last_lines::begin_again(intent.before) {
             self.recorder.halt(format!(
                 "it failed while the lines after the program were running, and {reason}. Run those after `regrow run`"
             ));
         }
-        self.keep_records_of_last_lines();
         board().set_witness(Some(intent.before));
         board().note_rank_left();
         board().set_turn(Turn::First);

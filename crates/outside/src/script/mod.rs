@@ -21,14 +21,13 @@ mod last_lines;
 mod nameless;
 mod sharing;
 mod tee;
-pub mod uses;
 mod waiting;
 mod witness;
 
 pub use changes::{cannot_be_watched, is_a_file, may_change, named_file};
 pub use family::{link, read};
 pub use history::require_same_changes;
-pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_use};
+pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 
@@ -54,8 +53,7 @@ pub fn watch() {
     if let Some(board) = Board::inherited() {
         TURN.store(board.turn() as u8, Relaxed);
         IS_WATCHED.store(true, Relaxed);
-        if uses::note_program(&board) {
-            board.witness().into_iter().for_each(witness::remove);
+        if board.witness().is_some() && crate::patch::program_bypasses_library() {
             last_lines::give_up();
         }
     }
@@ -96,8 +94,6 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
                 return Some(result);
             }
             nameless::check(call, place);
-            uses::note(&board(), call);
-            changes::remove_witness_before(call, place);
             let answer = |call| {
                 changes::check(call, place)
                     .or_else(|| crate::undoing::others::prepare(&board(), call))

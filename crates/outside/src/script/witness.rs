@@ -1,8 +1,8 @@
-//! Proof that the lines after the program have changed no file.
+//! Proof that the lines after the program have changed no file, beyond making directories.
 //!
 //! Lines that run again find what they did the first time, and may then skip the rest: `if mkdir lock; then ...`.
 //! Watching them cannot show that. So the rank leaves a file in the job directory as it exits, and the script deletes
-//! that before its first change. A successor that does not find it has to take the changes back (`last_lines`).
+//! that before its first change. A successor that does not find it halts.
 
 use super::{board, halt};
 use crate::files::handlers::{Deed, mark_deed};

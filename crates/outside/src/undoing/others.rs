@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A change is begun only with this much of the lease left, and another is asked for at twice as much.
-pub const LEASE_SLACK: Duration = Duration::from_millis(500);
+const LEASE_SLACK: Duration = Duration::from_millis(500);
 const NAP: Duration = Duration::from_millis(2);
 /// A process that has waited this long for a lease ends if its daemon has gone.
 const ORPHANED: Duration = Duration::from_secs(5);
@@ -107,7 +107,6 @@ pub fn watch() {
     note_loan();
     if HAS_LOAN.load(Relaxed) {
         insist_on(crate::files::claim_for_program);
-        crate::script::uses::note_program(&Board(borrow(fd::LENT_BOARD)));
     }
 }
 
@@ -147,7 +146,6 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
-            crate::script::uses::note(&board, call);
             let pinned = Pinned::of(call);
             let form = pinned.as_ref().map_or(call, |pinned| pinned.call);
             if pinned.as_ref().is_none_or(|pinned| pinned.failure.is_none()) {

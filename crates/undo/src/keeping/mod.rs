@@ -17,22 +17,18 @@ pub use looking::At;
 pub(crate) use looking::{Seen, found, look, refresh, through};
 pub use names::Move;
 
-use crate::record::{BLOCK, Id, Key, Record, Was};
+use crate::record::{Id, Key, Record, Was};
 use crate::shelf::Shelf;
 use rustix::io::{Errno, Result};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Bounds the memory of a program that changes ever more files. Whatever is forgotten is on the shelf.
 const MOST_REMEMBERED: usize = 1 << 14;
-/// The syncs of a record take about as long as copying so much.
-const SYNCS: u64 = 128 << 10;
 
 /// One process's part in keeping the records of one cut. It holds no descriptor, and only remembers what is on the
 /// shelf. So it may be forked or dropped at any time. After an error, or on another machine, it must be dropped.
 #[derive(Default)]
 pub struct Keeper {
-    /// How much more it may keep, if that is limited. A record beyond that is `FBIG`.
-    pub room: Option<u64>,
     shelf: Shelf,
     spans_hosts: bool,
     has_created_shelf: bool,
@@ -115,14 +111,6 @@ impl Keeper {
 
     /// Says whether this record is the one that stands.
     fn put(&mut self, record: &Record, blocks: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<bool> {
-        if let Some(room) = &mut self.room {
-            let len = match record {
-                Record::Whole(id) => self.files.get(id).copied().flatten().unwrap_or(0),
-                Record::Block(..) => BLOCK,
-                _ => 0,
-            };
-            *room = room.checked_sub(len + SYNCS).ok_or(Errno::FBIG)?;
-        }
         let stands = self.shelf.put(record, blocks)?;
         self.owes_sync = true;
         self.present.insert(record.key());

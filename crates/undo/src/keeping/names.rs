@@ -48,19 +48,7 @@ impl Keeper {
         })
     }
 
-    /// Whether there is no such name, and none that has been changed is this one or above it.
-    pub fn is_free_and_unrecorded(&mut self, at: At) -> Result<bool> {
-        let mut is_free = false;
-        self.durably(|keeper| {
-            keeper.at_names([at], Keeper::resolve, |keeper, [path]| {
-                is_free = look(path)?.is_none() && keeper.was_at(path)?.is_none();
-                Ok(())
-            })
-        })?;
-        Ok(is_free)
-    }
-
-    /// [`Keeper::before_making`] for `open`, which follows symbolic links.
+    /// The same for `open`, which follows symbolic links.
     pub fn before_creating(&mut self, at: At) -> Result<()> {
         if at.kind().is_some() {
             return Ok(());

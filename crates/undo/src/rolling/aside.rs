@@ -72,16 +72,8 @@ fn numbered(name: OsString, count: u32) -> OsString {
 fn open(top: &Path) -> io::Result<(PathBuf, File)> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(top)?;
     let numbers = fs::read_dir(top)?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let mut number = numbers.max().unwrap_or(0u64);
-    // Several ranks may take back the last lines of their scripts at once.
-    let directory = loop {
-        number += 1;
-        let directory = top.join(number.to_string());
-        match fs::create_dir(&directory) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            made => break made.map(|()| directory)?,
-        }
-    };
+    let directory = top.join((numbers.max().unwrap_or(0u64) + 1).to_string());
+    fs::create_dir(&directory)?;
     top.ancestors().take(2).try_for_each(sync)?;
     let list = File::create_new(directory.join(LIST))?;
     Ok((directory, list))

@@ -12,7 +12,7 @@ mod contents;
 mod doubts;
 mod holding;
 mod names;
-pub(crate) mod past;
+mod past;
 mod report;
 mod search;
 
@@ -40,7 +40,7 @@ impl Undo {
     }
 
     /// `None` if nothing has been changed since.
-    pub(crate) fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
+    fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
         if !self.directory.try_exists().map_err(Error::io("look at", &self.directory))? {
             return Err(Error::Missing(self.directory.clone()));
         }

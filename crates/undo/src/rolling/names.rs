@@ -4,7 +4,7 @@ use super::Rolling;
 use super::past::{Name, identify};
 use crate::identity::FileId;
 use crate::record::{Id, Was, parent};
-use crate::{Error, Undo, as_path, step};
+use crate::{Error, as_path, step};
 use rustix::fs::{CWD, FileType, Mode};
 use std::collections::BTreeMap;
 use std::fs;
@@ -122,7 +122,7 @@ impl Rolling<'_> {
 
     /// A rank that had the old one open would otherwise take this for a stranger's.
     fn mark_as_remade(&mut self, then: FileId, now: FileId) -> io::Result<()> {
-        let mark = crate::remade_mark(&Undo::in_job(&self.undo.job).directory, now);
+        let mark = crate::remade_mark(&self.undo.directory, now);
         let marks = mark.parent().expect("a mark is in a directory");
         fs::create_dir_all(marks)?;
         self.unsynced.extend([marks.into(), self.undo.directory.clone()]);
