@@ -11,7 +11,8 @@ Every death by a signal counted as a failure. A captured script that acted was t
 ## Fix
 
 A script notes on the board a signal that it aims at its living rank, at a process above that, or at its group. A death by that signal is an exit, and the
-script goes on. A shell that dies of a signal itself, and kills the program from its trap for `EXIT`, notes nothing.
+script goes on. A shell that dies of a signal itself, and kills the program from its trap for `EXIT`, notes nothing. Nor does a script
+that has had a `SIGTERM` from outside the job: with `trap 'kill $!' TERM`, a slow shutdown at first ended an unfinished job with 0.
 
 `TERM` is a fourth signal whose trap may act. Its handler already waits for a shutdown to reach the daemon, and it leaves the same mark as the others.
 
@@ -23,3 +24,5 @@ used to be restarted. A restored rank has no `timeout` around it.
 ## Test
 
 `scripts::a_time_limit_around_the_program_ends_the_job` and `loose_ends::a_trap_for_sigterm_that_asks_the_program_to_end_runs`.
+An independent review sent `SIGTERM` to three kinds of wrapper, their ranks and their daemons in several orders, up to 5 s apart, which gave
+`loose_ends::a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it`. `a_time_limit_around_the_program_outlives_a_failure` is expected to fail.

@@ -307,6 +307,18 @@ fn a_script_that_is_terminated_does_not_run_its_exit_trap_before_the_program_has
 }
 
 #[test]
+fn a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it() {
+    for how in ["relaying", "exec-timed"] {
+        let mut job = signalled_within(how, Signal::TERM);
+        let status = job.wait_to_see("its effect", |it| it.state != "running" || it.ranks[0].incarnation > 0);
+        assert!(["running", "recovering"].contains(&&*status.state), "{how}: the job is {}", status.state);
+        job.wait_until("a restart", |status| status.ranks[0].incarnation > 0);
+        job.tell("stop");
+        job.finish_with(0);
+    }
+}
+
+#[test]
 fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
     let mut job = Job::run(ONE, &program("nested").through("wrappers.sh"));
     let status = job.wait_for_file("ready").status();

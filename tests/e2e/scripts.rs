@@ -645,6 +645,28 @@ fn a_time_limit_around_the_program_ends_the_job() {
     }
 }
 
+/// A known issue. The script has no process until the program ends, so its timers do not run.
+#[test]
+#[should_panic(expected = "the time limit has gone")]
+fn a_time_limit_around_the_program_outlives_a_failure() {
+    let mut job = wrapped("timed");
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    let line = std::iter::successors(Some(job.process_of(0)), |it| it.parent().and_then(Process::find));
+    let has_limit = line.take(3).any(|it| it.read("comm") == "timeout\n");
+    job.stop();
+    assert!(has_limit, "the time limit has gone");
+}
+
+/// A known issue. The status of a file shows its length, whatever the script wants of it.
+#[test]
+#[should_panic(expected = "the script could not run again")]
+fn a_script_that_tests_for_its_own_unfinished_log_runs_again() {
+    let mut job = wrapped("logging");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["had changed", "/notes the first time"]);
+    panic!("the script could not run again");
+}
+
 #[test]
 fn a_rank_under_two_scripts_ends_with_its_daemon() {
     let program = Program::new("loose_ends.c", "nested").through("wrappers.sh");

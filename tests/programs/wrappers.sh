@@ -30,6 +30,9 @@ chosen) [ -e newer ] && it=new || it=old; ln -s $it input; echo waiting; await g
 peeking) exec 3>notes; [ -s notes ] && it=full || it=empty; echo note >&3; echo waiting; await go; "$@"; echo $it >seen ;;
 rereading) echo deep >input; it=$(<input); echo deep >input; echo waiting; await go; "$@"; echo $it >seen ;;
 updating) exec 3<>notes; read -r it <&3; echo note >&3; echo waiting; await go; "$@" ;;
+relaying) trap 'kill $!' TERM; "$@" & wait; wait; echo done >>log ;;
+exec-timed) exec timeout 1h "$@" ;;
+logging) echo begun; exec 3>notes; [ -f notes ] && echo note >&3; echo waiting; await go; exec "$@" ;;
 timed) timeout 1h "$@"; exit $? ;;
 timed-shell) timeout 1h bash -c 'trap "touch cleaned" EXIT; "$@"' - "$@"; exit $? ;;
 timed-hard) exec timeout -s KILL 1h "$@" ;;

@@ -83,7 +83,8 @@ pub fn note_signal(call: Syscall) {
     let is_meant = CAPTURED_THREAD.load(Relaxed) != crate::threads::thread()
         || has_trap()
         || family::name(own as u32) == "timeout";
-    if is_aimed && is_meant {
+    // A `SIGTERM` from outside that the script passes on may be a shutdown's, which the job has to survive.
+    if is_aimed && is_meant && !board().is_terminated() {
         board().note_ending_signal(signal);
     }
 }
