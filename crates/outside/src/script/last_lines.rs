@@ -74,7 +74,6 @@ fn reaches_others(call: Syscall, place: Option<Place>) -> bool {
     };
     match call.number {
         SYS_open | SYS_openat => place.is_some_and(is_fifo),
-        SYS_kill => call.int(1) != 0,
         SYS_io_setup | SYS_io_uring_setup | SYS_open_by_handle_at => true,
         SYS_shmat | SYS_semop | SYS_semtimedop | SYS_msgsnd | SYS_msgrcv | SYS_mq_open => true,
         _ => crate::route::reaches_server(call),

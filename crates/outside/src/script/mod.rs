@@ -87,7 +87,8 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_getrandom | SYS_clock_gettime => history::repeat_seed(call),
         _ => {
             waiting::forestall(call, place);
-            if call.number == SYS_kill {
+            if call.number == SYS_kill && call.int(1) != 0 {
+                last_lines::give_up();
                 waiting::note_signal(call);
             }
             if let Some(result) = ids::check(&board(), call, place) {
