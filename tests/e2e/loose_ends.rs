@@ -318,6 +318,15 @@ fn a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it() 
     }
 }
 
+/// A known issue. A shutdown that reaches the script seconds before the rank cannot be told from a request to end.
+#[test]
+#[should_panic(expected = "the job has halted for the trap")]
+fn a_job_survives_a_slow_shutdown_whose_trap_has_acted() {
+    let job = signalled_within("cleaning", Signal::TERM);
+    job.assert_halts(&["had begun to act on a signal"]);
+    panic!("the job has halted for the trap");
+}
+
 #[test]
 fn a_script_does_not_go_on_when_an_inner_one_is_killed() {
     let mut job = Job::run(ONE, &program("nested").through("wrappers.sh"));
@@ -343,8 +352,10 @@ fn a_trap_that_asks_the_program_to_end_still_runs() {
 #[test]
 fn a_trap_for_sigterm_that_asks_the_program_to_end_runs() {
     let mut job = signalled_within("terminated", Signal::TERM);
-    let status = job.wait_to_see("its effect", |it| it.state == "finished" || it.ranks[0].incarnation > 0);
+    let status = job.wait_to_see("its effect", |it| it.state == "halted" || it.ranks[0].incarnation > 0);
     assert!(status.ranks[0].incarnation == 0, "the request to end was lost");
+    // The signal may have been a shutdown's, so the program's 0 does not count.
+    assert!(job.assert_halts(&["had been sent SIGTERM", "its code was 0"]).file("stop").exists());
 }
 
 #[test]
