@@ -33,11 +33,23 @@ With a small store, checkpoints come more often and senders wait sooner. A full 
 and `a_log_spills_no_more_than_its_machine_has_room_for` in `crates/node/src/log/tests`.
 An independent review tried stores with no room at all, which showed the fault above, and limits on memory together with kills.
 
+## Small stores and falling budgets
+
+**How it showed.** With stores of 12 MiB and checkpoints of under 0.5 MiB, the job halted at a failure, and once without one. Reading showed that a log did not shrink to a lower budget
+while its receiver computed, though it had room to spill.
+
+**Cause.** No budget was below 16 MiB. A new process also began with 1 GiB, and was given 14 MiB of pages before its daemon had looked at the store.
+And a log never spilled what only awaited checkpoints, even when its machine needed the memory.
+
+**Fix.** A small store can bring a budget down to the size of the rank, if that is between 1 and 16 MiB, and to four pages for each destination that it really has.
+A new log has the least budget until its daemon has looked, which it does at once, or for 5 s if the store hangs. A log that is over its budget spills whatever it holds.
+
+**Cost.** With such a store there is a checkpoint for every megabyte or so that is sent. This was not measured.
+
+**Test.** `tuning::a_job_survives_failures_with_stores_of_a_few_megabytes`, and `a_log_shrinks_to_a_lower_budget_though_all_that_it_holds_only_awaits_checkpoints` in `crates/node/src/log/tests`.
+
 ## Still open
 
-Both have a test that is expected to fail, and no fix was tried.
-
-- With stores of 12 MiB and checkpoints of under 0.5 MiB, the whole tail of the least log does not fit. The job halts at a failure, and once did without one. With `--log-memory 1MiB` it survived a kill,
-  so a lower least budget would help: `limits/store-too-small-for-the-least-log`.
-- A log whose budget falls keeps what its receiver has yet to take, once `--log-spill` is used up. Only spilling beyond that option could give the memory back:
-  `tuning::a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still`.
+A log whose budget falls keeps what its receiver has yet to take, once `--log-spill` is used up:
+`tuning::a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still` is expected to fail. Those bytes may not be dropped, and the user has forbidden more on the disk, so by then no fix is possible.
+It could be prevented by never letting a log hold more than 64 MiB and `--log-spill` together. That was not done: a small `--log-spill` would then keep every chosen log small, and a store in memory would gain nothing.

@@ -13,7 +13,7 @@ A full log waits for its receivers' checkpoints. Those gave a silent vault three
 A daemon answers an inquiry from memory, so one that has not answered for a quarter of a second is silent. While a sender is stopped for want of a checkpoint, such a vault is passed over at once,
 and the checkpoint does not wait for its round (`machine/checkpoint_replicator.rs`, `hosted_rank/round.rs`).
 
-A rank with a full log still waits for the deposit itself. It waits for a second and two deposits more if the silent machine has ranks and is none of its receiver's vaults.
+A rank with a full log still waits for the deposit itself. It waits for up to a second and two deposits more if the silent machine has ranks and is none of its receiver's vaults.
 Spilling meanwhile would hide that, and was not done: it lengthens the very tails that then have to be stored.
 
 ## Cost
@@ -25,8 +25,22 @@ Where answers really take a quarter of a second while logs are full, more checkp
 `a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped` and `nor_is_a_commit_waited_for_then` in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
 An independent review read the change, and ran the simulator in all its modes with fresh seeds.
 
+## A rank waited for its own checkpoint
+
+**How it showed.** In `audit/frozen/check build bystanders-of-a-silent-rank`, ranks stood still for 1.7 s, and at times until the verdict or for 10 s.
+
+**Cause.** A pinned checkpoint keeps the pages of its whole tails, in case it has to fall back. So a log stayed full after its receiver had let it free everything.
+That rank's checkpoint counted as one that nobody was waiting for, and gave its round 10 s. The simulator's log has no pages, so it could not show this.
+
+**Fix.** A rank's own full log makes its checkpoint urgent, as a sender's does (`hosted_rank/round.rs`). An urgent checkpoint also waits no longer for a commit than its whole tails would take at 256 MiB/s,
+between a quarter of a second and the second that it used to wait, and two deposits as before.
+
+**Cost.** Where logs are full and rounds are slow, more checkpoints are stored with whole tails. This was not measured.
+
+**Test.** `a_rank_whose_own_log_is_full_does_not_wait_long_for_a_commit`. The scenario was run on a busy computer, with silences of 4 s.
+The longest standstill was 3.9 and 4.0 s before, 1.2 and 1.4 s with the first rule alone, and 0.8 s twice with both.
+
 ## Still open
 
-`audit/frozen/check build bystanders-of-a-silent-rank` shows the wait that is left, and is expected to fail. With silences of 14 s it was 1.7 to 1.8 s three times, and 10.3 s once.
-With the default timeout it lasted until the verdict in 5 runs of 16. The documents allow a second and two deposits. The 10 s are those of a round that nobody is waiting for,
-so presumably the receiver had not learnt that its sender's log was full. That was not confirmed, and no fix was tried.
+With long tails a rank still waits for a second, and then for its deposits: `nor_does_one_with_a_large_log_wait_for_a_second` is expected to fail.
+A rank cannot tell a silent machine from a slow round, and a large job would stand still for longer if it stored gigabytes of tails after every slow one. Passing news of silence along the tree was considered, and not tried.

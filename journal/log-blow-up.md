@@ -48,6 +48,10 @@ That check was replaced after the runs, on a review that did not read the implem
 allows that in staging, and still no log: 74 MiB. It first allowed it in the rank as well, which a second review found to be more than is promised.
 This is looser than the first check, and both runs' peaks are only just within it. They are means over a machine's eight ranks, which hide the busiest.
 
+An independent review held this against the documents. No guarantee is broken, since messages that wait for a rank are outside its log's budget. But [the sizing](../docs/scale.md#sizing) and `regrow doctor`
+allow only 32 MiB beside two copies of the state and the log. So a rank with a small or a full log can exceed them, and that is a known issue:
+`tuning::messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it` is expected to fail. Smaller windows were not tried.
+
 The first check did find waste, which is gone (ae6c7b0). A restored rank kept the file of its inherited receipts for life. And the
 library's heap kept, and every later checkpoint carried, the pages that unmatched messages had once needed. The private memory of a receiving
 machine stayed at 258 MiB after a replay before that commit and 0413c04, and is back at about 100 after them.

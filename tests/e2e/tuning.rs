@@ -104,6 +104,24 @@ fn a_log_stays_within_a_small_store_in_memory() {
     cluster.stop().assert_passed();
 }
 
+/// Each store has room for many checkpoints, and for less than the whole tail of a log of 16 MiB.
+#[test]
+fn a_job_survives_failures_with_stores_of_a_few_megabytes() {
+    let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h";
+    let mut cluster = Cluster::init(options, &Program::new("flood.c", "ring 20+"));
+    for name in ["m0", "m1", "m2"] {
+        cluster.boot_after(name, "mkdir -p store && mount -t tmpfs -o size=12m,mode=700 store store");
+    }
+    cluster.attach();
+    for _ in 0..3 {
+        let checkpoints = cluster.status().ranks.get(1).map_or(0, |rank| rank.checkpoints);
+        let status = cluster.wait_for_checkpoints(checkpoints + 2).status();
+        assert!(status.ranks.iter().all(|rank| rank.log_budget_bytes <= 4 * MIB), "{status:?}");
+        cluster.kill_rank(1).wait_for_recovery();
+    }
+    cluster.stop().assert_passed();
+}
+
 /// A known issue. What the receiver has yet to take may be neither dropped nor spilled.
 #[test]
 #[should_panic(expected = "the log is over its budget")]
@@ -127,4 +145,27 @@ fn a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_s
     std::thread::sleep(std::time::Duration::from_secs(5));
     let held = cluster.status().ranks[0].log_bytes;
     assert!(held <= lower.ranks[0].log_budget_bytes + MIB, "the log is over its budget");
+}
+
+/// A known issue. Messages that wait for a rank are in its memory and again in staging. Its own log is empty here.
+#[test]
+#[should_panic(expected = "more than the sizing allows")]
+fn messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it() {
+    let options = "-n 18 --machines 3 -k 2 --checkpoint-every 1s --log-memory 8MiB";
+    let mut job = Job::run(options, &Program::new("besieged.c", ""));
+    let status = job.wait_for_line("ready").wait_for_checkpoints(1).status();
+    let memory = format!("/proc/{}/status", status.ranks[0].pid.unwrap());
+    let private = || {
+        let text = std::fs::read_to_string(&memory).unwrap();
+        let kib = text.lines().find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next());
+        kib.unwrap().parse::<u64>().unwrap() << 10
+    };
+    let state = private();
+    job.tell("flood");
+    for _ in 0..600 {
+        assert!(2 * private() <= 2 * state + (8 + 32) * MIB, "it takes more than the sizing allows");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    job.tell("go");
+    job.finish().assert_passed();
 }

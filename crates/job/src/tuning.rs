@@ -19,7 +19,9 @@ const PRIOR_WEIGHT: Duration = Duration::from_secs(6 * 3600);
 /// However little memory is left.
 pub const LEAST_LOG_BUDGET: u64 = 64 << 20;
 /// However little room the store has.
-pub const SMALLEST_LOG_BUDGET: u64 = 16 << 20;
+pub const SMALLEST_LOG_BUDGET: u64 = 1 << 20;
+/// A small store may bring a budget down to this, whatever the size of the rank.
+const SMALL_LOG_BUDGET: u64 = 16 << 20;
 /// What a rank's log may take before it has shown that it needs more.
 pub const FIRST_LOG_BUDGET: u64 = 1 << 30;
 /// The size of the mapping, unless the daemon's limits allow less.
@@ -116,12 +118,22 @@ impl Room {
 
     /// The least budget of one log. A full store ends the job at the next failure, so for its sake that is lowered.
     pub fn least_budget(&self) -> u64 {
-        (self.in_store() / self.ranks).clamp(SMALLEST_LOG_BUDGET, LEAST_LOG_BUDGET)
+        self.store_share().clamp(self.smallest_budget(), LEAST_LOG_BUDGET)
+    }
+
+    /// The size of one log whose tails the store has room for.
+    pub fn store_share(&self) -> u64 {
+        self.in_store() / self.ranks
     }
 
     /// Whether the store has no room for the tails of even the smallest logs.
     pub fn is_store_full(&self) -> bool {
-        self.in_store() / self.ranks < SMALLEST_LOG_BUDGET / 2
+        self.store_share() < self.smallest_budget() / 2
+    }
+
+    /// A log that is smaller than its rank would save little room, and have that rank copied all the time.
+    fn smallest_budget(&self) -> u64 {
+        self.state.clamp(SMALLEST_LOG_BUDGET, SMALL_LOG_BUDGET)
     }
 
     fn generations(&self) -> u64 {
@@ -229,7 +241,7 @@ mod tests {
     #[test]
     fn the_tails_of_all_that_the_logs_hold_fit_in_the_store() {
         for (is_store_in_memory, free) in
-            [(true, GIB / 8), (false, GIB / 8), (false, 20 * GIB), (false, 900 * GIB)]
+            [(false, GIB / 100), (true, GIB / 8), (false, GIB / 8), (false, 20 * GIB), (false, 900 * GIB)]
         {
             let store = Some(free);
             let room = Room {

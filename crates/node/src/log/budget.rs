@@ -36,7 +36,9 @@ impl Budget {
         let least = SMALLEST_LOG_BUDGET.max(4 * u64::from(job.ranks) * page);
         let most = LARGEST_LOG_BUDGET.min(mappable(job)).max(least) / page * page;
         let first = FIRST_LOG_BUDGET.clamp(least, most);
-        (Budget { least, most, ..Budget::fixed(first) }, page_size, (most / page) as u32)
+        // Pages that the rank has been given cannot be taken back, so it gets few until the machine's room is known.
+        let bytes = if job.protection { least } else { first };
+        (Budget { bytes, least, most, ..Budget::fixed(first) }, page_size, (most / page) as u32)
     }
 
     pub fn limit(&mut self, most: u64) {

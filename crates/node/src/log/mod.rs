@@ -63,6 +63,8 @@ pub struct Log {
     pub budget: Budget,
     /// No message is spilled while the spill holds this much. The machine has no room for more.
     pub spill_room: u64,
+    /// No budget has been set for it yet. One that is chosen is the least until then.
+    pub is_new: bool,
     /// The pages that are in circulation. Their number follows the budget.
     pages: usize,
     /// The rest of the mapping, which takes no memory. The next to circulate is last.
@@ -112,6 +114,7 @@ impl Log {
             page_size: setup.page_size,
             budget,
             spill_room: u64::MAX,
+            is_new: true,
             pages: pages as usize,
             withheld: (pages..setup.pages).rev().collect(),
             untouched: pages as usize,
@@ -179,7 +182,7 @@ impl Log {
     }
 
     pub fn set_budget(&mut self, bytes: u64) {
-        self.budget.bytes = bytes.min(self.budget.most);
+        (self.budget.bytes, self.is_new) = (bytes.min(self.budget.most), false);
         self.watermark.set_budget(self.budget.bytes);
     }
 
@@ -191,11 +194,17 @@ impl Log {
             return;
         };
         self.budget.limit(u64::from(most) * page_size);
-        self.set_budget(self.budget.bytes);
+        self.budget.bytes = self.budget.bytes.min(self.budget.most);
+        self.watermark.set_budget(self.budget.bytes);
         self.withheld.retain(|&page| page < most);
         let fewer = self.pool.free.lock().unwrap().extract_if(.., |page| *page >= most).count();
         (self.pages, self.untouched) = (self.pages - fewer, self.untouched.saturating_sub(fewer));
         self.has_plenty = false;
+    }
+
+    /// The least budget for the streams that it has so far. See [`Budget::of`].
+    pub fn least_for_streams(&self) -> u64 {
+        4 * self.streams.len() as u64 * u64::from(self.page_size)
     }
 
     /// The memory that it has touched, whether or not that holds anything now.
@@ -369,7 +378,9 @@ impl Log {
         // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
         let reserve = (self.pages / 16).clamp(1, SPILLING);
         self.has_plenty = free >= reserve.max(self.pages / 8);
-        let shortage = if free < reserve && received() < budget { reserve - free } else { 0 };
+        // A log whose budget has fallen spills all the same, since its machine needs the memory.
+        let is_worth_spilling = || budget > self.budget.bytes || received() < budget;
+        let shortage = if free < reserve && is_worth_spilling() { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
         self.starved_since = self.ready.is_empty().then(|| self.starved_since.unwrap_or(now));
         if self.starved_since.is_some_and(|since| !self.is_spilling() || now >= since + SPILL_PATIENCE) {

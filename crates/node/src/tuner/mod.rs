@@ -28,6 +28,8 @@ const ONE_LOSS_MS: u64 = 10_000;
 const FIRST_TOUCH: f64 = 0.15;
 /// Tails that fill a store around a failure are gone by then, if small logs can bring that about.
 const FULL_STORE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a new log waits to hear what the machine has room for.
+const NEW_LOG_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Tuner {
     started: Time,
@@ -42,6 +44,7 @@ pub struct Tuner {
     next_review: Time,
     free: Option<Pending<Free>>,
     store_full_since: Option<Time>,
+    new_log_since: Option<Time>,
 }
 
 impl Tuner {
@@ -56,6 +59,7 @@ impl Tuner {
             next_review: now,
             free: None,
             store_full_since: None,
+            new_log_since: None,
         }
     }
 
@@ -84,7 +88,15 @@ impl Tuner {
                 .into_iter()
                 .for_each(|free| budget_logs(free, &mut self.store_full_since, machine, state, now));
         }
-        if now < self.next_review {
+        let has_new_log = chooses_logs && state.rank_processes.values().any(|it| it.log.is_new);
+        self.new_log_since = has_new_log.then(|| self.new_log_since.unwrap_or(now));
+        // A store that hangs must not keep logs small.
+        if self.new_log_since.is_some_and(|since| now >= since + NEW_LOG_PATIENCE) {
+            for log in state.rank_processes.values_mut().map(|it| &mut it.log).filter(|log| log.is_new) {
+                log.set_budget(log.budget.claim().wanted);
+            }
+        }
+        if now < self.next_review && !has_new_log {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
@@ -140,6 +152,7 @@ fn budget_logs(
     let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
     let held = processes().map(|it| it.log.resident()).sum::<u64>()
         + if free.is_store_in_memory { spilled } else { 0 };
+    let checkpoints = machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0);
     let room = Room {
         memory: own(free.memory).saturating_add(held),
         store: free.store.map(|free| own(free).saturating_add(spilled)),
@@ -151,18 +164,22 @@ fn budget_logs(
             .max()
             .unwrap_or(0),
         checkpoints: if processes().all(|it| it.pauses.count > 0 || !it.is_running()) {
-            machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0)
+            checkpoints
         } else {
             0
         },
     };
     let for_logs = room.for_logs();
     // Where no log is small enough for the store, a small one only stops its rank. Memory and other vaults may still do.
-    *full_since = room.is_store_full().then(|| full_since.unwrap_or(now));
+    // A restarted rank has no staging yet, but its checkpoints are in the store already.
+    *full_since = Room { checkpoints, ..room }.is_store_full().then(|| full_since.unwrap_or(now));
     let is_hopeless = full_since.is_some_and(|since| now >= since + FULL_STORE_PATIENCE);
     let room = Room { store: room.store.filter(|_| !is_hopeless), ..room };
     let claims = Vec::from_iter(processes().map(|it| it.log.budget.claim()));
-    let least = processes().map(|it| it.log.budget.least).fold(room.least_budget(), u64::max);
+    // A small store leaves no room for streams that a rank does not have yet.
+    let least = processes()
+        .map(|it| it.log.budget.least.min(room.store_share().max(it.log.least_for_streams())))
+        .fold(room.least_budget(), u64::max);
     let pool = room.log_pool();
     state.tuning.log_pool_bytes = Some(pool);
     let budgets = share_pool(pool, least, &claims);

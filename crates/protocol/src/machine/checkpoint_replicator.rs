@@ -168,6 +168,11 @@ impl CheckpointReplicator {
         self.latest.as_ref().map(|latest| (latest.id, &*latest.manifest))
     }
 
+    /// What would be stored if the provisional checkpoint fell back.
+    pub fn whole(&self) -> Option<&Manifest> {
+        self.latest.as_ref()?.whole.as_deref()
+    }
+
     /// How many of the rank's checkpoints have become durable.
     pub fn count(&self) -> u64 {
         self.durable.map_or(self.inherited, |id| id.number)

@@ -276,6 +276,10 @@ impl SenderLog {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.pressure == Pressure::Full
+    }
+
     pub fn set_pressure(&mut self, pressure: Pressure, cx: &mut Context<impl World>) {
         if std::mem::replace(&mut self.pressure, pressure) < pressure {
             for (&to, stream) in self.streams.iter_mut().filter(|(_, stream)| stream.is_unsettled(pressure)) {

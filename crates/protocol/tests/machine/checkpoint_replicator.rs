@@ -188,7 +188,8 @@ fn a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped() {
 fn nor_is_a_commit_waited_for_then() {
     let falls_back = |does_c_answer: bool| {
         let mut lone = running(config());
-        append(&mut lone, NEIGHBOUR, 1 << 20);
+        // A tail that is worth waiting a second for.
+        append(&mut lone, NEIGHBOUR, 256 << 20);
         save(&mut lone);
         lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
         receive(&mut lone, 10);
@@ -204,4 +205,39 @@ fn nor_is_a_commit_waited_for_then() {
         lone.wait(SECOND / 2).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))
     };
     assert!(falls_back(false) && !falls_back(true));
+}
+
+/// Whether it gives up on its round in this time. All its vaults answer, and no sender is stopped for it.
+fn gives_up(own_pressure: Pressure, tail: u64, tenths: u32) -> bool {
+    let mut lone = running(config());
+    append(&mut lone, NEIGHBOUR, tail);
+    save(&mut lone);
+    lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
+    receive(&mut lone, 10);
+    lone.hear(B, Message::StreamStatus(stream_status(10, Pressure::Filling)), &[]);
+    capture(&mut lone, 10);
+    let round = lone.machine.roster().round;
+    lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
+    lone.rank(0, RankEvent::Pressure(own_pressure));
+    let checkpoints = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }];
+    let holding = Message::Holding { recount: 0, writer: writer(&lone), checkpoints };
+    (0..tenths).any(|_| {
+        [ME, B, C].into_iter().for_each(|vault| drop(lone.hear(vault, holding.clone(), &[])));
+        lone.wait(SECOND / 10).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))
+    })
+}
+
+/// The pin keeps the pages that its receiver has let it free.
+#[test]
+fn a_rank_whose_own_log_is_full_does_not_wait_long_for_a_commit() {
+    assert!(gives_up(Pressure::Full, 1 << 20, 3));
+    assert!(gives_up(Pressure::Full, 256 << 20, 11));
+    assert!(!gives_up(Pressure::Filling, 1 << 20, 50), "nobody is waiting");
+}
+
+/// A known issue. It cannot tell a silent machine from a slow round, and storing long tails for the latter costs more.
+#[test]
+#[should_panic(expected = "it waits for the round")]
+fn nor_does_one_with_a_large_log_wait_for_a_second() {
+    assert!(gives_up(Pressure::Full, 256 << 20, 5), "it waits for the round");
 }

@@ -54,6 +54,8 @@ pub struct Job {
     pub budget: u64,
     pub spill_room: u64,
     pub disks: Disks,
+    /// No rank answers a request for a capture.
+    pub refuses_captures: bool,
     /// How often the disks have been used.
     pub reads: u64,
     pub spills: u64,
@@ -133,6 +135,7 @@ impl Job {
             budget: shape.budget,
             spill_room: u64::MAX,
             disks: Disks::Quick,
+            refuses_captures: false,
             reads: 0,
             spills: 0,
             dice: seed,
@@ -164,6 +167,11 @@ impl Job {
 
     pub fn restarts(&self) -> u32 {
         self.ledger.roster().ranks.iter().map(|placement| placement.incarnation).sum()
+    }
+
+    /// What the fullest log has in memory.
+    pub fn most_in_memory(&self) -> u64 {
+        self.world.hosted.values().map(|it| it.log.usage().0).max().unwrap_or(0)
     }
 
     /// Lets every rank do so many more steps, and waits until all have.
@@ -239,6 +247,7 @@ impl Job {
             machine.handle_roster(self.ledger.roster().clone(), now, world);
             let ranks = Vec::from_iter(world.hosted.keys().filter(|it| it.0 == me).map(|it| it.1));
             for &rank in ranks.iter() {
+                world.rank(rank).is_capture_wanted &= !self.refuses_captures;
                 if !machine.is_congested(rank) {
                     let events = world.rank(rank).run(self.last_step);
                     events.into_iter().for_each(|event| machine.handle_rank(rank, event, now, world));

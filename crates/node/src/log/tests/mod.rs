@@ -82,3 +82,16 @@ fn a_log_spills_no_more_than_its_machine_has_room_for() {
     job.advance(3);
     assert_eq!(job.spills, 0);
 }
+
+#[test]
+fn a_log_shrinks_to_a_lower_budget_though_all_that_it_holds_only_awaits_checkpoints() {
+    let mut job = Job::new(Shape { ranks: 2, page_size: 4096, budget: 1024 * KIB, longest: 16 * KIB }, 0);
+    job.refuses_captures = true;
+    while job.most_in_memory() < 512 * KIB {
+        job.advance(1);
+    }
+    job.budget = 128 * KIB;
+    job.run_until("the logs to shrink", |job| job.most_in_memory() <= job.budget);
+    job.refuses_captures = false;
+    job.advance(3);
+}

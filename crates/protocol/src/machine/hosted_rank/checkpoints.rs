@@ -98,7 +98,7 @@ impl HostedRank {
 
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
         self.tick_round(cx);
-        self.checkpoint_replicator.is_urgent = self.schedule.need == Pressure::Full;
+        self.checkpoint_replicator.is_urgent = self.is_urgent();
         self.checkpoint_replicator.tick(cx);
         if self.checkpoint_replicator.needs_fresh() {
             self.checkpoint_alone(cx);
@@ -170,7 +170,7 @@ impl HostedRank {
             Opening::Gathering | Opening::Uncalled => false,
             Opening::TooSoon => self.has_long_tails(cx),
             Opening::Closed(began) => {
-                cx.now < began + self.patience(Pressure::Full, cx)
+                cx.now < began + self.patience(true, cx)
                     && (self.schedule.need < Pressure::Full || self.has_long_tails(cx))
             }
         };

@@ -23,6 +23,9 @@ const REMINDER: Duration = Duration::from_millis(100);
 const ASKED_AT_ONCE: usize = 256;
 /// How long a rank waits for a notice or a commit, while a sender is stopped for want of its checkpoint.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+/// It waits no longer for a commit than its whole tails would take at this many bytes a second, but at least this long.
+const BRISK_RATE: f64 = (256 << 20) as f64;
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// How long it waits for a commit otherwise. Whole tails would only add to what slow disks have to do.
 const LONG_PATIENCE: Duration = Duration::from_secs(10);
 const FEW_RECEIVERS: usize = 32;
@@ -101,14 +104,24 @@ impl HostedRank {
             }
     }
 
+    /// Whether a sender is stopped for want of this rank's checkpoint. That may be the rank itself: a pinned
+    /// checkpoint keeps the pages of its whole tails, even after the receivers have let the log free them.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.schedule.need == Pressure::Full || self.log.is_full() && self.checkpoint_replicator.is_busy()
+    }
+
     /// How long others may take over a round, judging by this rank's own deposits.
-    pub(super) fn patience(&self, need: Pressure, cx: &Context<impl World>) -> Duration {
+    pub(super) fn patience(&self, is_short: bool, cx: &Context<impl World>) -> Duration {
         // No round is committed while a machine is silent, and a sender is waiting.
-        if self.schedule.need == Pressure::Full && self.checkpoint_replicator.has_silent_member(cx.now) {
+        if self.is_urgent() && self.checkpoint_replicator.has_silent_member(cx.now) {
             return Duration::ZERO;
         }
         let took = self.checkpoint_replicator.took();
-        if need == Pressure::Full { SHORT_PATIENCE + took * 2 } else { LONG_PATIENCE + took * 4 }
+        if !is_short {
+            return LONG_PATIENCE + took * 4;
+        }
+        let whole = self.checkpoint_replicator.whole().map_or(self.log.received_backlog(), Manifest::bytes);
+        Duration::from_secs_f64(whole as f64 / BRISK_RATE).clamp(LEAST_PATIENCE, SHORT_PATIENCE) + took * 2
     }
 
     /// Ends its part in a round that the roster has committed or given up. This comes before any
@@ -175,7 +188,7 @@ impl HostedRank {
 
     /// Gives up on whatever is taking too long.
     pub(super) fn tick_round(&mut self, cx: &mut Context<impl World>) {
-        let Schedule { asked, capture_took, need, .. } = self.schedule;
+        let Schedule { asked, capture_took, .. } = self.schedule;
         match self.part.stage {
             Stage::Capturing => {
                 let is_late = cx.now >= asked + LONGEST_CAPTURE.min(CAPTURE_PATIENCE + capture_took);
@@ -188,7 +201,7 @@ impl HostedRank {
                 if self
                     .checkpoint_replicator
                     .uncommitted_since()
-                    .is_some_and(|since| cx.now >= since + self.patience(need, cx))
+                    .is_some_and(|since| cx.now >= since + self.patience(self.is_urgent(), cx))
                 {
                     self.checkpoint_replicator.fall_back(cx);
                 }
@@ -200,7 +213,7 @@ impl HostedRank {
     /// Lets the pinned checkpoint go once the notices that matter have come, or seem not to be coming.
     fn listen(&mut self, cx: &mut Context<impl World>) {
         let Stage::Listening { since, reminded, turn, .. } = self.part.stage else { return };
-        let patience = if self.schedule.need == Pressure::Full { SHORT_PATIENCE } else { LONGEST_CAPTURE };
+        let patience = if self.is_urgent() { SHORT_PATIENCE } else { LONGEST_CAPTURE };
         let unheard = || self.part.unheard(&self.pinned().tails);
         let is_worth_waiting = unheard().map(|(_, bytes)| bytes).sum::<u64>() > cx.config.limits.short_tails;
         // Older sets are forgotten once the latest checkpoint is on the new one, so it must not be provisional.
