@@ -102,7 +102,7 @@ that gives each machine other inode numbers. A file's identity now includes that
 place resumes a copy of a whole job, which is another matter.
 
 Of the eleven tests in `shared_files.rs`, nine failed on 7d0a127 in one run. The database failed in four runs of five.
-`a_file_that_another_rank_has_removed_is_not_created_again` passed in all five, so it shows no defect of that build.
+`a_file_that_another_rank_has_removed_is_not_created_again` passed in all five, since the call's receipt had been saved before the kill. It now also has the daemon stop within the call. With those steps, that build makes the token twice.
 
 ## Where the time goes
 

@@ -175,6 +175,15 @@ A successor is now excused for the readings of about two seconds at most, each r
 **`tests/programs/intervals.c`** allowed a resolution of 70 ms, compared only neighbouring readings, and always asked first. It now allows the 67.1 ms that the documents give, bounds how far a clock is behind,
 and has a second test that asks last, where the resolution may be 1,074 ms. Its first bound of 1 us still holds for rare readings, and with protection off. A ticking clock cannot meet it.
 
+**An independent review read these four changes, and found each as strict as before.**
+
+- The port's check excuses only the time that the kernel takes to end a killed process. One that never ends makes the run undecided, and never right.
+- `ghosts-of-a-leg` sets aside no record of the new leg, and none of a process that the old leg had before its pause. Whatever a restarted ghost did to the new leg would still show in that leg's records and files.
+- `ticking-clock` and `intervals.c` only gained conditions. Clocks have since become exact by default, and `no_clock_ticks_unless_the_user_allows_it` holds those to the first bound of 1 us again.
+- `ticking-clock` now gives `--clock-slack`, which left the audit without a fast loop under the default options. `exact-clock` is that loop, with the same kills and a bound of 1 us.
+
+`bystanders-of-a-silent-rank` and `store-too-small-for-the-least-log` are unchanged, and are no longer expected to fail.
+
 ## cf15f3f and 289f543, during the second batch of fixes
 
 Each was one pass over all 79 scenarios, with `--minutes 0 --jobs 4`, on a busy computer. None was undecided, and neither showed a new bug. The first also had two runs of the model below.

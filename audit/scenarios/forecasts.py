@@ -28,6 +28,16 @@ def finish(job):
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
 
 
+@scenario("exact-clock", [32])
+def exact_clock(job):
+    """The same as the next, with the default options. No clock may tick."""
+    load(job, "--machines 6", program="regular", pause=-1)
+    job.advance(1000)
+    job.kill_ranks(2, 5)
+    job.advance(3000)
+    finish(job)
+
+
 @scenario("ticking-clock", [32])
 def ticking_clock(job):
     """Every step is timed, and sends its readings. Two ranks die."""

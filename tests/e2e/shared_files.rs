@@ -79,7 +79,16 @@ fn the_job_halts_if_that_write_may_have_died_with_the_machine_instead() {
 #[test]
 fn a_file_that_another_rank_has_removed_is_not_created_again() {
     let mut job = sharing("token", "1h");
-    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go").wait_for_recovery();
+    job.wait_for_line("waiting").wait_for_file("returned");
+    job.kill_machines(&["m1"]).tell("go").wait_for_recovery();
+    job.stop().assert_passed();
+
+    // Now the call's result dies with the machine, since the daemon has stopped within that call.
+    let mut job = sharing("unsaved", "1h");
+    job.wait_for_line("ready").kill_machine_after("m1", |job| {
+        job.tell("create").wait_for_line("waiting").wait_for_file("returned");
+    });
+    job.tell("go").wait_for_recovery();
     job.stop().assert_passed();
 }
 

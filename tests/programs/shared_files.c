@@ -36,17 +36,20 @@ static void await(const char *word) {
     while (!has_been_told(word)) usleep(1000);
 }
 
-/* Has the kernel stop this process as it returns from its next such change in the directory. Regrow has then made the
- * change, and has written nothing down about the result. A successor, which comes after `go`, is not stopped. */
-static void stop_within(int change, const char *directory) {
+/* Has the kernel stop a process at the next such change in the directory, unless `go` has been said. */
+static void stop_at(long process, int change, const char *directory) {
     if (has_been_told("go")) return;
     long first = unseen(SYS_inotify_init, 0, 0, 0), watch = unseen(SYS_fcntl, first, F_DUPFD, 500);
     unseen(SYS_close, first, 0, 0);
     REQUIRE(unseen(SYS_inotify_add_watch, watch, (long)directory, change) >= 0 &&
-                unseen(SYS_fcntl, watch, F_SETOWN, unseen(SYS_getpid, 0, 0, 0)) == 0 &&
+                unseen(SYS_fcntl, watch, F_SETOWN, process) == 0 &&
                 unseen(SYS_fcntl, watch, F_SETFL, O_ASYNC) == 0 && unseen(SYS_fcntl, watch, F_SETSIG, SIGSTOP) == 0,
             "%s cannot be watched", directory);
 }
+
+/* Has the kernel stop this process as it returns from its next such change in the directory. Regrow has then made the
+ * change, and has written nothing down about the result. A successor, which comes after `go`, is not stopped. */
+static void stop_within(int change, const char *directory) { stop_at(unseen(SYS_getpid, 0, 0, 0), change, directory); }
 
 static void make(const char *path, const char *text) {
     int file = creat(path, 0666);
@@ -169,12 +172,18 @@ static void raise_flag(int by_child) {
 static void flag(void) { raise_flag(0); }
 static void child(void) { raise_flag(1); }
 
-/* The same with a name. Rank 1 stops either within the call that creates it, or after that. */
-static void pass_token(int stops_within) {
+/* The same with a name. Rank 1 stops either within the call that creates it, or after that. Or its daemon stops
+ * within that call, which then returns, but whose result is never saved. */
+static void pass_token(int stops_within, int stops_daemon) {
     if (round_number == 0) {
         if (rank == 1) mkdir("box", 0777);
         if (rank == 1 && stops_within) stop_within(IN_CREATE, "box");
-        if (rank == 1) close(open("box/token", O_WRONLY | O_CREAT, 0666)), await("go");
+        if (rank == 1 && stops_daemon) say("ready"), await("create"), stop_at(unseen(SYS_getppid, 0, 0, 0), IN_CREATE, "box");
+        if (rank == 1) {
+            int token = open("box/token", O_WRONLY | O_CREAT, 0666);
+            unseen(SYS_mkdir, (long)"returned", 0777, 0);
+            close(token), await("go");
+        }
         while (rank == 0 && unlink("box/token") != 0) usleep(1000);
         if (rank == 0) say("waiting");
         barrier();
@@ -182,8 +191,9 @@ static void pass_token(int stops_within) {
     REQUIRE(access("box/token", F_OK) != 0, "the token was made twice");
 }
 
-static void token(void) { pass_token(0); }
-static void creating(void) { pass_token(1); }
+static void token(void) { pass_token(0, 0); }
+static void creating(void) { pass_token(1, 0); }
+static void unsaved(void) { pass_token(0, 1); }
 
 /* The size of the file that holds MPI-IO's shared pointer, or -1. */
 static long pointer_size(void) {
@@ -370,7 +380,7 @@ int main(int argc, char **argv) {
         void (*round)(void);
     } ways[] = {{"moved", moved}, {"named", named}, {"copied", copied}, {"mapped", mapped}, {"tried", tried},
                 {"awaited", awaited}, {"flag", flag}, {"child", child},
-                {"token", token}, {"creating", creating}, {"pointer", pointer},
+                {"token", token}, {"creating", creating}, {"unsaved", unsaved}, {"pointer", pointer},
                 {"nameless", nameless}, {"refused", refused},
                 {"header", header}, {"undone", undone}, {"grown", grown}, {"apart", apart}, {"resumed", resumed},
                 {"followed", followed}, {"private", private}, {"late", late}, {"late_writable", late_writable},

@@ -84,6 +84,14 @@ impl Job {
         self
     }
 
+    /// Crashes a machine after `meanwhile`, by the end of which its daemon need not answer any more.
+    pub fn kill_machine_after(&mut self, name: &str, meanwhile: impl FnOnce(&mut Job)) -> &mut Job {
+        let processes = self.freeze_machines(&[name]);
+        processes.iter().for_each(|process| _ = process.signal(Signal::CONT));
+        meanwhile(self);
+        self.kill(&processes)
+    }
+
     /// Lets a held job end while its console is paused.
     pub fn stop_with_console_paused_for(&mut self, pause: Duration) -> &mut Job {
         let pid = self.console.as_ref().expect("a console is attached").id();
