@@ -94,12 +94,8 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
             stand = stand.filter(|it| it.0 == call);
             let waited = stand.map_or(Duration::ZERO, |it| clock() - it.1);
             let is_idle = || stand.is_some_and(|it| processor_time().saturating_sub(it.2) < waited / 4);
-            let turns = &mut session.outside.files.turns;
-            let is_in_vain = waited > PATIENCE.1
-                || waited > PATIENCE.0 && is_idle()
-                || waited > FOR_STAND_IN && turns.have_stood_in && !turns.are_short();
-            turns.have_stood_in |= is_in_vain && !turns.are_short();
-            if session.take_turn(call, asked, waited > FOR_NAMESAKE, is_in_vain) {
+            let is_in_vain = waited > PATIENCE.1 || waited > PATIENCE.0 && is_idle();
+            if session.take_turn(call, asked, waited, is_in_vain) {
                 return action.take().map(|action| action(session));
             }
             stand.get_or_insert_with(|| (call, clock(), processor_time()));
@@ -115,12 +111,13 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
 
 impl Session<'_> {
     /// False if this thread has to wait.
-    fn take_turn(&mut self, call: Call, asked: Ask, takes_any: bool, is_in_vain: bool) -> bool {
+    fn take_turn(&mut self, call: Call, asked: Ask, waited: Duration, is_in_vain: bool) -> bool {
         let (turns, thread) = (&self.outside.files.turns, threads::thread());
         let is_last = turns.thread.map_or_else(threads::is_recorded_thread, |last| last == thread);
-        let goes_on = is_last && !turns.are_short();
         let after = if turns.since.0 == call { turns.since.1 } else { 0 };
         let is_replaying = self.recorder.is_replaying_receipts();
+        let stands_in = is_replaying && turns.have_stood_in && waited > FOR_STAND_IN;
+        let (goes_on, takes_any) = ((is_last || stands_in) && !turns.are_short(), waited > FOR_NAMESAKE);
         let next = is_replaying.then(|| self.recorder.peek()).flatten();
         let turn = next.as_ref().and_then(|next| question().decode::<Turn>(next.as_ref()?, &mut []));
         let is_own = |turn: &Turn| {
@@ -138,6 +135,7 @@ impl Session<'_> {
         let begun = begins.then(|| self.remember(question(), own));
         let now = self.recorder.position().0 | GLANCE_BITS;
         let turns = &mut self.outside.files.turns;
+        turns.have_stood_in |= is_in_vain && !turns.are_short();
         turns.since = (now, if begins { 1 } else { after + 1 });
         turns.have_swapped |= begun.as_ref().is_some_and(|it| it.thread != thread);
         turns.left =
