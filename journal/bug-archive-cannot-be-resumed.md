@@ -43,3 +43,4 @@ An independent review edited and deleted inputs, a redirected stdin and the scri
 
 `a_job_can_be_stopped_after_its_log_has_been_deleted`, `so_can_one_whose_ranks_all_append_to_that_log` and the two tests that use `end_without_its_input` are for the later fix.
 `so_do_two_ranks_that_have_one_such_file_open_for_reading_too` is expected to fail.
+An independent review deleted and replaced the logs that ranks and their children wrote and read back, and stopped, resumed and killed them twice each. Every line was there once.

@@ -26,12 +26,13 @@ that the rank has read would halt a job whose user edits a namelist.
 ## Cost
 
 Such a script no longer survives a failure, and its rank is not moved by a drain. `flock FILE ./model` is not affected, since the program inherits
-that lock. A rank that holds a lock across a failure looks at each file before it changes it, which was not measured. It halts needlessly if the user had edited that
-file between the last checkpoint and the recovery.
+that lock. A rank that holds a lock across a failure looks at each file before it changes it, which was not measured. It halts needlessly if a user or another rank's script had changed that
+file between the last checkpoint and the recovery, since a successor is not told when its predecessor died.
 
 ## Test
 
 `locks::a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it` and
 `scripts::a_lock_that_the_script_alone_has_halts_the_job_at_a_failure`.
 
-An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes, and the test after it is expected to fail.
+An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes, and `nor_does_one_that_comes_between_two_of_the_ranks_writes` is expected to fail.
+A second review ran scripts that take a lock and prepare a file, which survive a failure unless another rank's script prepares it later. `a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing` shows that halt, and is expected to fail.

@@ -18,10 +18,11 @@ It does not come back as a spare of that job. The old job writes no history ther
 ## Cost
 
 The old job ends, where it used to run on. Each daemon reads one short file every 2 s, off its event loop. A rank or a child reads the key, and looks at the directory's owner, before it
-opens a file of its claims for writing. If they are not its job's, it waits as in an outage. On a file server that is one more round trip for each lock and each claim of a child, which was not measured.
+opens a file of its claims for writing, and a rank before its first undo record of each cut. If they are not its job's, it waits as in an outage. On a file server that is one more round trip for each lock and each claim of a child, which was not measured.
+A script can still leave an undo record there until its daemon has looked. To read the key before its records would come back into Regrow as one of its own calls.
 
 ## Test
 
 `what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
-`archives::nor_do_ranks_write_claims_into_that_of_another_job` is for the claims.
+`archives::nor_do_ranks_write_claims_into_that_of_another_job` is for the claims. An independent review found that undo records were still written there, where they would have stood for the other job's own (`nor_records_of_how_files_were`).
 An independent review moved and removed the directory under a running console, and the job still ended with all its output.

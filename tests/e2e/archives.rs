@@ -146,17 +146,35 @@ fn nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs
 fn nor_do_ranks_write_claims_into_that_of_another_job() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("paused.c", "child"));
     job.wait_for_file("ready");
+    assert_leaves_another_job_alone(job, "claims");
+}
+
+/// A record that is there first stands, so the other job would one day be taken back by it.
+#[test]
+fn nor_records_of_how_files_were() {
+    let mut job = Job::run("-n 1 --archive-every 1s", &Program::new("paused.c", "write"));
+    // The second archive from here was begun after the rank's last change.
+    for _ in 0..2 {
+        let before = job.wait_for_file("ready").archives();
+        job.wait("an archive", |job| (job.archives() != before).then_some(()));
+    }
+    job.wait_until("an archive", |status| status.archive.is_some());
+    assert_leaves_another_job_alone(job, "undo");
+}
+
+/// The rank is about to write its log. Nothing called `name` may appear in a directory that takes the job's place.
+fn assert_leaves_another_job_alone(mut job: Job, name: &str) {
     // With a key and no description, it does not make the daemon leave.
     fs::rename(job.path("job"), job.path("aside")).unwrap();
     fs::create_dir(job.path("job")).unwrap();
     fs::write(job.path("job/key"), "0".repeat(64)).unwrap();
     job.tell("go");
     std::thread::sleep(Duration::from_secs(1));
-    let has_claims = job.path("job/claims").exists();
+    let is_there = job.path("job").join(name).exists();
     // The child must not find the name missing in between.
     let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
     rustix::fs::renameat_with(here, job.path("aside"), here, job.path("job"), exchange).unwrap();
-    assert!(!has_claims, "claims were written into another job's directory");
+    assert!(!is_there, "{name} was written into another job's directory");
     assert_eq!(job.stop().read("log"), "line\n");
 }
 

@@ -387,6 +387,19 @@ fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
     }
 }
 
+/// A known issue. A successor does not know when its lock became free, and scripts claim nothing, any more than users.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing() {
+    let mut job = loose_end("counter");
+    job.wait_for_file("ready");
+    // A file's time is coarse, and a lagging one would hide the change.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    fs::write(job.path("count"), "o").unwrap();
+    job.kill_rank(0);
+    job.stop();
+}
+
 /// A known issue. The kernel keeps no history of locks, and the rank's own first write explains the file's new time.
 #[test]
 #[should_panic(expected = "an update under the lock was lost")]

@@ -73,6 +73,10 @@ impl Session<'_> {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
         let kept = self.patiently("keep what a file held at the latest archive", |session| {
+            // A new keeper makes its shelf. Another job's directory would keep that, and one day take it for its own.
+            if session.outside.keeper.as_ref().is_none_or(|keeper| keeper.cut() != cut) {
+                crate::files::require_own_directory()?;
+            }
             let kept = with_keeper(&mut session.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
             session.recorder.await_lease();
