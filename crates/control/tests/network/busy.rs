@@ -83,23 +83,32 @@ fn so_is_a_rack_whose_machines_are_neighbours() {
 }
 
 /// Each machine's side of the cut begins at its own moment, so for long the rack is half there.
+fn cut_off_little_by_little(seed: u64) {
+    let mut cluster = aged_cluster(seed, 2);
+    let anyone = if seed.is_multiple_of(2) { cluster.leader() } else { cluster.any() };
+    let mut machines = cluster.running();
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        machines.iter().partition(|&&machine| cluster.rack(machine) == cluster.rack(anyone));
+    machines.shuffle(&mut cluster.rng);
+    for &machine in &machines {
+        let across = if inside.contains(&machine) { &outside } else { &inside };
+        cluster.cuts.extend(across.iter().flat_map(|&other| [(machine, other), (other, machine)]));
+        cluster.run(20 * SECOND / machines.len() as u32);
+    }
+    cluster.until(10 * SECOND, |cluster| cluster.lost().len() >= inside.len());
+    inside.iter().for_each(|&machine| cluster.power_off(machine));
+    cluster.until_whole();
+    assert_eq!(Vec::from_iter(cluster.lost()), inside, "not just the rack was lost");
+}
+
 #[test]
 fn a_rack_that_is_cut_off_little_by_little_takes_no_other_machine_with_it() {
-    for_seeds(1, |seed| {
-        let mut cluster = aged_cluster(seed, 2);
-        let anyone = if seed % 2 == 0 { cluster.leader() } else { cluster.any() };
-        let mut machines = cluster.running();
-        let (inside, outside): (Vec<_>, Vec<_>) =
-            machines.iter().partition(|&&machine| cluster.rack(machine) == cluster.rack(anyone));
-        machines.shuffle(&mut cluster.rng);
-        for &machine in &machines {
-            let across = if inside.contains(&machine) { &outside } else { &inside };
-            cluster.cuts.extend(across.iter().flat_map(|&other| [(machine, other), (other, machine)]));
-            cluster.run(20 * SECOND / machines.len() as u32);
-        }
-        cluster.until(10 * SECOND, |cluster| cluster.lost().len() >= inside.len());
-        inside.iter().for_each(|&machine| cluster.power_off(machine));
-        cluster.until_whole();
-        assert_eq!(Vec::from_iter(cluster.lost()), inside);
-    });
+    for_seeds(1, cut_off_little_by_little);
+}
+
+/// A known issue. With this seed the leader is in that rack, and two machines outside it are lost too.
+#[test]
+#[should_panic(expected = "not just the rack was lost")]
+fn nor_does_such_a_rack_with_another_seed() {
+    cut_off_little_by_little(10);
 }
