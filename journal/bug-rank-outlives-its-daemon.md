@@ -12,10 +12,13 @@ Only the first process and the rank asked to die with their parents.
 
 Each process above the rank asks that when it is captured, and again when it is restored.
 
+The kernel sends that signal when the parent's *thread* ends. An independent review found that a rank then died, and went on dying, under a Python driver that had started it
+from a short-lived thread. So a process asks for the signal only if its parent's main thread has started it.
+
 ## Cost
 
-An inner script now dies with an outer one that exits without waiting for it, as a rank always has.
+An inner script now dies with an outer one that exits without waiting for it, as a rank always has. What another thread has started still outlives a daemon that is killed, but changes no file.
 
 ## Test
 
-`scripts::a_rank_under_two_scripts_ends_with_its_daemon`.
+`scripts::a_rank_under_two_scripts_ends_with_its_daemon` and `a_rank_outlives_the_thread_that_has_started_it_or_its_script`.

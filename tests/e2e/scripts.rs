@@ -676,6 +676,17 @@ fn a_rank_under_two_scripts_ends_with_its_daemon() {
     job.wait("the rank to end", |_| (!rank.is_alive()).then_some(()));
 }
 
+#[test]
+fn a_rank_outlives_the_thread_that_has_started_it_or_its_script() {
+    for how in ["nested", "trapped"] {
+        let mut job = Job::run(FROM_THE_START, &Program::new("loose_ends.c", how).through("threaded.py"));
+        job.wait_for_file("ready").tell("go").wait_for_file("joined").tell("stop");
+        let status = job.wait_to_see("its end", |it| it.state != "running" || it.ranks[0].incarnation > 0);
+        assert_eq!(status.ranks[0].incarnation, 0, "{how}");
+        job.finish_with(0);
+    }
+}
+
 fn watched_by(watcher: &str) -> Job {
     let mut job = Job::run("-n 2", &Program::new("loose_ends.c", watcher).through("wrappers.sh"));
     job.wait_for_file("ready").kill_rank(0).wait_for_recovery();

@@ -45,7 +45,7 @@ pub use code::become_kept_program;
 pub use files::handlers::has_news as has_handler_news;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
-pub use script::{halt_by, note_finalized, require_same_changes, take_over_from_tee};
+pub use script::{die_with_parent, halt_by, note_finalized, require_same_changes, take_over_from_tee};
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};

@@ -12,7 +12,6 @@ use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Req
 use regrow_shm::Record;
 use regrow_shm::fd::{self, inherited};
 use rustix::io::FdFlags;
-use rustix::process::Signal;
 use std::cell::UnsafeCell;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -212,7 +211,7 @@ impl Runtime {
             return crate::foreign_launcher::refuse();
         };
         // If a script stands between this process and its daemon, it must not outlive the script.
-        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        regrow_outside::die_with_parent();
         // With protection off, only the pipes show the daemon a child whose output is redirected.
         for fd in fd::ALL.into_iter().filter(|fd| daemon.setup().protected || !fd::OUTPUTS.contains(fd)) {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);

@@ -30,6 +30,7 @@ pub use history::require_same_changes;
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
+pub use waiting::die_with_parent;
 
 use crate::Outside;
 use crate::files::Place;

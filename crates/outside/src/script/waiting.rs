@@ -200,8 +200,13 @@ fn leave_image() -> bool {
 }
 
 /// The rank and the first process do this too, so the whole line ends with a daemon that is killed.
-fn die_with_parent() {
-    let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+/// The kernel sends the signal when the *thread* that has started this process ends, and only the main one is sure to stay.
+pub fn die_with_parent() {
+    let parent = rustix::process::getppid().map_or(0, |pid| pid.as_raw_pid() as u32);
+    let is_known = rustix::fs::stat(format!("/proc/{parent}/task/{parent}/children")).is_ok();
+    if !is_known || family::children(parent).contains(&(rustix::process::getpid().as_raw_pid() as u32)) {
+        let _ = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+    }
 }
 
 fn refusal(reason: &str) -> Option<OwnedFd> {
