@@ -1,6 +1,8 @@
 //! Locks that are waited for, and what children do to a rank's locks and files. The program checks itself.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Process, Program, Status};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::Signal;
 
 fn locking(way: &str, interval: &str) -> Job {
     let options = format!("-n 2 --machines 5 --spares 1 --checkpoint-every {interval}");
@@ -20,6 +22,28 @@ fn a_rank_that_waits_for_a_lock_can_be_captured_and_restored() {
     job.wait_for_line("waiting").wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
     job.tell("go");
     job.finish().assert_passed();
+}
+
+#[test]
+fn a_successor_writes_nothing_until_it_has_its_lock_again() {
+    let stopped = |job: &mut Job, incarnation| {
+        let process = |status: &Status| {
+            let rank = status.ranks.get(1).filter(|rank| rank.incarnation == incarnation)?;
+            Process::find(rank.pid?).filter(|process| process.is_stopped())
+        };
+        process(&job.wait_to_see("rank 1 to stop", |status| process(status).is_some())).unwrap()
+    };
+    let mut job = locking("ahead", "1h");
+    stopped(&mut job, 0);
+    let successor = stopped(job.kill_rank(1), 1);
+    let file = std::fs::File::options().write(true).open(job.path("count")).unwrap();
+    fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).unwrap();
+    successor.signal(Signal::CONT);
+
+    job.wait_for_warning("waits for another process to release it");
+    assert_eq!(file.metadata().unwrap().len(), 1, "it wrote while another process had the lock");
+    drop(file);
+    assert_eq!(job.finish().read("count"), "ab");
 }
 
 #[test]

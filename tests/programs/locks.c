@@ -33,6 +33,13 @@ static void count(const char *command) {
     REQUIRE(pread(file, &byte, 1, 0) == 1 && byte == '2', "the count is %c", byte);
 }
 
+/* Nothing between rank 1's writes needs a receipt, so its successor holds the second back until it makes one. */
+static void write_ahead(void) {
+    REQUIRE(lockf(file, F_LOCK, 0) == 0 && write(file, "a", 1) == 1, "the first write failed");
+    raise(SIGSTOP);
+    REQUIRE(write(file, "b", 1) == 1, "the second write failed");
+}
+
 static void ignore(int signal) { (void)signal; }
 
 static void give_up(void) {
@@ -74,6 +81,7 @@ int main(int argc, char **argv) {
         barrier();
         if (rank == 1) await_test();
     }
+    if (!strcmp(argv[1], "ahead") && rank == 1) write_ahead();
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {

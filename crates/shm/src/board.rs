@@ -46,6 +46,7 @@ const HAS_LATE_INPUT: u64 = COMPLAINT + LONGEST_COMPLAINT as u64;
 const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
 const IS_TERMINATED: u64 = TERMINATOR + 4;
 const ENDING_SIGNALS: u64 = IS_TERMINATED + 4;
+const ARE_MARKS_AWAITED: u64 = ENDING_SIGNALS + 4;
 const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
 const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
@@ -238,6 +239,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_blind_since(&self, time: Duration) {
         self.set_long_word(BLIND_SINCE, time.as_nanos() as u64);
+    }
+
+    /// The daemon has yet to hear from the job directory, and may then take back [`Board::blind_since`].
+    pub fn are_marks_awaited(&self) -> bool {
+        self.word(ARE_MARKS_AWAITED) != 0
+    }
+
+    pub fn set_marks_awaited(&self, are_awaited: bool) {
+        self.set_word(ARE_MARKS_AWAITED, are_awaited.into());
     }
 
     /// For a process of the script that has been restored: how its child ended, as `wait` would say.

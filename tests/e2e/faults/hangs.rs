@@ -101,6 +101,20 @@ fn so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing() {
     cluster.end_orphans();
 }
 
+/// Only the job directory can show that the script's first run had not made the file `go`.
+#[test]
+fn a_script_that_runs_again_waits_for_the_job_directory_and_does_not_halt() {
+    let program = Program::new("loose_ends.c", "temporary").through("wrappers.sh");
+    let mut cluster = Cluster::run("-n 1 --machines 1 --checkpoint-every 1h", &program);
+    cluster.wait_for_line("waiting");
+    cluster.hang_in_job_directory("m0", "begun").kill_rank(0);
+    cluster.wait_for_hang(&["m0"], DiskCall::JobDirectory).tell("go").tell("stop");
+    // The script would look at the file, and halt, in far less time.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.mend_disk("m0");
+    cluster.finish();
+}
+
 #[test]
 fn a_rank_is_restored_on_a_spare_whose_store_hangs() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1");

@@ -180,7 +180,7 @@ impl RankProcess {
             move |blocking: &Blocking| {
                 drop_stale_caches(&job, &launcher, blocking)?;
                 if checkpoint.is_none() && job.description().protection {
-                    note_beginning(&job, &board, blocking);
+                    note_beginning(&job, &board, blocking)?;
                 }
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =
@@ -369,17 +369,35 @@ pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error)
 
 /// A script that runs again learns from the job directory what it changed before. A copy of that directory lacks the
 /// notes of other machines, and shows it by lacking the marks of their incarnations. One that is missing is safe.
+///
+/// A recovery does not wait for the job directory. So a successor counts as blind until the marks have been seen.
+fn note_beginning(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<()> {
+    if board.incarnation() == 0 {
+        exchange_marks(job, board, blocking);
+        return Ok(());
+    }
+    board
+        .set_blind_since(job.description().created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default());
+    board.set_marks_awaited(true);
+    let (own_job, own_board) = (job.clone(), Board(board.0.try_clone()?));
+    if crate::blocking::spawn("marks", move |blocking| exchange_marks(&own_job, &own_board, blocking))
+        .is_err()
+    {
+        exchange_marks(job, board, blocking);
+    }
+    Ok(())
+}
+
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn note_beginning(job: &Job, board: &Board<File>, _: &Blocking) {
+fn exchange_marks(job: &Job, board: &Board<File>, _: &Blocking) {
     let marks = job.claims().join("begun");
     let mark = |incarnation: u32| marks.join(format!("{}.{incarnation}", board.rank()));
     let _ = [&job.claims(), &marks].map(|directory| rustix::fs::mkdir(directory, Mode::RWXU));
     let _ = File::create(mark(board.incarnation()));
-    if (0..board.incarnation()).any(|earlier| outlast(|| fs::metadata(mark(earlier))).is_err()) {
-        board.set_blind_since(
-            job.description().created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
-        );
+    if (0..board.incarnation()).all(|earlier| outlast(|| fs::metadata(mark(earlier))).is_ok()) {
+        board.set_blind_since(Duration::ZERO);
     }
+    board.set_marks_awaited(false);
 }
 
 /// In a resumed leg the first rank to start here does this, and the others wait for it.

@@ -516,6 +516,8 @@ impl Session<'_> {
                 self.halt_for_other_bytes(fd);
             }
         }
+        // A lock may guard these writes. All the opening, which would drop it again, is done by now.
+        self.retake_locks();
         // Another rank may be waiting for the last of them as a sign that the others are there.
         let mut writes =
             Vec::from_iter(missing.iter().flat_map(|(fd, missing)| missing.iter().map(move |it| (*fd, it))));

@@ -220,7 +220,7 @@ impl History {
             Some(is_new) => is_new || target.is_ok_and(|it| is_newer(&it, since, false) == Some(true)),
             // It may have been removed. `absolute` gives the root for a directory that is not there.
             None => !is_making && parent(&name) != b"/" && is_newer(parent(&name), since, true) == Some(true),
-        };
+        } && is_blind();
         let words = || super::read(crate::threads::real_pid() as u32, "cmdline");
         if is_new && is_command(&["mkdir"]) && words().split(|&byte| byte == 0).any(|word| word == b"-p") {
             // That does the same whether or not the directory is there.
@@ -254,6 +254,14 @@ fn refuse(path: &[u8]) -> ! {
          first time. Do that before `regrow run`",
         show(path)
     ))
+}
+
+/// Only what depends on the answer waits for it.
+fn is_blind() -> bool {
+    while board().are_marks_awaited() {
+        let _ = rustix::thread::nanosleep(&Duration::from_millis(5).try_into().expect("it is short"));
+    }
+    board().blind_since().is_some()
 }
 
 fn refuse_blindly(path: &[u8]) -> ! {
@@ -310,7 +318,10 @@ pub fn follow(
     }
     let Some(place) = place else {
         let directory = || path_of(call.int(0));
-        if board().blind_since().is_some_and(|since| is_newer(&directory(), since, true) == Some(true)) {
+        if board()
+            .blind_since()
+            .is_some_and(|since| is_newer(&directory(), since, true) == Some(true) && is_blind())
+        {
             refuse_blindly(&directory());
         }
         return list(call, &History::read()).or_else(|| answer(call));

@@ -1,0 +1,22 @@
+# A rank with no checkpoint was not restarted while its daemon could not reach the job directory
+
+## How it showed
+
+`faults::hangs::so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing` waited for ever.
+
+## Cause
+
+Before it started such a rank, the daemon looked in `JOB/claims/begun` for the marks of earlier incarnations. They show whether the job directory is a copy, which only some scripts need to know.
+
+## Fix
+
+For a successor a thread of its own does that, and the start does not wait. Until the answer comes, the board says that the directory may be a copy.
+A script that would halt for that reason waits for the answer first (`is_blind` in `outside/src/script/history.rs`).
+
+## Cost
+
+One more word on the board. A successor that fails before its own mark could be made leaves none, so the next one acts as it would with a copy of the job directory.
+
+## Test
+
+That test, and `faults::hangs::a_script_that_runs_again_waits_for_the_job_directory_and_does_not_halt`.
