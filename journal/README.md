@@ -40,6 +40,7 @@ The [bugs](#bugs) follow the decisions.
 | [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
 | [Suspicions about membership and placement](suspicions-control.md) | what became of each |
 | [Cold paths](cold-paths.md) | fixed neighbours, whose word a verdict needs; many bad links cost few machines |
+| [A job that seemed never to start](daemon-killed-at-the-start.md) | its only voter had gone; stray signals do that, and founding was not at fault |
 | [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
 | [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
