@@ -11,4 +11,4 @@ an id is used again within seconds, and a signal for a thread's id reaches its w
 - 241 end-to-end tests of scripts, children, endings and faults were each run in a process namespace in which a witness took every id half a second after its process had ended. No witness got a signal.
   228 of them ran to their end. The other 13 failed or were cut off after 75 s, some because they watch the very ids that the witnesses took.
 
-So on a computer where others send signals by id, run the tests in a process namespace of their own.
+So a script that signals by id belongs in a process namespace of its own. Putting the tests in one does not protect them from it.
