@@ -223,3 +223,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Exact timers counted the daemon's work](bug-timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |
 | [A successor wrote before it had its lock again](bug-writes-before-the-lock.md) | the writes that it had held back came first |
 | [A restart waited for the job directory](bug-marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |
+| [A file call could wait for room in the sender log](bug-file-call-waits-for-room.md) | it appended acknowledgements, where no checkpoint is taken |
+| [A flood delayed `MPI_Waitany`](bug-flood-delays-waitany.md) | it looked at its deadline only when its inbox was empty |
+| [A resume on two kinds of machine halted](bug-resumed-on-two-kinds.md) | a rank was tried only on the kind that it had first been given |
+| [A hangup to a wrapper finished an unfinished job](bug-hangup-to-a-wrapper.md) | only `SIGTERM` was held back in a script |

@@ -11,17 +11,15 @@ An independent review of replay and storage listed what it had only read in the 
 | A read error in a fetched image halts the job | [A fetched checkpoint](bug-fetched-checkpoint-unchecked.md) |
 | The throttle takes idle time for a slow link | [The throttle](bug-throttle-takes-idle-time.md) |
 | A restore loses timers with `SIGEV_THREAD`, a thread's clock, `/proc/thread-self`, `MADV_WIPEONFORK`, `nice`, `PR_SET_DUMPABLE` and the permission to use AMX | [State dropped by a restore](bug-state-dropped-by-a-restore.md) |
+| A file call can wait for room in the sender log, where no checkpoint is taken | [A file call waited for room](bug-file-call-waits-for-room.md) |
+| A `Waitany` that holds out looks at its deadline only when its inbox is empty | [A flood delayed `MPI_Waitany`](bug-flood-delays-waitany.md) |
+| A job on two kinds of CPU is resumed without regard to where each rank ran | [Two kinds of machine](bug-resumed-on-two-kinds.md) |
 | Two pending real-time signals become one | [Pending signals](bug-pending-signals.md) |
 
 ## Not fixed, and unable to lose data or give a wrong answer
 
 These were judged by reading. None has been seen in a job.
 
-- **A file call can wait for room in the sender log, where no checkpoint is taken.** It acknowledges synchronous sends that are owed (`Engine::progress`). Two ranks with full logs
-  that do so at once could each need the other's checkpoint. The acknowledgements have their receipt by then, and stay queued until there is room, so none is lost or
-  sent twice. The worst is a hang.
-- **A `Waitany` that holds out looks at its deadline only when its inbox is empty.** A flood delays it. Whichever request it then returns is complete, and is a forecast or has a
-  receipt like any other choice. The cost is time and memory.
-- **A kernel with another vdso cannot resume a job, and a job on two kinds of CPU is resumed without regard to where each rank ran.** A restore compares both before it changes
+- **A kernel with another vdso cannot resume a job.** A restore compares that before it changes
   anything (`snapshot/src/platform.rs`), so the rank does not start and the job halts. Nothing marks the archive as damaged, and it can be resumed on machines like the first.
 - **`mlockall` would lock the sender log's address space.** That uses memory or fails with `ENOMEM`, and changes no byte. A rank that is killed for it is restarted like any other.

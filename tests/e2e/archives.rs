@@ -454,6 +454,14 @@ fn a_job_that_could_not_be_brought_back_is_not_stopped() {
     job.stop();
 }
 
+#[test]
+fn a_resumed_rank_that_is_placed_on_the_wrong_kind_of_machine_moves_to_the_right_one() {
+    let mut job = orphans("-n 5 --machines 5");
+    job.wait_for_progress().stop_with_archive();
+    job.resume_on_two_kinds(&["m1", "m5", "m6"]).wait_for_progress();
+    end_orphans(job);
+}
+
 /// A known issue. The C library in an image holds pointers into the vdso, and nothing redirects them.
 #[test]
 #[should_panic(expected = "its kernel has another vdso")]

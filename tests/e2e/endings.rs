@@ -200,6 +200,30 @@ fn nor_does_one_that_a_wrapper_has_passed_on() {
 }
 
 #[test]
+fn nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm() {
+    for signal in [Signal::HUP, Signal::INT] {
+        let program = Program::new("shutdown.c", "flag 0 0").through("converting.sh");
+        let (job, rank, _) = before_a_shutdown(&program);
+        assert!(rank.parent().and_then(Process::find).unwrap().signal(signal));
+        job.assert_halts(&["rank 2 had been sent SIGTERM"]);
+    }
+}
+
+#[test]
+fn the_systems_hangup_to_such_a_wrapper_is_a_failure_of_the_rank() {
+    let (mut job, rank, _) =
+        before_a_shutdown(&Program::new("shutdown.c", "flag 0 0").through("converting.sh"));
+    job.expect_restart_of(&[2]);
+    let script = rank.parent().unwrap().to_string();
+    succeed(
+        Command::new(Program::new("as_init.c", "").path).args([script, Signal::HUP.as_raw().to_string()]),
+    );
+    job.wait("the rank to end", |_| (!rank.is_alive()).then_some(()));
+    let outcome = job.stop();
+    assert!((0..5).all(|rank| outcome.lines_of(rank) == ["done"]), "{}", outcome.stdout);
+}
+
+#[test]
 fn the_systems_sigterm_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own() {
     for how in ["flag 0 0", "take 0 0", "peek 0 0"] {
         let (mut job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", how));

@@ -336,6 +336,20 @@ fn a_hangup_or_an_interrupt_leaves_a_daemon_that_gets_it_too_the_time_to_end_the
 }
 
 #[test]
+fn the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own() {
+    let mut job = loose_end("handlers");
+    let rank = job.wait_for_file("ready").process_of(0);
+    job.expect_restart_of(&[0]);
+    let mut init = std::process::Command::new(Program::new("as_init.c", "").path);
+    regrow_tests::succeed(init.args([rank.pid.to_string(), Signal::HUP.as_raw().to_string()]));
+    job.wait("the rank to end", |job| {
+        assert!(!job.stdout().contains("told"), "the program has had the signal");
+        (!rank.is_alive()).then_some(())
+    });
+    job.stop();
+}
+
+#[test]
 fn a_signal_is_handled_and_marked_on_a_small_alternate_stack() {
     killed_after(Signal::VTALARM, "handlers").assert_halts(&["a signal from another process"]);
 }

@@ -4,6 +4,7 @@
 #include "testing.h"
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <linux/filter.h>
 #include <linux/magic.h>
 #include <linux/seccomp.h>
@@ -20,6 +21,16 @@
 enum { FILE_NUMBER = 77 };
 static _Atomic int listener = -1, failing_call, failures, drops;
 
+static _Atomic long ends_at = LONG_MAX;
+
+/* Not through the C library, where Regrow would see it. */
+static long now(void) {
+    struct timespec time;
+    long number = SYS_clock_gettime;
+    __asm__ volatile("syscall" : "+a"(number) : "D"(CLOCK_MONOTONIC), "S"(&time) : "rcx", "r11", "memory");
+    return time.tv_sec;
+}
+
 static void *play_kernel(void *unused) {
     while (listener < 0) usleep(1000);
     for (int has_written = 0;;) {
@@ -28,7 +39,7 @@ static void *play_kernel(void *unused) {
         struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
         /* The outage begins with a write, so that there is something unsynced to drop. */
         has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
-        if (has_written && call.data.nr == failing_call && failures > 0) {
+        if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
             long number = SYS_ftruncate;
@@ -78,9 +89,20 @@ static int look_in_vain(int has_lived) {
     return pass("outage");
 }
 
+/* Looks once, for a file that is there. That fails for so many seconds. */
+static int look_first(const char *path, int seconds) {
+    struct stat status;
+    DO(dup2(open(".", O_RDONLY), FILE_NUMBER));
+    begin_outage(SYS_newfstatat, 0), failures = 1 << 30, ends_at = now() + seconds;
+    printf("it %s the file\n", fstatat(FILE_NUMBER, path, &status, 0) ? "has missed" : "has found");
+    return pass("outage");
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|first-look|linked");
     const char *what = argv[1];
+    if (!strcmp(what, "first-look")) return look_first("server/.", 120);
+    if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
     if (!strcmp(what, "dead") || !strcmp(what, "dying")) return look_in_vain(!strcmp(what, "dying"));
     char seen[16] = "";
     int file = open("server/file", O_RDWR | O_CREAT | (strcmp(what, "append") ? 0 : O_APPEND), 0666);

@@ -18,6 +18,19 @@ impl Job {
         self.resume_by(command)
     }
 
+    /// Like `resume`, on five machines and two spares. The `odd` ones are of another platform: they have another vdso.
+    pub fn resume_on_two_kinds(&mut self, odd: &[&str]) -> &mut Job {
+        assert_eq!(self.command("resume job --no-start --machines 5 --spares 2").0, 0);
+        for name in (0..7).map(|number| format!("m{number}")) {
+            let mut node = self.workspace.regrow(&format!("node job --name {name}"));
+            if odd.contains(&name.as_str()) {
+                node.env("LD_PRELOAD", shared_library("other_vdso.c"));
+            }
+            self.nodes.push(self.workspace.spawn(&name, &mut node));
+        }
+        self.resume_by(self.workspace.regrow("attach job"))
+    }
+
     /// Like `start_node`. The new machine has another boot id, and its monotonic clocks are `ahead` by
     /// so many seconds. A rank therefore takes this computer's disk for another's.
     pub fn start_node_elsewhere(&mut self, name: &str, ahead: i64) -> &mut Job {

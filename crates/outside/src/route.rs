@@ -207,7 +207,9 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
             undoing::others::route(call)
         }
         Kind::Memory | Kind::Sleep | Kind::Termination => None,
-        Kind::Signal if script::is_watched() && call.int(0) == SIGTERM => crate::signals::set_action(call),
+        Kind::Signal if script::is_watched() && crate::signals::ENDING.contains(&call.int(0)) => {
+            crate::signals::set_action(call)
+        }
         Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),
         Kind::Deadline => time::wait(call),
         // Even a rank may yet turn out to have been waiting for the real one.

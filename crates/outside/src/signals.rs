@@ -9,7 +9,8 @@
 //! - The system's signal is a failure of the rank, and the program never sees it.
 //! - The user's may be a request that the program understands. It gets that, but the job can no longer end as a success.
 //!
-//! `SIGHUP` and `SIGINT` end a daemon too, so their mark comes after the same wait.
+//! `SIGHUP` and `SIGINT` end a daemon too, so their mark comes after the same wait. The system's are failures too. In a script
+//! they count as `SIGTERM`, since a trap often passes them on as that.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -28,6 +29,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
 /// Fortran's handlers of these only print a backtrace, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
+/// These end a daemon too.
+pub const ENDING: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
 /// These ask nothing of the program. They come with a pause of its machine, with a shutdown, or from a terminal.
 const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
 /// A mark needs more room than a program may have given its alternate stack.
@@ -69,11 +72,17 @@ fn sender(info: &siginfo_t) -> Option<Sender> {
     is_sent(info.si_code).then(|| unsafe { (info.si_pid(), info.si_uid()) })
 }
 
+fn is_system((pid, user): Sender) -> bool {
+    pid <= 1 || user != rustix::process::getuid().as_raw()
+}
+
 extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has filled it.
     let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
     match sender {
-        Some(sender) if signal == SIGTERM => admit_termination(sender),
+        Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
+            admit_termination(sender)
+        }
         _ if !DUMPING.contains(&signal) => mark(signal, sender),
         _ => {}
     }
@@ -92,7 +101,14 @@ fn mark(signal: c_int, sender: Option<Sender>) {
     let is_anothers = sender.is_some_and(|(pid, _)| pid != threads::real_pid());
     if is_anothers && !UNMARKED.contains(&signal) && threads::is_rank() {
         if matches!(signal, SIGHUP | SIGINT) {
-            without_signals(|| _ = rustix::thread::nanosleep(&SHUTDOWN));
+            without_signals(|| {
+                let _ = rustix::thread::nanosleep(&SHUTDOWN);
+                if sender.is_some_and(is_system)
+                    && let Some(board) = Board::inherited()
+                {
+                    script::end_incarnation(&board);
+                }
+            });
         }
         with_room(|| mark_deed(Deed::Signal));
     }
@@ -161,7 +177,7 @@ fn admit_termination((pid, user): Sender) {
     // Another signal would cut the wait short.
     without_signals(|| {
         let _ = rustix::thread::nanosleep(&SHUTDOWN);
-        if pid <= 1 || user != rustix::process::getuid().as_raw() {
+        if is_system((pid, user)) {
             script::end_incarnation(&board);
         }
         // A wrapper may pass the signal on as its own, or skip its last lines. A helper beside a running rank can do neither.
@@ -210,13 +226,13 @@ fn sender_of_pending() -> Option<Sender> {
     sender(&info).filter(|_| is_taken)
 }
 
-/// Notes a `SIGTERM` that this call sends, and makes the call if the program may take a signal by it without a handler.
+/// Notes a signal of [`ENDING`] that this call sends, and makes the call if the program may take a signal by it without a handler.
 pub fn watch_termination(call: Syscall) -> Option<Returned> {
     let has_term = |at| call.input::<u64>(at).is_some_and(|set| set >> (SIGTERM - 1) & 1 == 1);
     let is_watched = || threads::is_rank() || script::is_watched();
     match call.number {
-        SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo if call.int(1) == SIGTERM => note_terminator(),
-        SYS_tgkill | SYS_rt_tgsigqueueinfo if call.int(2) == SIGTERM => note_terminator(),
+        SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo if ENDING.contains(&call.int(1)) => note_terminator(),
+        SYS_tgkill | SYS_rt_tgsigqueueinfo if ENDING.contains(&call.int(2)) => note_terminator(),
         SYS_signalfd4 => HAS_SIGNALFD.store(true, SeqCst),
         SYS_rt_sigpending if is_watched() => {
             let result = call.execute();
@@ -275,7 +291,7 @@ fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {
     HANDLERS.get(signal as usize).filter(|_| !UNWRAPPED.contains(&signal))
 }
 
-/// `rt_sigaction`, in the rank, and for `SIGTERM` in its script.
+/// `rt_sigaction`, in the rank, and for [`ENDING`] in its script.
 pub fn set_action(call: Syscall) -> Option<Returned> {
     exchange_action(call, true)
 }

@@ -286,7 +286,7 @@ impl<F: AsFd> Board<F> {
         self.set_word(HAS_LATE_INPUT, 1);
     }
 
-    /// The process of the job that has last sent `SIGTERM` to any. It may be gone by the time that arrives.
+    /// The process of the job that has last sent `SIGTERM`, `SIGHUP` or `SIGINT` to any. It may be gone by the time that arrives.
     pub fn terminator(&self) -> Option<u32> {
         Some(self.word(TERMINATOR)).filter(|&pid| pid != 0)
     }

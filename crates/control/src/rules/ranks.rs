@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+/// Of each platform.
 const MACHINES_TRIED: usize = 3;
 
 /// What the rules remember about a rank that has had trouble.
@@ -273,9 +274,20 @@ impl Ledger {
         notes.unfit.push(home);
         let tried = notes.unfit.clone();
         let platform = self.roster.machines[&home].platform;
+        // A resumed rank is placed without regard to the platform of its image, and a restore refuses any other.
+        let is_any_safe = self.roster.archives.is_resumed;
+        let platforms =
+            Vec::from_iter(tried.iter().map(|id| self.roster.machines.get(id).map(|it| it.platform)));
+        let tries = |platform| platforms.iter().filter(|&&it| it == Some(platform)).count();
         let find = |ledger: &Ledger| {
             let mut loads = Loads::new(ledger, ledger.roster.ranks.iter().map(|rank| rank.machine));
-            loads.place(1, &[], |id, machine| machine.platform == platform && !tried.contains(&id))
+            (0..MACHINES_TRIED).find_map(|times| {
+                loads.place(1, &[], |id, machine| {
+                    (is_any_safe || machine.platform == platform)
+                        && tries(machine.platform) == times
+                        && !tried.contains(&id)
+                })
+            })
         };
         let draining = self.draining();
         if !draining.is_empty() && find(self).is_none() {
@@ -284,7 +296,7 @@ impl Ledger {
         }
         let other = find(self);
         let reason = reason.trim_end_matches('.');
-        match other.filter(|_| self.protected && tried.len() < MACHINES_TRIED) {
+        match other.filter(|_| self.protected) {
             Some(other) => {
                 let reason = format!("it could not run on {}: {reason}", self.roster.name(home));
                 self.restart_alone(rank, other[0], reason);

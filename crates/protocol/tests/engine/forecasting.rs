@@ -32,6 +32,17 @@ fn a_rank_that_stops_holding_out_takes_the_request_that_is_complete() {
     assert_eq!(rank.ask(wait_any(&requests)), Ok(Answer::One(1)));
 }
 
+#[test]
+fn a_flood_does_not_keep_a_rank_that_holds_out_from_its_deadline() {
+    let mut rank = used_to_choosing();
+    let requests = [1, 2].map(|source| rank.post(from(source)));
+    rank.hear_from([2; 2000]);
+    assert_eq!(rank.ask(wait_any(&requests)), Err(Stall::Pending));
+    assert!(rank.engine.is_holding_out() && !rank.link.inbox.is_empty(), "it has taken the whole flood");
+    rank.engine.stop_holding_out();
+    assert_eq!(rank.ask(wait_any(&requests)), Ok(Answer::One(1)));
+}
+
 /// Two requests, of which the second completes first. Says whether the rank held out for the first.
 fn holds_out_in_a_step(rank: &mut Solo, is_in_vain: bool) -> bool {
     let requests = [1, 2].map(|source| rank.post(from(source)));

@@ -48,6 +48,43 @@ fn an_acknowledgement_is_repeated_in_the_call_that_made_it_and_no_earlier() {
     assert_eq!(second.link.appended, acknowledgement());
 }
 
+/// It has used a file while it owed an acknowledgement, for which its log had only so much room.
+fn owing(mut rank: Solo, room: Option<usize>) -> Solo {
+    rank.hear(1, &synchronous_message());
+    rank.post(ANY);
+    rank.checkpoint();
+    rank.link.room = room;
+    // No checkpoint is taken inside a file call, and the rank that could make room may be in one too.
+    assert_eq!(rank.read(7), Ok(Some(Outcome::Number(7))), "a file call waits for room in the log");
+    assert!(rank.glance(8).is_ok(), "a clock waits for room in the log");
+    rank
+}
+
+#[test]
+fn a_file_call_does_not_wait_for_room_and_its_acknowledgement_still_precedes_the_next_send() {
+    let rooms = [Some(0), Some(1), None];
+    for (before, after) in rooms.into_iter().flat_map(|room| rooms.map(|other| (room, other))) {
+        let mut first = owing(Solo::plain(), before);
+        first.link.room = None;
+        first.send(1);
+        let mut second = owing(first.successor(), after);
+        second.link.room = None;
+        second.send(1);
+        assert_eq!(first.link.appended, [acknowledgement(), crate::solo::message(8)].concat());
+        assert_eq!(second.link.appended, first.link.appended);
+    }
+}
+
+#[test]
+fn a_rank_does_not_finish_before_such_an_acknowledgement_is_in_its_log() {
+    let mut rank = owing(Solo::plain(), Some(1));
+    rank.engine.begin();
+    assert_eq!(rank.engine.poll_finish(&mut rank.link), Err(Stall::Pending));
+    rank.link.room = None;
+    assert_eq!(rank.engine.poll_finish(&mut rank.link), Ok(()));
+    assert_eq!(rank.link.appended, acknowledgement());
+}
+
 #[test]
 fn a_program_goes_on_from_where_its_script_left_the_receipts() {
     let mut script = Solo::plain();

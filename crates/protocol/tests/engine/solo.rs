@@ -52,6 +52,8 @@ pub struct Link {
     pub inbox: VecDeque<(Rank, Vec<u8>, Mark)>,
     pub appended: Vec<u8>,
     pub reports: Vec<Report>,
+    /// How many more bytes the sender log takes, if it is nearly full.
+    pub room: Option<usize>,
 }
 
 impl Port for Link {
@@ -60,8 +62,13 @@ impl Port for Link {
     }
 
     fn append(&mut self, _: Rank, parts: [&[u8]; 2]) -> usize {
-        self.appended.extend(parts.concat());
-        parts[0].len() + parts[1].len()
+        let mut bytes = parts.concat();
+        if let Some(room) = &mut self.room {
+            bytes.truncate(*room);
+            *room -= bytes.len();
+        }
+        self.appended.extend(&bytes);
+        bytes.len()
     }
 
     fn report(&mut self, report: Report) {

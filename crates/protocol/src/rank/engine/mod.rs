@@ -9,7 +9,7 @@ use super::envelope::{self, Envelope, Header};
 use super::mailbox::Mailbox;
 use super::predictor::{Choices, Cycles, Named, Timing};
 use super::replay_log::ReplayLog;
-use super::{Address, Buffer, Capture, Pattern, Port, Report, Request, Stall};
+use super::{Address, Buffer, Capture, Pattern, Port, Recalled, Report, Request, Stall};
 use crate::lateness::{Occasion, Reason};
 use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
@@ -24,6 +24,14 @@ const EVIDENCE: u32 = 8;
 const PIECES_PER_POLL: usize = 256;
 
 const OTHER_CALLS: Stall = Stall::Diverged("it made other calls than it did the first time");
+
+/// What a call does about acknowledgements for which the sender log has no room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WhenFull {
+    Wait,
+    /// No checkpoint is taken in a look outside, so two ranks that waited there could each need the other's.
+    Leave,
+}
 
 /// A message on its way into the sender log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +74,8 @@ pub struct Engine<B> {
     is_sending: bool,
     /// Acknowledgements that have their receipt, and go into the log before anything else.
     acknowledgements: VecDeque<Sending>,
+    /// How many of those precede the send that is under way.
+    acknowledgements_ahead: usize,
     throttled: BTreeSet<Rank>,
     unexpected_limit: usize,
     /// The latest [`Report::Needs`].
@@ -96,6 +106,7 @@ impl<B: Buffer> Engine<B> {
             has_sent: false,
             is_sending: false,
             acknowledgements: VecDeque::new(),
+            acknowledgements_ahead: 0,
             throttled: BTreeSet::new(),
             unexpected_limit,
             needed: None,
@@ -147,7 +158,13 @@ impl<B: Buffer> Engine<B> {
         }
         self.record_misses(port);
         self.report_reliance(port);
-        self.is_sending = !sending.append(port, payload);
+        if !self.is_sending {
+            self.acknowledgements_ahead = self.acknowledgements.len();
+        }
+        while self.acknowledgements_ahead > 0 && self.append_acknowledgement(port) {
+            self.acknowledgements_ahead -= 1;
+        }
+        self.is_sending = self.acknowledgements_ahead > 0 || !sending.append(port, payload);
         if self.is_sending { self.await_room(port) } else { self.replay_receipts(port).map(drop) }
     }
 
@@ -187,13 +204,20 @@ impl<B: Buffer> Engine<B> {
 
     /// The rank's last word to others: sends the acknowledgements that it still owes.
     pub fn poll_finish(&mut self, port: &mut impl Port) -> Result<(), Stall> {
-        self.poll_read(port, || None)?;
+        if self.recall(port, WhenFull::Wait)? == Recalled::Live {
+            self.note(port, None);
+        }
         self.report_reliance(port);
         Ok(())
     }
 
     /// Does what a wait or a poll owes whatever it asks: replays, and acknowledges synchronous sends.
     fn progress(&mut self, port: &mut impl Port) -> Result<Option<Missing>, Stall> {
+        self.progress_or(port, WhenFull::Wait)
+    }
+
+    #[inline]
+    fn progress_or(&mut self, port: &mut impl Port, when_full: WhenFull) -> Result<Option<Missing>, Stall> {
         let missing = self.replay_receipts(port)?;
         if self.is_sending {
             return Ok(missing);
@@ -208,13 +232,23 @@ impl<B: Buffer> Engine<B> {
             self.record(port, Receipt::Acknowledged { call: self.call });
             self.queue_acknowledgements();
         }
-        while let Some(sending) = self.acknowledgements.front_mut() {
-            if !sending.append(port, &[]) {
-                self.await_room(port)?;
-            }
-            self.acknowledgements.pop_front();
+        if !self.acknowledgements.is_empty() {
+            // Some may have been left by an earlier call. Like a send, they leave after all that the rank has learnt since.
+            self.record_misses(port);
+            self.report_reliance(port);
+            while self.append_acknowledgement(port) {}
+        }
+        if !self.acknowledgements.is_empty() && when_full == WhenFull::Wait {
+            self.await_room(port)?;
         }
         Ok(missing)
+    }
+
+    /// False if there is none, or no room for all of it.
+    #[inline]
+    fn append_acknowledgement(&mut self, port: &mut impl Port) -> bool {
+        self.acknowledgements.front_mut().is_some_and(|sending| sending.append(port, &[]))
+            && self.acknowledgements.pop_front().is_some()
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Looks at the world outside the process.
 
 use super::replay::Recorded;
-use super::{Engine, OTHER_CALLS};
+use super::{Engine, OTHER_CALLS, WhenFull};
 use crate::lateness::{Occasion, Reason};
 use crate::rank::{Buffer, Port, Recalled, Stall};
 use crate::receipt::{Call, Outcome, Receipt, is_glance};
@@ -27,8 +27,12 @@ impl<B: Buffer> Engine<B> {
 
     /// The first half of `poll_read`. If the call is live, `note` or `pass` must come next.
     pub fn poll_recall(&mut self, port: &mut impl Port) -> Result<Recalled, Stall> {
+        self.recall(port, WhenFull::Leave)
+    }
+
+    pub(super) fn recall(&mut self, port: &mut impl Port, when_full: WhenFull) -> Result<Recalled, Stall> {
         let was_in_replay = self.is_in_replay();
-        let recorded = self.recorded(port);
+        let recorded = self.recorded(port, when_full);
         self.has_only_passed |= was_in_replay && !self.is_in_replay();
         match recorded? {
             Recorded::Missed => Ok(Recalled::Missed),

@@ -9,7 +9,7 @@
 //! - its source has sent so many others that it would be out of the forecast's reach; or
 //! - the daemon has found that no predecessor can have had that message.
 
-use super::{Engine, OTHER_CALLS};
+use super::{Engine, OTHER_CALLS, WhenFull};
 use crate::Rank;
 use crate::rank::mailbox::{Hitch, Mailbox};
 use crate::rank::replay_log::ReplayLog;
@@ -86,9 +86,9 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Replays up to the receipt of a call that no forecast answers, and leaves that at the head of the replay log.
-    pub(super) fn recorded(&mut self, port: &mut impl Port) -> Result<Recorded, Stall> {
+    pub(super) fn recorded(&mut self, port: &mut impl Port, when_full: WhenFull) -> Result<Recorded, Stall> {
         loop {
-            let missing = self.progress(port)?;
+            let missing = self.progress_or(port, when_full)?;
             if self.replay.is_none() {
                 return Ok(Recorded::Nothing);
             } else if !self.is_replaying_receipts() {

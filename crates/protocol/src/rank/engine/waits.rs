@@ -1,7 +1,7 @@
 //! Waiting for requests, asking about them, and cancelling them.
 
 use super::replay::{Missing, Recorded};
-use super::{Engine, OTHER_CALLS, PIECES_PER_POLL};
+use super::{Engine, OTHER_CALLS, PIECES_PER_POLL, WhenFull};
 use crate::lateness::{Foreseeable, Occasion, Reason};
 use crate::rank::predictor::Timing;
 use crate::rank::{Answer, Buffer, HowMany, Pattern, Port, Query, Request, Stall, Status};
@@ -113,7 +113,7 @@ impl<B: Buffer> Engine<B> {
         if self.is_in_replay() && !self.has_correction(port)? && self.is_replaying_receipts() {
             self.follow_forecasts(port, &[request])?;
         }
-        let recorded = self.recorded(port)?;
+        let recorded = self.recorded(port, WhenFull::Wait)?;
         let is_wanted = matches!(recorded, Recorded::Nothing | Recorded::Decided(Outcome::Cancelled));
         let cancelled = if is_wanted { self.mailbox.cancel(request) } else { None };
         if let Some((Pattern { source: None, .. }, wildcard)) = cancelled {
@@ -166,7 +166,7 @@ impl<B: Buffer> Engine<B> {
                 return self.repeat_answer(port, query, &outcome).map(Some);
             }
         }
-        match self.recorded(port)? {
+        match self.recorded(port, WhenFull::Wait)? {
             Recorded::Missed if query.blocking => Err(OTHER_CALLS),
             Recorded::Missed => Ok(Some(Answer::Missed)),
             Recorded::Decided(outcome) => {
@@ -251,6 +251,10 @@ impl<B: Buffer> Engine<B> {
             }
             pieces += 1;
             match self.take_or_stall(port, query.probe) {
+                // Only the driver knows the deadline, and a flood may never leave the inbox empty.
+                Ok(()) if query.blocking && self.choices.is_holding_out && pieces >= PIECES_PER_POLL => {
+                    return Err(Stall::Pending);
+                }
                 Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
                 Ok(()) | Err(Stall::Pending) if !query.blocking => {
                     self.note_for(POLL, port, None);
