@@ -45,8 +45,10 @@ And a log never spilled what only awaited checkpoints, even when its machine nee
 A new log has the least budget until its daemon has looked, which it does at once, or for 5 s if the store hangs. A log that is over its budget spills whatever it holds.
 
 **Cost.** With such a store there is a checkpoint for every megabyte or so that is sent. This was not measured.
+So there is in any job, for up to 5 s after a process starts, if its daemon's look at the store or at the memory hangs.
 
 **Test.** `tuning::a_job_survives_failures_with_stores_of_a_few_megabytes`, and `a_log_shrinks_to_a_lower_budget_though_all_that_it_holds_only_awaits_checkpoints` in `crates/node/src/log/tests`.
+An independent review sent up to 100 MB head to head from the first moment of each process, with kills, falling budgets, small stores and a look that hung. Every byte was right.
 
 ## Still open
 

@@ -39,6 +39,7 @@ between a quarter of a second and the second that it used to wait, and two depos
 
 **Test.** `a_rank_whose_own_log_is_full_does_not_wait_long_for_a_commit`. The scenario was run on a busy computer, with silences of 4 s.
 The longest standstill was 3.9 and 4.0 s before, 1.2 and 1.4 s with the first rule alone, and 0.8 s twice with both.
+An independent review ran it again, and also both `replay-stalls` scenarios and the simulator with fresh seeds.
 
 ## Still open
 

@@ -21,3 +21,4 @@ the daemon found it. One record in shared memory has changed.
 ## Test
 
 `a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it`, in `crates/shm`, and that scenario. The same checker now has `ticking-timers` and `ticking-clocks`, which give `--clock-slack`.
+An independent review timed sends, synchronous sends, collectives and writes that each followed a reading, and none waited for the daemon's next look.
