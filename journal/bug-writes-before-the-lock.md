@@ -21,3 +21,4 @@ None was measured. While a successor waits for such a process, the writes of its
 ## Test
 
 `locks::a_successor_writes_nothing_until_it_has_its_lock_again`.
+An independent review killed three ranks at once, again and again, while they took turns under one lock. None waited for another, and no update was lost.

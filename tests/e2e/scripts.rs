@@ -1,6 +1,6 @@
 //! What a script around the program does to files is done once, or the job halts.
 
-use regrow_tests::{Job, Process, Program, repository, succeed};
+use regrow_tests::{Job, Process, Program, repository, staged_build, succeed};
 use rustix::process::Signal;
 use std::path::Path;
 use std::process::Command;
@@ -789,4 +789,25 @@ fn a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_h
     job.wait_for_file("ready").tell("looks").kill_rank(0).wait_for_recovery();
     job.tell("stop");
     job.assert_halts(&["asks after process"]);
+}
+
+/// The stranger has been given the id of a rank that failed.
+fn assert_stranger_is_spared(case: &str) {
+    let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("loose_ends.c", "plain"));
+    let mut command = Command::new(Program::script("strangers.py").path);
+    command.arg(case).arg(staged_build().join("bin/regrow")).arg(program.path).arg(program.args);
+    match succeed(command.current_dir(&directory)).trim() {
+        "skipped" => eprintln!("skipped: this system does not let a test choose process ids"),
+        signal => assert_eq!(signal, "SIGUSR1"),
+    }
+}
+
+#[test]
+fn a_restored_script_does_not_kill_whoever_has_its_programs_id() {
+    assert_stranger_is_spared("restored");
+}
+
+#[test]
+fn nor_does_a_helper_that_has_outlived_its_incarnation() {
+    assert_stranger_is_spared("orphan");
 }

@@ -12,8 +12,10 @@
 //! mapping it, a word at a time.
 
 use crate::fd;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use std::ffi::CStr;
+use std::io::Write;
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::path::Path;
 use std::time::Duration;
@@ -51,6 +53,9 @@ const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
 const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
 const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
+const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
+const FORMER_IDS: u64 = KEY_DIGEST - 4 * MOST_FORMER_IDS;
+const MOST_FORMER_IDS: u64 = 16;
 /// Each of the latest families has room here for the words of its command.
 const WORDS: u64 = HAS_LATE_INPUT + 1024;
 const FAMILIES: u64 = 16;
@@ -97,6 +102,19 @@ impl Board<BorrowedFd<'static>> {
 
 fn class_of(device: u64) -> usize {
     rustix::fs::major(device).wrapping_mul(131).wrapping_add(rustix::fs::minor(device)) as usize % 256
+}
+
+/// When the process that has this id now was started. It allocates nothing, since a signal handler asks.
+fn start_of(pid: u32) -> Option<u64> {
+    /// Counted from the field after the name, which is in brackets and may contain anything.
+    const FIELD: usize = 20;
+    let (mut path, mut stat) = ([0; 32], [0; 512]);
+    write!(&mut path[..], "/proc/{pid}/stat").ok()?;
+    let file =
+        rustix::fs::open(CStr::from_bytes_until_nul(&path).ok()?, OFlags::CLOEXEC, Mode::empty()).ok()?;
+    rustix::io::read(file, &mut stat[..]).ok()?;
+    let fields = stat.rsplit(|&byte| byte == b')').next()?;
+    str::from_utf8(fields.split(|&byte| byte == b' ').nth(FIELD)?).ok()?.parse().ok()
 }
 
 impl<F: AsFd> Board<F> {
@@ -189,7 +207,28 @@ impl<F: AsFd> Board<F> {
     }
 
     pub fn set_first_process(&self, pid: u32) {
+        self.set_long_word(FIRST_PROCESS_START, start_of(pid).unwrap_or(0));
         self.set_word(FIRST_PROCESS, pid);
+    }
+
+    /// False if the daemon has yet to say which that is. The caller may have outlived it by weeks, and so have its id.
+    pub fn kill_first_process(&self) -> bool {
+        let Some(first) = self.first_process() else { return false };
+        let start = self.long_word(FIRST_PROCESS_START);
+        if start == 0 || start_of(first).is_none_or(|it| it == start) {
+            let _ = Pid::from_raw(first as i32).map(|first| kill_process(first, Signal::KILL));
+        }
+        true
+    }
+
+    /// Whether the rank or its script had this id when the script, which has now been restored, was captured.
+    pub fn is_former_id(&self, pid: u32) -> bool {
+        let ids = (0..MOST_FORMER_IDS).map(|index| self.word(FORMER_IDS + 4 * index));
+        ids.take_while(|&id| id != 0).any(|id| id == pid)
+    }
+
+    pub fn set_former_ids(&self, ids: &[u32]) {
+        (0..MOST_FORMER_IDS).zip(ids).for_each(|(index, &id)| self.set_word(FORMER_IDS + 4 * index, id));
     }
 
     /// What the rank has left running is no longer part of the job. It keeps no records for archives, and must not

@@ -7,7 +7,6 @@ use regrow_shm::Board;
 use regrow_shm::late_input::{DATA, Wait};
 use regrow_undo::outage::{is_outage, wait_out};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -57,9 +56,7 @@ fn pipe_from(mut late: File, job: PathBuf, board: Board<File>) -> io::Result<Fil
             std::thread::sleep(LOOK_EVERY);
         }
         board.complain(&format!("it reads its stdin, which is lost because {cause}"));
-        if let Some(first) = board.first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
-            let _ = kill_process(first, Signal::KILL);
-        }
+        board.kill_first_process();
         std::mem::forget(writer);
     })?;
     Ok(OwnedFd::from(reader).into())

@@ -51,11 +51,18 @@ impl Session<'_> {
     }
 }
 
+/// A restored script still has old ids in `$!` and `$$`. Only a process of its own may answer to those.
+fn is_strangers(board: &Board<BorrowedFd>, pid: u32) -> bool {
+    let mut line = std::iter::successors(Some(pid), |&pid| super::family::parent(pid));
+    board.is_former_id(pid) && !line.any(|pid| Some(pid) == board.first_process())
+}
+
 /// Comes before a call by a script or a child. The result is the call's, if it has been made.
 pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> Option<Returned> {
     let (pid, result) = match (call.number, place) {
         (SYS_kill | SYS_pidfd_open | SYS_getpgid | SYS_getsid, _) => {
-            (call.int(0).unsigned_abs(), Some(call.execute()))
+            let pid = call.int(0).unsigned_abs();
+            (pid, Some(if is_strangers(board, pid) { failure(ESRCH) } else { call.execute() }))
         }
         (_, Some(place)) => {
             let digits =

@@ -37,7 +37,7 @@ use crate::files::Place;
 use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
 use regrow_shm::{Board, Turn, fd};
-use rustix::process::{Pid, Signal};
+use rustix::process::Signal;
 use std::ops::RangeInclusive;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
@@ -135,8 +135,7 @@ pub fn halt_by(board: &Board<BorrowedFd>, reason: &str) -> ! {
 /// The daemon ends all the others when it sees the first process go.
 pub fn end_incarnation(board: &Board<BorrowedFd>) -> ! {
     loop {
-        if let Some(first) = board.first_process().and_then(|pid| Pid::from_raw(pid as i32)) {
-            let _ = rustix::process::kill_process(first, Signal::KILL);
+        if board.kill_first_process() {
             let _ = rustix::process::kill_process(rustix::process::getpid(), Signal::KILL);
         }
         rustix::thread::sched_yield();

@@ -180,7 +180,8 @@ fn leave_image() -> bool {
         [child] => {
             // The capture makes calls of its own.
             CAPTURED_THREAD.store(0, Relaxed);
-            let image = capture(child as i32, ProcessLocks::own(place, descriptors(own)));
+            let ids = [&[rank], &ancestors[..]].concat();
+            let image = capture(child as i32, &ids, ProcessLocks::own(place, descriptors(own)));
             if child == above_rank && image.is_some() {
                 unmark_deed(Deed::Trap);
                 CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
@@ -214,8 +215,8 @@ fn refusal(reason: &str) -> Option<OwnedFd> {
     rustix::io::write(&file, reason.as_bytes()).ok().map(|_| file)
 }
 
-/// `None` in the restored process.
-fn capture(child: i32, locks: ProcessLocks) -> Option<OwnedFd> {
+/// `None` in the restored process. The `ids` are those of the rank and its ancestors.
+fn capture(child: i32, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
     let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
     regrow_snapshot::launcher_gave(fd::OUTPUTS);
     let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
@@ -225,6 +226,7 @@ fn capture(child: i32, locks: ProcessLocks) -> Option<OwnedFd> {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
+            board().set_former_ids(ids);
             die_with_parent();
             if let Err(reason) = locks.retake(&board()) {
                 super::halt(&format!("the script that started it cannot be brought back: {reason}"));

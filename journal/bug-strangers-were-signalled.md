@@ -1,0 +1,27 @@
+# A process that had been given a failed rank's id was killed
+
+## How it showed
+
+An independent review gave the id of a killed rank to a stranger, in a process namespace of its own. `kill $!` in the restored script killed the stranger.
+So did a helper with a session of its own, which had outlived its incarnation and was then sent the `SIGTERM` of a shutdown.
+
+## Cause
+
+A restored script's variables hold ids from before the failure, perhaps from another machine. A helper ends its incarnation by killing the first process,
+whose id stayed on the board unless the rank had ended in order.
+
+## Fix
+
+A script that is restored puts the former ids of the rank and its ancestors on the board. For `kill`, `pidfd_open`, `getpgid` and `getsid` such an id counts as free,
+unless a process of the script has it now (`is_strangers` in `outside/src/script/ids.rs`).
+The board also says when the first process started, and one that started at another time is not killed (`kill_first_process` in `shm/src/board.rs`).
+
+This does not cover a program that cannot be watched, or an id of another rank's script. Only the 16 innermost processes count.
+
+## Cost
+
+72 more bytes on the board, and one read in `/proc` as a rank starts. It was not measured.
+
+## Test
+
+`scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id` and `nor_does_a_helper_that_has_outlived_its_incarnation`.

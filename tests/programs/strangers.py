@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Usage: strangers.py restored|orphan REGROW PROGRAM...
+
+Kills a rank, gives its id to a stranger, and prints the signal that the stranger dies of: SIGUSR1 if the job sent none.
+It runs in a process namespace of its own, where ids can be chosen and no real stranger can be hit.
+Where the system does not allow that, it prints `skipped`."""
+
+import ctypes
+import errno
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+SCRIPTS = {
+    # Scripts end what they have started, in case it still runs.
+    "restored": '"$@" & echo $! >id; wait $!; kill -KILL $! 2>/dev/null; sh -c "kill -KILL $!" 2>/dev/null; echo done >end',
+    # The helper outlives its incarnation, and later gets the SIGTERM of a shutdown.
+    "orphan": """setsid -f bash -c 'trap : TERM; echo $$ >helper; while :; do :; done' >/dev/null 2>&1
+        until [ -s helper ]; do sleep 0.1; done; echo $$ >id; exec "$@" """,
+}
+
+
+def wait_until(condition):
+    while not condition():
+        time.sleep(0.02)
+
+
+def start_stranger(pid):
+    """False while the id is in use."""
+    clone3, wanted = 435, ctypes.c_int(pid)
+    args = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
+    result = ctypes.CDLL(None, use_errno=True).syscall(clone3, args, ctypes.c_size_t(ctypes.sizeof(args)))
+    if result == 0:
+        os.execvp("sleep", ["sleep", "1h"])
+    elif result < 0 and ctypes.get_errno() != errno.EEXIST:
+        sys.exit(print("skipped"))
+    return result > 0
+
+
+def is_free(pid):
+    """A process that has lost its parent is this one's to wait for."""
+    try:
+        os.waitpid(pid, os.WNOHANG)
+    except ChildProcessError:
+        pass
+    return not Path(f"/proc/{pid}").exists()
+
+
+if os.getpid() != 1:
+    unshare = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        sys.exit(print("skipped"))
+    os.execvp("unshare", [*unshare, *sys.argv])
+
+case, regrow, *program = sys.argv[1:]
+options = "--job job -n 1 --machines 1 --checkpoint-every 1h".split()
+job = subprocess.Popen([regrow, "run", *options, "--", "bash", "-c", SCRIPTS[case], "-", *program], stdout=sys.stderr)
+wait_until(lambda: Path("ready").exists() and Path("id").exists() and Path("id").read_text())
+rank = int(Path("id").read_text())
+os.kill(rank, signal.SIGKILL)
+wait_until(lambda: is_free(rank) and start_stranger(rank))
+Path("stop").touch()
+job.wait()
+if case == "orphan":
+    helper = int(Path("helper").read_text())
+    os.kill(helper, signal.SIGTERM)
+    os.waitpid(helper, 0)
+else:
+    assert job.returncode == 0 and Path("end").exists()
+os.kill(rank, signal.SIGUSR1)
+print(signal.Signals(os.WTERMSIG(os.waitpid(rank, 0)[1])).name)
