@@ -12,6 +12,9 @@ The launcher ended its daemons, and deleted their store, however it had conclude
 
 After a guess from silence alone it leaves the daemons and the store, as if it had been killed. Daemons with no quorum halt by themselves. Those on its own machine that are stopped are still ended, and so is each `ssh`.
 
+An independent review found that it still left a farewell which said "halted", as `regrow attach` does. Whenever the live job then had no quorum, as in an election, `regrow status` believed that, and `regrow resume` began a new leg in its place, or
+told a batch script to start afresh. After eight such seconds another console gave up, and a launcher ended the daemons. That farewell is now marked as a guess from silence, and counts only for those whom no daemon answers.
+
 ## Cost
 
 Daemons that are paused on other machines stay until they wake. A default store is then left behind. A batch script that exits on code 70 still ends its allocation.
@@ -19,3 +22,4 @@ Daemons that are paused on other machines stay until they wake. A default store 
 ## Test
 
 `faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`. An independent review added `ssh::a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins`. It has not been tried under srun.
+The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_is_electing_a_leader_pass_for_ended` in `crates/cli/tests/command`, and a test in `console/verdict.rs`.

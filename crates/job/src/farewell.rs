@@ -34,6 +34,16 @@ pub struct Farewell {
     pub committed: bool,
 }
 
+impl Farewell {
+    /// The `machine` of a console that has given up because nobody answered it.
+    pub const UNANSWERED: &str = "unanswered console";
+
+    /// Its writer may have been the one that was cut off, so it says nothing to whoever gets an answer from the job.
+    pub fn is_from_silence(&self) -> bool {
+        !self.committed && self.machine == Farewell::UNANSWERED
+    }
+}
+
 /// A farewell without its view.
 #[derive(Serialize, Deserialize)]
 struct Note {

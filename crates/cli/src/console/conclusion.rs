@@ -62,7 +62,8 @@ impl Console {
         );
         // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
         if last.is_none_or(|last| committed && !last.committed) {
-            let (machine, view) = ("console".to_owned(), self.view().clone());
+            let machine = if ending.is_from_silence { Farewell::UNANSWERED } else { "console" };
+            let (machine, view) = (machine.to_owned(), self.view().clone());
             let farewell = Farewell { machine, view, ranks: Vec::new(), costs: [].into(), end, committed };
             // Without it, `regrow status` and `regrow resume` take the job for halted.
             self.despite_outage(&mut is_patient, signals, |console| console.job.say_farewell(&farewell));

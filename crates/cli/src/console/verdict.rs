@@ -33,6 +33,8 @@ pub struct Verdict {
     committed: Option<End>,
     /// The end of a daemon that gave up by itself, and the version of its roster.
     lone: Option<(u64, End)>,
+    /// The end of another console, which nobody answered.
+    guess: Option<End>,
     /// When a daemon was first known to have started.
     started: Option<Time>,
     last_answer: Option<Time>,
@@ -47,6 +49,7 @@ impl Verdict {
             view: View::default(),
             committed: None,
             lone: None,
+            guess: None,
             started: None,
             last_answer: None,
             last_quorum: None,
@@ -99,6 +102,8 @@ impl Verdict {
         self.note_start(now);
         if farewell.committed {
             self.committed = Some(farewell.end);
+        } else if farewell.is_from_silence() {
+            self.guess = Some(farewell.end);
         } else {
             self.note_lone_end(farewell.view.roster.version, farewell.end);
         }
@@ -124,6 +129,13 @@ impl Verdict {
         let mut is_from_silence = false;
         let end = match lone {
             Some((_, end)) if all_gone || leaderless >= SEARCH_FOR => end.clone(),
+            _ if let Some(end) = &self.guess
+                && self.last_answer.is_none()
+                && (all_gone || silent >= SEARCH_FOR) =>
+            {
+                is_from_silence = true;
+                end.clone()
+            }
             _ if self.gone_since.is_some_and(|since| now - since >= REFUSED_FOR) => halt(
                 "the daemons of all machines are gone, and none said how the job ended. \
                  Their logs may say why."
@@ -215,6 +227,18 @@ mod tests {
         }
         verdict.hear(at(59), view(5, false));
         assert_eq!(code(&mut verdict, 60, false), Some(71));
+    }
+
+    #[test]
+    fn the_guess_of_a_console_that_was_cut_off_counts_only_for_another_that_nobody_answers() {
+        for is_answered in [false, true] {
+            let mut verdict = Verdict::new(WAIT);
+            verdict.read(at(0), Farewell { machine: Farewell::UNANSWERED.into(), ..farewell(5, 71, false) });
+            if is_answered {
+                verdict.hear(at(1), view(5, false));
+            }
+            assert_eq!(code(&mut verdict, 60, false), (!is_answered).then_some(71));
+        }
     }
 
     #[test]

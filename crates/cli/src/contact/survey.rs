@@ -63,7 +63,8 @@ impl Survey {
         survey.end.clone_from(&survey.view.roster.end);
 
         // Read again, because a daemon that has just refused wrote its farewell before it left.
-        let mut farewell = job.last_farewell();
+        let mut farewell =
+            job.last_farewell().filter(|it| !it.is_from_silence() || survey.answered.is_empty());
         let has_quorum = survey.view.has_quorum;
         if let Some(farewell) = farewell.take_if(|farewell| farewell.committed || !has_quorum) {
             let is_newest = farewell.view.roster.version >= survey.view.roster.version;

@@ -68,6 +68,7 @@ struct Daemon {
     connections: Vec<Connection>,
     /// The connection that sent the latest request that the test waited for.
     console: MachineId,
+    has_quorum: bool,
     _serving: Serving,
 }
 
@@ -78,7 +79,14 @@ impl Daemon {
         let credentials = Credentials { me: ME, ..job.credentials() };
         let serving = listener.serve(credentials, move |connection| drop(accept.send(connection))).unwrap();
         assert!(job.claim("m0"));
-        Daemon { job: job.clone(), accepted, connections: Vec::new(), console: ME, _serving: serving }
+        Daemon {
+            job: job.clone(),
+            accepted,
+            connections: Vec::new(),
+            console: ME,
+            has_quorum: true,
+            _serving: serving,
+        }
     }
 
     /// Answers questions until `pick` takes a request.
@@ -90,10 +98,15 @@ impl Daemon {
                 let Ok(Some(frame)) = connection.try_recv() else { continue };
                 let (request, rest) = Request::decode(frame).unwrap();
                 let picked = pick(&request, rest);
-                let view = view(&self.job, None);
+                let view = View { has_quorum: self.has_quorum, ..view(&self.job, None) };
                 let reply = match request {
                     Request::View => Some(Reply::View(view)),
                     Request::Output => None,
+                    Request::Status if !self.has_quorum => Some(Reply::Status {
+                        ranks: Vec::new(),
+                        costs: Box::default(),
+                        headline: Headline::of(&view),
+                    }),
                     _ => Some(Reply::Headline(Headline::of(&view))),
                 };
                 if let Some(reply) = reply {
@@ -294,6 +307,27 @@ fn daemons_that_die_without_a_word_halt_the_job() {
     let outcome = Outcome::from(console.wait_with_output().unwrap());
     assert_eq!((outcome.code, &*outcome.stdout), (Some(70), "so far\n"), "{outcome:?}");
     assert_eq!(status(&sandbox)["state"], "halted");
+}
+
+#[test]
+fn a_console_that_was_cut_off_does_not_make_a_job_that_is_electing_a_leader_pass_for_ended() {
+    let sandbox = Sandbox::new();
+    assert_eq!(sandbox.run("regrow init job -n 1 --machines 1 --wait-for-machines 1s -- true").code, Some(0));
+    let job = JobDir::open(&sandbox.path("job")).unwrap();
+    let console = attach(&sandbox);
+    let mut daemon = Daemon::start(&job);
+    daemon.stream_status("", 0);
+    daemon.print(0, "so far\n");
+    assert_eq!(Outcome::from(console.wait_with_output().unwrap()).code, Some(70));
+    assert_eq!(status(&sandbox)["state"], "halted", "for all that anybody can tell");
+
+    daemon.has_quorum = false;
+    daemon.connections.clear();
+    while daemon.accepted.try_recv().is_ok() {}
+    let check = sandbox.command("regrow resume --check job").stderr(Stdio::piped()).spawn().unwrap();
+    daemon.serve_until(|request, _| matches!(request, Request::View).then_some(()));
+    let outcome = Outcome::from(check.wait_with_output().unwrap());
+    assert!(outcome.code == Some(2) && outcome.stderr.contains("still running"), "{outcome:?}");
 }
 
 #[test]
