@@ -44,3 +44,6 @@ child now inherits the daemon's pipes at descriptors 1005 and 1006, which shows 
 **Still open:** a helper with a session of its own is given 10 s, since nothing tells it from a server. And a stop is still refused beside a helper that never ends. Its test runs the same
 loop as the one whose file must not be cut off, so no rule can tell them apart. An archive without the helper would lose its work at a resume, with exit code 0. One that a resume
 refuses would take the place of an older one that is sound. Only to capture and restore the helper would mend this, which was not tried.
+
+A later review found that a wrapper with `exec > >(tee log)` exited with 1 if it had killed a watchdog, whose `sleep` then kept `tee` open. An idle `tee` now counts only if a `cat` or a server feeds it, since any other source counts by itself.
+The test is `nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code`.

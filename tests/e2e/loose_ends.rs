@@ -87,6 +87,21 @@ fn nor_is_one_that_has_no_work_of_its_own() {
     assert!(job.finish().stderr.contains("is no longer waited for"));
 }
 
+/// A wrapper that logs through `tee` and kills its watchdog leaves these two.
+#[test]
+fn nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code() {
+    for (source, code) in [("sleep 600", 0), ("cat 0<>tape", 1)] {
+        let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
+        let command = format!("mkfifo tape; sh -c 'echo $$ >pid; exec {source}' | tee log &");
+        std::fs::write(job.path("command"), command).unwrap();
+        job.start_nodes(1).attach().wait_for_file("ready");
+        job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+        let pid = std::fs::read_to_string(job.path("pid")).unwrap();
+        assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+        job.finish_with(code);
+    }
+}
+
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
 #[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {

@@ -95,7 +95,7 @@ impl Traces<&File> {
                     .iter()
                     .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
             if exited.elapsed() > longest || !is_busy && began.elapsed() > patience {
-                let may_have_work = is_busy || found.iter().any(|it| !it.has_own_session && !it.is_passive);
+                let may_have_work = is_busy || found.iter().any(|it| it.may_have_work(&found));
                 return if may_have_work { Report::Unfinished(name) } else { Report::Left(name) };
             } else if is_busy {
                 since = None;
@@ -146,6 +146,7 @@ impl Traces<&File> {
                 |name: &str| PASSIVE.contains(&name) && !(name == "cat" && process.join("fd/1").is_file());
             is_ours.then(|| Leftover {
                 is_passive: is_passive(read("comm").trim()),
+                streams: ["fd/0", "fd/1"].map(|name| fs::read_link(process.join(name)).unwrap_or_default()),
                 name: read("comm").trim().into(),
                 has_own_session: rustix::process::getsid(number(&process).and_then(Pid::from_raw))
                     != rustix::process::getsid(None),
@@ -160,8 +161,21 @@ struct Leftover {
     name: String,
     has_own_session: bool,
     is_passive: bool,
+    /// What its input and its output are.
+    streams: [PathBuf; 2],
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
+}
+
+impl Leftover {
+    /// An idle `tee` has written all that it was given, so it has work only if what feeds it has.
+    fn may_have_work(&self, all: &[Leftover]) -> bool {
+        let [input, _] = &self.streams;
+        let is_fed = |it: &Leftover| it.streams[1] == *input && (it.name == "cat" || it.has_own_session);
+        let is_spent =
+            self.name == "tee" && input.to_string_lossy().starts_with("pipe:") && !all.iter().any(is_fed);
+        !self.has_own_session && !self.is_passive && !is_spent
+    }
 }
 
 #[cfg(test)]
