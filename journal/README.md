@@ -135,7 +135,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The healthy end of a bad link was replaced again and again](bug-healthy-end-replaced-again.md) | nothing remembered which end had been there each time |
 | [Draining a suspect could lower `can_lose`](bug-drain-of-a-suspect.md) | the drain was judged as if the suspect were gone already |
 | [Time stood still in the history after a leader whose clock was ahead](bug-history-stands-still.md) | the ledger only kept its time from going back |
-| [A rack that is cut off slowly can take other machines with it](bug-rack-cut-off-slowly.md) | not found yet. It is still open |
+| [A rack that is cut off slowly took other machines with it](bug-rack-cut-off-slowly.md) | two of its machines passed for independent witnesses |
 | [A lost rack took over five seconds to be declared lost](bug-watchers-in-the-same-rack.md) | some of its machines were watched from that rack |
 | [A learner that the leader could not reach kept the voters one short](bug-learner-never-promoted.md) | a leader never gave up on a learner |
 | [A daemon that was killed left its checkpoints](bug-store-left-behind.md) | only the daemon cleared a store that the user had chosen |

@@ -23,3 +23,4 @@ Until its rack has enough machines, the first to return is a stand-in for nearly
 ## Test
 
 `no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_lost_meanwhile` and the next in `crates/control/tests/rules/placing.rs`.
+A second review added `nor_does_the_first_machine_back_stand_in_for_everyone`, which is expected to fail: that cost is **still open**, since the only cure that was tried left sets short.

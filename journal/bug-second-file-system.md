@@ -22,3 +22,4 @@ Two to four more system calls for each change by a child or a script. After each
 
 `the_file_system_in_which_a_child_makes_a_file_is_synced_wherever_the_rank_works` in `crates/outside`. By hand, `strace -f -e syncfs` shows the call on a `ramfs`, which counts as shared, and showed none before.
 No machine was really lost with data in its cache.
+An independent review added `so_is_that_in_which_an_unwatched_program_makes_one`, which is expected to fail. To sync every mount for such a program was not tried, since one that hangs would stop the rank.

@@ -20,3 +20,4 @@ A machine of a very small rack watches up to twelve others, where it was four. T
 ## Test
 
 `busy::so_is_a_rack_whose_machines_are_neighbours` in `crates/control/tests/network`. `SEEDS=24 cargo test -p regrow-control --test network busy::silent -- --nocapture` gives the figures.
+An independent review added `failures::so_they_are_however_many_racks_there_are`.

@@ -7,6 +7,7 @@
 //!
 //! Nor does a voter's own failure prove anything, for its paths are cold and it may be swamped. So a
 //! verdict also takes a witness: a neighbour of the machine that has missed it for the failure timeout.
+//! Witnesses may be cut off together, so none counts for more than an answer that has come since.
 
 use crate::message::Evidence;
 use crate::{Silence, pace};
@@ -16,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub(crate) struct Inquests {
     open: BTreeMap<MachineId, Inquest>,
+    /// For each machine that has just been cleared, the ticks until that is a failure timeout ago.
+    cleared: BTreeMap<MachineId, u64>,
     /// No verdict is given for this many ticks.
     adjourned: u64,
 }
@@ -33,6 +36,8 @@ struct Inquest {
     /// Its age when the machine's port first refused a connection.
     refused: Option<u64>,
     witnesses: BTreeSet<MachineId>,
+    /// The age until which the machine's last answer outweighs them.
+    alibi: u64,
     /// Ticks since it became overdue.
     overdue_for: u64,
 }
@@ -43,7 +48,7 @@ impl Inquest {
             0 => pace::STUCK,
             // The link between those two may have been bad for long.
             1 => pace::FAILURE,
-            _ => pace::SUSPECT,
+            _ => pace::SUSPECT.max(self.alibi),
         };
         self.age >= self.refused.map_or(due, |refused| due.min(refused + pace::REFUSED))
     }
@@ -68,13 +73,24 @@ impl Inquests {
             opened: tick,
             unnoticed,
             first_ping,
+            alibi: self.cleared.get(&machine).copied().unwrap_or(0),
             ..Inquest::default()
         });
         is_new
     }
 
-    pub fn hear_witness(&mut self, machine: MachineId, witness: MachineId) {
-        self.open.entry(machine).and_modify(|inquest| _ = inquest.witnesses.insert(witness));
+    /// It adds nothing if it `is_with` one that has been heard.
+    pub fn hear_witness(
+        &mut self,
+        machine: MachineId,
+        witness: MachineId,
+        is_with: impl Fn(MachineId) -> bool,
+    ) {
+        if let Some(inquest) = self.open.get_mut(&machine)
+            && !inquest.witnesses.iter().any(|&other| is_with(other))
+        {
+            inquest.witnesses.insert(witness);
+        }
     }
 
     pub fn is_open(&self, machine: MachineId) -> bool {
@@ -90,6 +106,7 @@ impl Inquests {
             self.adjourn(pace::SUSPECT);
         }
         self.open.remove(&machine);
+        self.cleared.insert(machine, pace::FAILURE);
     }
 
     /// Returns whether the machine is under inquest.
@@ -108,11 +125,16 @@ impl Inquests {
 
     pub fn retain(&mut self, keep: impl Fn(MachineId) -> bool) {
         self.open.retain(|&machine, _| keep(machine));
+        self.cleared.retain(|&machine, _| keep(machine));
     }
 
     /// A voter that is not `in_touch` may be the one that is cut off, so it starts its counts again.
     pub fn tick(&mut self, tick: u64, in_touch: bool) -> Vec<Probe> {
         self.adjourned = self.adjourned.saturating_sub(1);
+        self.cleared.retain(|_, left| {
+            *left -= 1;
+            *left > 0
+        });
         let mut probes = Vec::new();
         for (&machine, inquest) in &mut self.open {
             if in_touch {
@@ -164,5 +186,23 @@ impl Inquests {
             }
         }
         Some(silence)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn witnesses_do_not_outweigh_a_recent_answer() {
+        let (mut inquests, machine) = (Inquests::default(), MachineId(1));
+        inquests.open(machine, Evidence::Testimony, 0, 1);
+        inquests.answer(machine, 1);
+        inquests.open(machine, Evidence::Testimony, 0, 2);
+        [2, 3].into_iter().for_each(|witness| inquests.hear_witness(machine, MachineId(witness), |_| false));
+        for tick in 1..=pace::FAILURE {
+            inquests.tick(tick, true);
+            assert_eq!(inquests.open[&machine].is_overdue(), tick == pace::FAILURE, "at tick {tick}");
+        }
     }
 }

@@ -162,7 +162,12 @@ impl Control {
                 self.probe(machine, evidence == Evidence::BrokenConnection);
             }
             if evidence == Evidence::Testimony {
-                self.inquests.hear_witness(machine, from);
+                // A rack has one way out, so it is one witness, unless no other watches the machine.
+                let ledger = &self.history.ledger;
+                let rack = |id| ledger.roster().machines.get(&id).map(|it| &it.rack);
+                let has_others =
+                    watch::watchers(ledger, machine).into_iter().any(|id| rack(id) != rack(from));
+                self.inquests.hear_witness(machine, from, |other| has_others && rack(other) == rack(from));
             }
         }
     }

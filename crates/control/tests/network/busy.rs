@@ -106,9 +106,8 @@ fn a_rack_that_is_cut_off_little_by_little_takes_no_other_machine_with_it() {
     for_seeds(1, cut_off_little_by_little);
 }
 
-/// A known issue. With this seed the leader is in that rack, and two machines outside it are lost too.
+/// With this seed the leader is in that rack, and so are the witnesses against machines that it can no longer reach.
 #[test]
-#[should_panic(expected = "not just the rack was lost")]
 fn nor_does_such_a_rack_with_another_seed() {
     cut_off_little_by_little(10);
 }

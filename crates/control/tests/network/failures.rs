@@ -27,6 +27,35 @@ fn silent_machines_are_lost_within_five_seconds_even_if_one_led() {
 }
 
 #[test]
+fn so_they_are_however_many_racks_there_are() {
+    for_seeds(5, |seed| {
+        for (machines, racks) in [(16, 1), (16, 2), (7, 3), (16, 3), (16, 16)] {
+            let mut cluster = Cluster::new(seed, machines, racks, 3).started();
+            let victim = if seed % 2 == 0 { cluster.leader() } else { cluster.any() };
+            cluster.power_off(victim);
+            until_lost(&mut cluster, &[victim], 5 * SECOND);
+            cluster.until_whole();
+            assert_eq!(cluster.lost(), [victim].into());
+        }
+    });
+}
+
+#[test]
+fn a_cut_between_two_racks_of_four_loses_nobody_even_with_a_short_one_beside_it() {
+    for_seeds(10, |seed| {
+        let mut cluster = Cluster::new(seed, 16, 4, 3).started();
+        cluster.cuts.extend((0..4).flat_map(|a| (4..8).flat_map(move |b| [(a, b), (b, a)])));
+        cluster.run(10 * SECOND);
+        let cuts = cluster.cuts.clone();
+        cluster.isolate(&[5]);
+        cluster.run(2 * SECOND);
+        cluster.cuts = cuts;
+        cluster.run(5 * SECOND);
+        assert_eq!(cluster.lost(), [].into());
+    });
+}
+
+#[test]
 fn a_killed_daemon_is_lost_within_a_second_even_if_it_led() {
     for_seeds(30, |seed| {
         let mut cluster = Cluster::new(seed, 8, 1, 3).started();
