@@ -23,6 +23,14 @@ fn so_are_pythons() {
 }
 
 #[test]
+fn a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks() {
+    for who in ["rank", "child", "script"] {
+        let job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("forking_threads.c", who));
+        job.finish().assert_passed();
+    }
+}
+
+#[test]
 fn a_child_that_was_still_running_halts_the_job() {
     let mut job = Job::run(FROM_THE_START, &Program::new("children.c", "linger"));
     job.wait_for_line("under way").kill_rank(1);

@@ -22,6 +22,8 @@ const OWN_EXECUTABLE: &[u8] = b"/proc/self/exe";
 
 /// Set if the process runs a kept program, and its loader asks here.
 static PROGRAM: OnceLock<Name> = OnceLock::new();
+/// Its first argument that is no option.
+static SCRIPT: OnceLock<Vec<u8>> = OnceLock::new();
 /// What the process had loaded when it became the rank. The error is a file that is not kept.
 static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
 /// The addresses of the lists of arguments and variables. Set only if the process is the rank from its start.
@@ -33,6 +35,12 @@ pub fn divert_loader() {
     // SAFETY: there is one thread, and `entry` is made to stand in for `syscall`.
     if unsafe { loader::set_hook(crate::patch::entry) } {
         PROGRAM.get_or_init(|| name);
+        // Later another thread could fork meanwhile, and its child would wait for ever for this to be done.
+        SCRIPT.get_or_init(|| {
+            let line = script::read(threads::real_pid() as u32, "cmdline");
+            let mut words = line.split(|&byte| byte == 0).skip(1);
+            words.find(|word| !word.starts_with(b"-")).unwrap_or_default().into()
+        });
     }
 }
 
@@ -222,11 +230,7 @@ fn run_child(call: Syscall) -> Option<Returned> {
 
 /// An interpreter opens its script by the original path, and may go on reading it for weeks.
 fn open_script(call: Syscall) -> Option<Returned> {
-    static SCRIPT: OnceLock<Vec<u8>> = OnceLock::new();
-    let script = SCRIPT.get_or_init(|| {
-        let line = script::read(threads::real_pid() as u32, "cmdline");
-        line.split(|&byte| byte == 0).skip(1).find(|word| !word.starts_with(b"-")).unwrap_or_default().into()
-    });
+    let script = SCRIPT.get()?;
     let interpreter = PROGRAM.get().filter(|_| !script.is_empty() && call.path(1) == script)?;
     let origin = interpreter.origin().as_os_str().as_bytes();
     // These run nothing, and refuse a file that is not the one that they have just looked at.

@@ -29,6 +29,11 @@ static HEAP: Heap = Heap {
     small: UnsafeCell::new(Dlmalloc::new_with_allocator(Arena { may_grow: true })),
 };
 
+/// How much the arena has mapped.
+static ARENA_SIZE: AtomicUsize = AtomicUsize::new(0);
+/// Where the arena ended when this process, or one that it was forked from, began anew. Zero if none has.
+static ABANDONED_END: AtomicUsize = AtomicUsize::new(0);
+
 struct Heap {
     lock: OwnerLock,
     small: UnsafeCell<Dlmalloc<Arena>>,
@@ -40,6 +45,25 @@ unsafe impl Sync for Heap {}
 /// True if a signal has interrupted this thread inside the allocator.
 pub fn is_entered() -> bool {
     HEAP.lock.is_mine()
+}
+
+/// Call in a child of `fork`, before anything else. A thread that was inside the allocator is not there to finish, so
+/// the child begins anew. The blocks that it has inherited stay as they are, and are never freed.
+///
+/// To hold the lock across `fork` instead would make that wait for a thread which a signal has interrupted.
+pub fn after_fork() {
+    if HEAP.lock.is_taken() && !is_entered() {
+        ABANDONED_END.store(SMALL_FROM + ARENA_SIZE.load(Relaxed), Relaxed);
+        // SAFETY: this is the only thread, and it is not inside the allocator.
+        unsafe { HEAP.small.get().write(Dlmalloc::new_with_allocator(Arena { may_grow: true })) };
+        HEAP.lock.force_open();
+    }
+}
+
+/// It errs towards true if the kernel has put part of the arena elsewhere, which only wastes memory.
+fn is_abandoned(block: *mut u8) -> bool {
+    let end = ABANDONED_END.load(Relaxed);
+    end != 0 && !(end..LARGE_FROM).contains(&block.addr())
 }
 
 /// Gives the pages of free blocks back to the kernel, so that no checkpoint has to carry what one burst of
@@ -118,7 +142,7 @@ unsafe impl GlobalAlloc for Heap {
         unsafe {
             if is_mapped_apart(layout) {
                 let _ = munmap(block.cast(), layout.size());
-            } else {
+            } else if !is_abandoned(block) {
                 self.with_small(|small| small.free(block, layout.size(), layout.align()));
             }
         }
@@ -140,11 +164,10 @@ struct Arena {
 // SAFETY: what it hands out is fresh memory that nothing else uses.
 unsafe impl dlmalloc::Allocator for Arena {
     fn alloc(&self, len: usize) -> (*mut u8, usize, u32) {
-        static MAPPED: AtomicUsize = AtomicUsize::new(0);
         if !self.may_grow {
             return (null_mut(), 0, 0);
         }
-        (map(SMALL_FROM + MAPPED.fetch_add(len, Relaxed), len), len, 0)
+        (map(SMALL_FROM + ARENA_SIZE.fetch_add(len, Relaxed), len), len, 0)
     }
 
     fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {

@@ -47,6 +47,11 @@ impl OwnerLock {
         self.0.compare_exchange(0, thread(), Acquire, Relaxed).ok().map(|_| Taken(self))
     }
 
+    /// For a child of `fork`, in which the thread that had the lock does not exist.
+    pub fn force_open(&self) {
+        self.0.store(0, Release);
+    }
+
     #[cold]
     pub fn take_within(&self, patience: Duration) -> Option<Taken<'_>> {
         for _ in 0..EAGER_TRIES {

@@ -32,6 +32,7 @@ use inherited::{Frames, Offsets};
 use libc::*;
 use pipes::Given;
 use printing::Diverted;
+pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};

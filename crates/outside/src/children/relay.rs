@@ -114,7 +114,7 @@ fn reap(process: i64) {
 }
 
 /// A process that starts meanwhile never runs one of the program's handlers.
-fn without_signals<T>(action: impl FnOnce() -> T) -> T {
+pub fn without_signals<T>(action: impl FnOnce() -> T) -> T {
     let mut mask = u64::MAX;
     let mut swap =
         || raw(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw mut mask as usize, &raw mut mask as usize, 8]);

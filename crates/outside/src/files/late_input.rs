@@ -350,7 +350,8 @@ fn give_pipe() {
     let Ok((reader, writer)) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC) else { fail() };
     let _ = rustix::fs::fchmod(&reader, UNFED);
     // The feeder is a grandchild, and the child's end raises no signal, so that the program sees neither.
-    let (board, child) = (board().0.as_raw_fd(), execute(SYS_clone, [0; 4]));
+    let board = board().0.as_raw_fd();
+    let child = crate::fork::fork(Syscall { number: SYS_clone, args: [0; 6] }).expect("it is a plain one");
     if child == 0 {
         let all = u64::MAX;
         execute(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const all as usize, 0, 8]);

@@ -141,6 +141,13 @@ extern "C" fn divert(call: &mut Syscall, registers: &[usize; 6]) -> u8 {
     }
     let caller = Caller { stack: &raw const *call as usize + ABOVE_CALL, registers: *registers };
     match route::route(*call, caller) {
+        routed @ (Routed::Unwatched | Routed::StartsChild) if let Some(result) = crate::fork::fork(*call) => {
+            if result != 0 && matches!(routed, Routed::StartsChild) {
+                crate::children::started(result);
+            }
+            call.number = result;
+            ANSWERED
+        }
         Routed::Unwatched => 0,
         Routed::Answered(result) => {
             call.number = result;

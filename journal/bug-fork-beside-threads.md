@@ -1,0 +1,28 @@
+# A child of `fork` could hang on Regrow's heap
+
+## How it showed
+
+With no failure, a rank that forked while three other threads called `access` waited for ever for a child. So did a rank's child, and a process of its script.
+
+## Cause
+
+Another thread had the lock of Regrow's heap at the instant of the fork. The child had a copy of the lock but not of that thread, and its first call that concerned Regrow allocated.
+
+## Fix
+
+Regrow now makes each call that copies the process itself (`crates/outside/src/fork.rs`), with signals blocked, which covers `_Fork` and the bare system calls too. If the child finds the heap locked by
+another thread, it begins a new heap and never frees what it has inherited. The feeder of a late stdin is started in the same way. `pthread_atfork` could not hold the lock instead, since the fork
+itself is recorded after those handlers have run, and that allocates.
+
+The other locks were read through. A child only tries those of the library's stack, of its claims and of its undo records, and does without. Only the rank waits for the runtime, a guest's turn or the shared offsets, and
+the relay's processes allocate nothing. The name of an interpreter's script was looked up under a lock at the first `open`, and is now looked up at the start.
+
+A `clone` that copies the memory but gives the child another stack is not covered. Neither is a child that calls MPI.
+
+## Cost
+
+Two more system calls for each fork, in parent and child. It has not been measured.
+
+## Test
+
+`children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`.
