@@ -16,6 +16,7 @@ told that the script's process has gone.
 
 A new directory is noted in the job directory. After a failure it stays, and is hidden from the script until that makes it again. If it does not, the job halts at the end.
 This holds only if the lines had looked at none of the user's files before, since another script may take the directory for leave to overwrite what they had read.
+A `mkdir` that fails is a look too, but `mkdir -p` makes many. So the job halts if the lines are about to make any other directory while one is still hidden.
 
 **Taking every change back was tried, and undone.** The lines kept the records that a resume uses, and a successor rolled those back if logs showed that no other process of the job
 had used those files. An independent review broke that in four ways, each with exit code 0, by a process outside the job:
@@ -39,3 +40,5 @@ Two synced appends for each new directory. That was not measured. Lines that hav
 
 All of `last_lines`, and `scripts::lines_after_the_program_that_have_made_a_directory_do_not_skip_their_work`, which used to expect the halt.
 `what_another_job_has_added_to_their_file_is_not_lost` fails if changes are taken back. `they_take_effect_once_if_they_have_changed_a_file` is expected to fail.
+A second review got a wrong file with exit code 0 from a script that had lost an election by `mkdir` and won it the second time, and from one that had read through `exec {fd}<file`.
+Their tests are `nor_do_lines_win_an_election_by_mkdir_that_they_had_lost` and the one before it.

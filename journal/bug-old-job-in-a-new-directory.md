@@ -25,4 +25,5 @@ A script can still leave an undo record there until its daemon has looked. To re
 
 `what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
 `archives::nor_do_ranks_write_claims_into_that_of_another_job` is for the claims. An independent review found that undo records were still written there, where they would have stood for the other job's own (`nor_records_of_how_files_were`).
+`nor_do_scripts_leave_such_records_there` is expected to fail.
 An independent review moved and removed the directory under a running console, and the job still ended with all its output.

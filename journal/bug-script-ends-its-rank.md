@@ -26,3 +26,4 @@ used to be restarted. A restored rank has no `timeout` around it.
 `scripts::a_time_limit_around_the_program_ends_the_job` and `loose_ends::a_trap_for_sigterm_that_asks_the_program_to_end_runs`.
 An independent review sent `SIGTERM` to three kinds of wrapper, their ranks and their daemons in several orders, up to 5 s apart, which gave
 `loose_ends::a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it`. `a_time_limit_around_the_program_outlives_a_failure` and `a_job_survives_a_slow_shutdown_whose_trap_has_acted` are expected to fail.
+A second review sent `SIGHUP` and `SIGINT` to such wrappers, which ended an unfinished job with 0 until [they counted as `SIGTERM`](bug-hangup-to-a-wrapper.md).

@@ -29,3 +29,4 @@ also at the end of a file. A replay that cannot succeed may take 10 s or more to
 
 `limits::threads_that_write_files_of_their_own_are_replayed` and `a_file_that_any_one_thread_writes_at_a_time_is_replayed`. The test after them is expected to fail. A Fortran program with OpenMP was killed twice in each run. With a static schedule every run came out right. With a dynamic one four of five did, and the fifth halted.
 An independent review killed OpenMP programs twice, with dynamic schedules, with parts of one file, and with files of another rank's. It found no wrong file, but it found that crawl. Lines written under `critical` halted the job.
+A second review killed Fortran programs with OpenMP twice, with units that threads open, keep or share under `single` and `ordered`. Every file was right. Records that threads write at once to one direct-access unit halted the job.

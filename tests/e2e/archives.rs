@@ -162,20 +162,37 @@ fn nor_records_of_how_files_were() {
     assert_leaves_another_job_alone(job, "undo");
 }
 
+/// A known issue. A script does not read the key before its records.
+#[test]
+#[should_panic(expected = "a script has left a record in another job's directory")]
+fn nor_do_scripts_leave_such_records_there() {
+    let program = Program::new("loose_ends.c", "lingering").through("wrappers.sh");
+    let mut job = Job::run("-n 1 --archive-every 1s", &program);
+    job.wait_for_file("ready").wait_until("an archive", |status| status.archive.is_some());
+    job.tell("stop").wait_for_file("ended");
+    let has_records = in_another_jobs_directory(&mut job, "undo", |job| _ = job.wait_for_file("log"));
+    assert!(!has_records, "a script has left a record in another job's directory");
+}
+
 /// The rank is about to write its log. Nothing called `name` may appear in a directory that takes the job's place.
 fn assert_leaves_another_job_alone(mut job: Job, name: &str) {
+    let is_there = in_another_jobs_directory(&mut job, name, |_| std::thread::sleep(Duration::from_secs(1)));
+    assert!(!is_there, "{name} was written into another job's directory");
+    assert_eq!(job.stop().read("log"), "line\n");
+}
+
+/// Whether `name` appears in a directory that takes the job's place while `wait` runs.
+fn in_another_jobs_directory(job: &mut Job, name: &str, wait: impl FnOnce(&mut Job)) -> bool {
     // With a key and no description, it does not make the daemon leave.
     fs::rename(job.path("job"), job.path("aside")).unwrap();
     fs::create_dir(job.path("job")).unwrap();
     fs::write(job.path("job/key"), "0".repeat(64)).unwrap();
-    job.tell("go");
-    std::thread::sleep(Duration::from_secs(1));
+    wait(job.tell("go"));
     let is_there = job.path("job").join(name).exists();
     // The child must not find the name missing in between.
     let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
     rustix::fs::renameat_with(here, job.path("aside"), here, job.path("job"), exchange).unwrap();
-    assert!(!is_there, "{name} was written into another job's directory");
-    assert_eq!(job.stop().read("log"), "line\n");
+    is_there
 }
 
 #[test]

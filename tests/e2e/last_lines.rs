@@ -101,6 +101,17 @@ fn lines_that_have_read_a_file_and_said_so_by_a_directory_do_not_read_it_again()
 }
 
 #[test]
+fn nor_through_a_descriptor_that_they_had_kept_open() {
+    failed_after_the_other("held").assert_halts(&["they may have changed files"]);
+}
+
+/// Rank 1's script has the directory `leader`, and removes it once rank 0's has said by another that it has tried.
+#[test]
+fn nor_do_lines_win_an_election_by_mkdir_that_they_had_lost() {
+    failed_after_the_other("elected").assert_halts(&["make leader, which they had not made"]);
+}
+
+#[test]
 fn nor_do_lines_that_have_read_a_fifo_or_sent_a_signal_run_again() {
     for how in ["fed", "signalling"] {
         let mut job = paused(how, ALONE);

@@ -3,6 +3,8 @@
 await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
 # It says so on the console, since a file would be a change.
 pause() { echo paused; await more; }
+if [ $2 = held ]; then exec {input}<all; fi
+if [ $2 = elected ]; then mkdir -p leader; fi
 if [ $2 = watched ]; then bash -c '"$@" && echo $$ >pid' - "$@"; else "$@"; fi
 rank=$?
 case $2.$rank in
@@ -16,7 +18,10 @@ shared.0) if mkdir results; then pause; echo header >results/header; fi; mv part
 fickle.0) if read -r id _ </proc/self/stat && [ $id = $$ ]; then mkdir results; pause; else echo paused; fi ;;
 shared.1 | fickle.1) await go; mkdir -p results; mv part.1 results; touch moved ;;
 answered.0) read -r it <all; mkdir taken; pause; echo $it >copy ;;
-answered.1) await taken; echo new >all; touch moved ;;
+held.0) read -r -u $input it; mkdir taken; pause; echo $it >copy ;;
+elected.0) mkdir leader 2>/dev/null && leads=1; mkdir taken; pause; [ -z "$leads" ] || echo merged >>all ;;
+answered.1 | held.1) await taken; echo new >all; touch moved ;;
+elected.1) await taken; echo merged >>all; rmdir leader; touch moved ;;
 fed.0) await fifo; read -r it <fifo; pause; echo $it >copy ;;
 fed.1) mkfifo fifo; echo token >fifo ;;
 signalling.0) kill -WINCH $$; pause ;;

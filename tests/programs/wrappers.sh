@@ -31,6 +31,7 @@ peeking) exec 3>notes; [ -s notes ] && it=full || it=empty; echo note >&3; echo 
 rereading) echo deep >input; it=$(<input); echo deep >input; echo waiting; await go; "$@"; echo $it >seen ;;
 updating) exec 3<>notes; read -r it <&3; echo note >&3; echo waiting; await go; "$@" ;;
 relaying) trap 'kill $!' TERM; "$@" & wait; wait; echo done >>log ;;
+lingering) "$@"; touch ended; await go; echo line >log ;;
 cleaning) trap 'touch cleaned; kill -KILL $!; exit 1' TERM; "$@" & wait ;;
 exec-timed) exec timeout 1h "$@" ;;
 logging) echo begun; exec 3>notes; [ -f notes ] && echo note >&3; echo waiting; await go; exec "$@" ;;

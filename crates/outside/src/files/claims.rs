@@ -397,6 +397,21 @@ impl Log {
         }
         Ok((found, true))
     }
+
+    fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
+        // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
+        let is_exact = |claim: &Claim| claim.key != EVERYTHING;
+        if self.open_rivals(what)?.iter().any(is_exact) {
+            return Ok(true);
+        }
+        for (rank, parts) in self.parts()? {
+            let entries = self.entries_left(rank, &parts, since)?.0;
+            if entries.iter().any(|entry| entry.overlapping(what, since).any(is_exact)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl Entry {
@@ -453,20 +468,7 @@ impl Session<'_> {
 
     /// Whether any rank, this one included, has claimed any of `what` at `since` or later.
     pub(super) fn is_claimed(&mut self, what: &[Claim], since: Tick) -> bool {
-        // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
-        let is_exact = |claim: &Claim| claim.key != EVERYTHING;
-        self.in_job_directory(|log| {
-            if log.open_rivals(what)?.iter().any(is_exact) {
-                return Ok(true);
-            }
-            for (rank, parts) in log.parts()? {
-                let entries = log.entries_left(rank, &parts, since)?.0;
-                if entries.iter().any(|entry| entry.overlapping(what, since).any(is_exact)) {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        })
+        self.in_job_directory(|log| log.is_claimed(what, since))
     }
 
     /// Whether a child that cannot be watched may have run at `since` or later.
@@ -701,5 +703,7 @@ mod tests {
         std::fs::remove_file(home.path().join("1.0.0")).unwrap();
         assert_eq!((keys_since(&log, 0), keys_since(&log, 2)), (None, Some(vec![3])));
         assert_eq!(log.entries_left(1, &log.parts().unwrap()[&1], 0).unwrap().0.len(), 2);
+        let is_claimed = |key| log.is_claimed(&[Claim::whole(key, Action::Write)], 0);
+        assert_eq!([1, 2].map(is_claimed), [Ok(false), Ok(true)]);
     }
 }

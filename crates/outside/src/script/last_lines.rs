@@ -13,12 +13,12 @@ use crate::undoing::others;
 use libc::*;
 use regrow_undo::identity::FileId;
 use rustix::fs::{AtFlags, CWD, OFlags};
-use rustix::io::{Errno, Result};
+use rustix::io::{Errno, FdFlags, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 const MOST_DIRECTORIES: usize = 256;
-/// A shell reads its script through a descriptor with at least this number.
+/// A shell reads its script through a descriptor with at least this number, which its commands do not inherit.
 const SHELLS_OWN: i32 = 10;
 
 /// What is known of a directory.
@@ -87,7 +87,9 @@ fn is_a_look(call: Syscall, place: Option<Place>) -> bool {
     let looks = match (call.number, place.map(|place| call.path(place.argument))) {
         (SYS_getdents64, _) => is_users(&path_of(call.int(0))),
         (SYS_read | SYS_pread64 | SYS_readv, _) => {
-            call.int(0) < SHELLS_OWN && named_file(call.int(0)).is_some() && is_users(&path_of(call.int(0)))
+            let fd = call.int(0);
+            let is_private = || rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it == FdFlags::CLOEXEC);
+            named_file(fd).is_some() && !(fd >= SHELLS_OWN && is_private()) && is_users(&path_of(fd))
         }
         (_, Some(b"" | b".") | None) => false,
         (_, Some(path)) => is_users(path) && !path.ends_with(b"/mkdir"),
@@ -132,6 +134,14 @@ pub fn follow(
         return Some(failure(EEXIST));
     }
     others::await_lease(&board(), call);
+    // The first time this name was taken, and the directories that came after it may have told its owner to free it.
+    if board().is_directory_owed() {
+        halt(&format!(
+            "it failed while the lines after the program were running, and the second time they were about to make \
+             {}, which they had not made the first time. Run those after `regrow run`",
+            show(call.path(place.argument))
+        ));
+    }
     // One that is made a second time has been removed by another.
     let is_followed = |path: &Vec<u8>| {
         !board().has_looked()
