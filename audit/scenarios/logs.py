@@ -8,7 +8,7 @@ from pathlib import Path
 from .common import MIB, copies, load, require, scenario
 
 
-def load_with_full_disks(job, bulk):
+def load_with_full_disks(job, bulk, wait="10s"):
     """Three of five disks are full from the start. Loggers keep receipts in memory, so the job runs."""
     job.store.mkdir(mode=0o700)
     for name in "m2", "m3", "m4":
@@ -18,7 +18,7 @@ def load_with_full_disks(job, bulk):
         (disk / "store").mkdir(mode=0o700)
         (job.store / name).symlink_to(disk / "store")
         (disk / "ballast").write_bytes(bytes(4096))
-    load(job, "--machines 5 --wait-for-machines 10s", bulk=bulk, pause=20000)
+    load(job, f"--machines 5 --wait-for-machines {wait}", bulk=bulk, pause=20000)
     job.advance(50)
     job.until("rank 4 has a checkpoint in the 2 vaults with room", lambda: len(copies(job, 4)) == 2)
 
@@ -30,7 +30,8 @@ def make_room(job, name):
 @scenario("full-vaults", [8], quick=True, needs="mounts")
 def full_vaults(job):
     bulk, logs, complaints = 16384, {}, {}
-    load_with_full_disks(job, bulk)
+    # A job halts once its stores have been full for twice this long, and a busy computer is slow to take the steps below.
+    load_with_full_disks(job, bulk, wait="90s")
 
     def watch(steps):
         """No log shrinks or falls far short of what was sent, and no checkpoint counts."""
@@ -61,7 +62,11 @@ def full_vaults(job):
     watch(60)
     peak = sum(rank["log_bytes"] for rank in job.status()["ranks"])
     make_room(job, "m3")
+    made = time.monotonic()
     job.until("checkpoints are durable with exactly k vaults", lambda: min(job.checkpoints()) > 0)
+    took = time.monotonic() - made
+    job.note(f"checkpoints were durable {took:.1f} s after room was made")
+    require(took < 10, f"checkpoints were durable only {took:.0f} s after room was made")
     job.until("the logs shrink", lambda: sum(rank["log_bytes"] for rank in job.status()["ranks"]) < peak / 2)
     job.finish()
     require(not complaints, "; ".join(complaints.values()))
