@@ -210,3 +210,30 @@ The promised 0.97 is for runs of 80 s, and ranged from 0.93 to 1.00. The 512 mac
 timers and OpenMP, and ran under seven kinds of wrapper. Machines were killed, paused, cut off, drained and shut down, and came back with old or empty stores, between stops and power cuts. Its files and output were compared, byte for byte,
 with a run with protection off, except that a log which several ranks append to was sorted first, and a file of timings was checked only for its steps.
 There were 193 jobs, 3,352 faults and 514 resumes, at 91cd4c9, cf15f3f and 289f543. All were right but four, which the check itself spoiled: a wrapper closed the rank's descriptors, and three waited for the machines of an earlier leg.
+
+## c430aee and 6f896af, after the second batch of fixes
+
+All checks ran side by side on 32 cores, at a load of 130 to 400. **None showed a new wrong answer, lost file, hang or halt.** No run was undecided.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| c430aee | 271100 | 4 | 113 | 789 | 7,784,208 | P2, P7; and P3, P6 by the stray signals below |
+| 6f896af | 271101 | 1 | 113 | 844 | 5,115,882 | P2, P7 |
+
+`lost-with-a-mapping` was bad in both, and is a known issue. **The whole of `audit/run`** ran at c430aee, with 5.1 million recorded messages and 4,447 restarts. Of its 193 scenarios 189 held.
+
+**Six jobs lost a rank or a daemon that their checks had not struck:** `files-and-archives`, `short-silences` and `shutdowns`, and the audit's `relays-large`, `crowd-idle` and `crowd-storm`.
+All six losses fell within 35 s, and one daemon logged a SIGHUP. During that minute another experiment on the same computer sent SIGHUP and SIGKILL to process ids that it had looked up seconds before, and ids came round in seconds.
+That is the likely cause, though no sender was traced. Nothing of the kind happened at any other time. The three frozen scenarios held with the same seed afterwards, as did `crowd-storm`.
+Five of the jobs survived with the right answer, and the audit gave up on `crowd-storm`. The audit counted its promises 4, 10, 12 to 14, 37, 38, 40 and 42 as broken for these.
+
+**`full-vaults` was a race, and has been replaced.** It broke the audit's promise 8, and did so at 91cd4c9 too under the same load. Its job halts once its stores have been full for 20 s, twice its `--wait-for-machines`,
+and on a busy computer the steps before room is made take longer than that. The job now waits for 180 s. The old limit also bounded the time from making room to a durable checkpoint, to what was left of the 20 s, so the scenario
+now demands 10 s for that. It took 0.5 to 1.1 s in three runs, in each of which room came after over 20 s. The workload and all other conditions are unchanged. This change has yet to be reviewed independently.
+
+**Of 173 reproducers from independent reviews 169 were right at c430aee,** against 150 of 174 at 91cd4c9. The one with 512 ranks, `halo-stands-still-after-a-loss`, was not run.
+Three of the four are known issues: `lost-with-a-mapping`, and the two of `own-system-call`. `slurm-deputy-keeps-a-halted-job` once said that the job did not halt, kept no log, and was right three times.
+It kills four nodes in turn. With pauses of 0.7, 1.5 and 3 s between them it says the same, because the job survives on the last three machines.
+
+**Of 18 older reproducers 17 were right, and `timers` ran into its limit of 120 s in two runs of three.** It was right at 91cd4c9, in 82 and 84 s under the same load. That is the [cost of exact clocks](bug-timers-under-ticks.md#cost):
+4,000 of its steps took 11 s with protection off, 21 s at 91cd4c9, 29 s at c430aee, and 20 s there with `--clock-slack 10s`, in one run each. The readings were right.
