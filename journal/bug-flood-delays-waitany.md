@@ -19,3 +19,4 @@ None is known. Speed was not measured.
 ## Test
 
 `a_flood_does_not_keep_a_rank_that_holds_out_from_its_deadline` in `crates/protocol/tests/engine`.
+An independent review read it, and found that replay takes the same answers from the same receipts.

@@ -20,3 +20,4 @@ A script takes them two seconds late. If a user has sent one to a wrapper that h
 ## Test
 
 `endings::nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm`, the test after it, and `unrecorded::the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own`.
+An independent review ran wrappers with traps, `nohup`, `timeout -s INT` and Ctrl-C on a terminal, and they ended as they did before the fix.

@@ -20,3 +20,4 @@ Each wrong try is a restart. A rank that moves may crowd a machine while a spare
 ## Test
 
 `archives::a_resumed_rank_that_is_placed_on_the_wrong_kind_of_machine_moves_to_the_right_one`.
+An independent review read the rule, and found that it cannot loop: no machine is tried twice until the rank has caught up.

@@ -3,7 +3,7 @@
 use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Stall};
+use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Report, Stall};
 use regrow_protocol::receipt::Outcome;
 
 #[test]
@@ -83,6 +83,41 @@ fn a_rank_does_not_finish_before_such_an_acknowledgement_is_in_its_log() {
     rank.link.room = None;
     assert_eq!(rank.engine.poll_finish(&mut rank.link), Ok(()));
     assert_eq!(rank.link.appended, acknowledgement());
+}
+
+/// The daemon takes a stream that is shorter than a predecessor's on new ground for a divergence.
+#[test]
+fn new_ground_is_not_reported_before_such_an_acknowledgement_is_in_the_log() {
+    let ways_on: [fn(&mut Solo); 2] = [|rank| rank.send(1), |rank| assert!(rank.read(10).is_ok())];
+    for go_on in ways_on {
+        let mut second = owing(owing(Solo::plain(), None).successor(), Some(1));
+        assert_eq!(second.read(9), Ok(Some(Outcome::Number(9))));
+        assert_eq!(second.times_reported(Report::NewGround), 0, "it has sent less than its predecessor");
+        second.link.room = None;
+        go_on(&mut second);
+        assert_eq!(second.times_reported(Report::NewGround), 1);
+    }
+}
+
+/// A wait-for probe would come round, if the source is in replay too and waits for that acknowledgement.
+#[test]
+fn nor_is_a_wait_for_the_message_that_has_followed_it() {
+    let mut first = owing(Solo::plain(), None);
+    first.post(from(2));
+    first.hear_from([2]);
+    first.checkpoint();
+    first.read(9).unwrap();
+
+    let mut second = owing(first.successor(), Some(0));
+    let awaiting = Report::Awaiting { source: 2, taken: ORIGIN };
+    second.post(from(2));
+    assert_eq!(second.read(0), Err(Stall::Pending));
+    assert_eq!(second.times_reported(awaiting.clone()), 0, "it has more to send without that message");
+    second.link.room = None;
+    assert_eq!(second.read(0), Err(Stall::Pending));
+    assert_eq!(second.times_reported(awaiting), 1);
+    second.hear_from([2]);
+    assert_eq!(second.read(0), Ok(Some(Outcome::Number(9))));
 }
 
 #[test]

@@ -47,8 +47,10 @@ pub struct Sending {
 pub struct Engine<B> {
     mailbox: Mailbox<B>,
     replay_log: ReplayLog,
-    /// Set from a restart until [`Report::NewGround`].
+    /// Set from a restart until the rank breaks new ground.
     replay: Option<Replay>,
+    /// Whether it has done that with acknowledgements left, which [`Report::NewGround`] has to follow.
+    owes_new_ground: bool,
     /// Whether replay ended at a look outside, and all such looks since have been passed, with no send.
     has_only_passed: bool,
     timing: Timing,
@@ -89,6 +91,7 @@ impl<B: Buffer> Engine<B> {
             mailbox: Mailbox::new(ranks, slack(EVIDENCE)),
             replay_log: ReplayLog::default(),
             replay: None,
+            owes_new_ground: false,
             has_only_passed: false,
             timing: Timing::After,
             evidence: EVIDENCE,
@@ -247,8 +250,12 @@ impl<B: Buffer> Engine<B> {
     /// False if there is none, or no room for all of it.
     #[inline]
     fn append_acknowledgement(&mut self, port: &mut impl Port) -> bool {
-        self.acknowledgements.front_mut().is_some_and(|sending| sending.append(port, &[]))
-            && self.acknowledgements.pop_front().is_some()
+        let is_appended = self.acknowledgements.front_mut().is_some_and(|sending| sending.append(port, &[]));
+        if is_appended {
+            self.acknowledgements.pop_front();
+            self.report_new_ground(port);
+        }
+        is_appended
     }
 
     #[inline]

@@ -52,6 +52,7 @@ impl<B: Buffer> Engine<B> {
         self.replay_log = ReplayLog::new(receipts);
         self.mailbox.start_replay();
         self.replay = Some(Replay::default());
+        self.owes_new_ground = false;
         self.throttled.clear();
         self.needed = None;
         self.reliance.restart();
@@ -112,6 +113,10 @@ impl<B: Buffer> Engine<B> {
                     if call > self.call && is_glance(self.call) =>
                 {
                     return Ok(Recorded::Missed);
+                }
+                // A wait-for probe takes a rank that awaits a message to have sent all that it can without it.
+                (_, Some(Missing::Message)) if !self.acknowledgements.is_empty() => {
+                    self.take_or_stall(port, None)?
                 }
                 (_, Some(Missing::Message)) => self.take_needed(port, None)?,
                 (None, _) if is_glance(self.call) => return Ok(Recorded::Missed),
@@ -268,8 +273,16 @@ impl<B: Buffer> Engine<B> {
             self.replay.take().is_some_and(|it| it.has_caught_up),
             "ground is new after the last receipt"
         );
-        port.report(Report::NewGround);
+        self.owes_new_ground = true;
+        self.report_new_ground(port);
         self.mailbox.go_live();
         self.report_matches(port);
+    }
+
+    /// A predecessor may have had room for the acknowledgements that a file call has left.
+    pub(super) fn report_new_ground(&mut self, port: &mut impl Port) {
+        if self.acknowledgements.is_empty() && std::mem::take(&mut self.owes_new_ground) {
+            port.report(Report::NewGround);
+        }
     }
 }
