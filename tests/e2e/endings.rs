@@ -209,6 +209,15 @@ fn nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm() {
     }
 }
 
+/// A known issue. While bash waits for a command it has a handler of its own, which looks like a trap.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn an_interrupt_that_a_wrapper_has_dropped_halts_nothing() {
+    let (job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", "flag 0 0").through("untrapped.sh"));
+    assert!(rank.parent().and_then(Process::find).unwrap().signal(Signal::INT));
+    job.stop();
+}
+
 #[test]
 fn the_systems_hangup_to_such_a_wrapper_is_a_failure_of_the_rank() {
     let (mut job, rank, _) =

@@ -1,0 +1,4 @@
+#!/bin/bash
+# Has no trap, and waits for the program itself.
+"$@"
+exit $?
