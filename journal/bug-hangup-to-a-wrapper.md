@@ -24,3 +24,4 @@ will drop the signal or skip the script's last lines, and a needless halt is bet
 `endings::nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm`, the test after it, and `unrecorded::the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own`.
 An independent review ran wrappers with traps, `nohup`, `timeout -s INT` and Ctrl-C on a terminal, and they ended as they did before the fix.
 It added `an_interrupt_that_a_wrapper_has_dropped_halts_nothing`, which is expected to fail.
+A second review found that a trap for `SIGQUIT` still ended an unfinished job with 0, so that counts too (`loose_ends::so_is_a_sigquit`).

@@ -27,3 +27,5 @@ used to be restarted. A restored rank has no `timeout` around it.
 An independent review sent `SIGTERM` to three kinds of wrapper, their ranks and their daemons in several orders, up to 5 s apart, which gave
 `loose_ends::a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it`. `a_time_limit_around_the_program_outlives_a_failure` and `a_job_survives_a_slow_shutdown_whose_trap_has_acted` are expected to fail.
 A second review sent `SIGHUP` and `SIGINT` to such wrappers, which ended an unfinished job with 0 until [they counted as `SIGTERM`](bug-hangup-to-a-wrapper.md).
+It also found that the test of a slow shutdown failed in 2 of 14 runs on busy cores. A trap that has acted, kills the program and exits before it has seen that die ends the job with its own code, and not with the halt.
+The job is lost either way, so the test's trap now stays until it has seen the death.

@@ -323,9 +323,20 @@ fn a_script_that_is_terminated_does_not_run_its_exit_trap_before_the_program_has
 
 #[test]
 fn a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it() {
-    for how in ["relaying", "exec-timed"] {
-        let mut job = signalled_within(how, Signal::TERM);
-        let status = job.wait_to_see("its effect", |it| it.state != "running" || it.ranks[0].incarnation > 0);
+    pass_on(Signal::TERM, &["relaying", "exec-timed"]);
+}
+
+#[test]
+fn so_is_a_sigquit() {
+    pass_on(Signal::QUIT, &["exec-timed"]);
+}
+
+fn pass_on(signal: Signal, scripts: &[&str]) {
+    for how in scripts {
+        let mut job = signalled_within(how, signal);
+        let status = job.wait_to_see("its effect", |it| {
+            matches!(&*it.state, "finished" | "halted") || it.ranks[0].incarnation > 0
+        });
         assert!(["running", "recovering"].contains(&&*status.state), "{how}: the job is {}", status.state);
         job.wait_until("a restart", |status| status.ranks[0].incarnation > 0);
         job.tell("stop");

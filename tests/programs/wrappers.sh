@@ -32,7 +32,8 @@ rereading) echo deep >input; it=$(<input); echo deep >input; echo waiting; await
 updating) exec 3<>notes; read -r it <&3; echo note >&3; echo waiting; await go; "$@" ;;
 relaying) trap 'kill $!' TERM; "$@" & wait; wait; echo done >>log ;;
 lingering) "$@"; touch ended; await go; echo line >log ;;
-cleaning) trap 'touch cleaned; kill -KILL $!; exit 1' TERM; "$@" & wait ;;
+# A shell that exited before it had seen the program die would end the job with its own code. A wait would end the trap's mark.
+cleaning) trap 'touch cleaned; kill -KILL $!; for ((SECONDS = 0; SECONDS < 120; )); do :; done; exit 1' TERM; "$@" & wait ;;
 exec-timed) exec timeout 1h "$@" ;;
 logging) echo begun; exec 3>notes; [ -f notes ] && echo note >&3; echo waiting; await go; exec "$@" ;;
 timed) timeout 1h "$@"; exit $? ;;

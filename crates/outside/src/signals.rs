@@ -30,7 +30,7 @@ const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, 
 /// Fortran's handlers of these only print a backtrace, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// These end a daemon too.
-pub const ENDING: [i32; 3] = [SIGHUP, SIGINT, SIGTERM];
+pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
 /// These ask nothing of the program. They come with a pause of its machine, with a shutdown, or from a terminal.
 const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
 /// A mark needs more room than a program may have given its alternate stack.
