@@ -47,3 +47,7 @@ refuses would take the place of an older one that is sound. Only to capture and 
 
 A later review found that a wrapper with `exec > >(tee log)` exited with 1 if it had killed a watchdog, whose `sleep` then kept `tee` open. An idle `tee` now counts only if a `cat` or a server feeds it, since any other source counts by itself.
 The test is `nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code`.
+
+An independent review found that this gave 0 with a cut-off file if `tee` was held up at one of its outputs, or was fed by a descriptor other than 1 or by a process that is not known as the rank's.
+Now `tee` is passed over only if the kernel shows it waiting to read a pipe, and nothing on the machine holds that pipe but `sleep`, `tail` and other such `tee`s. Where `/proc/PID/wchan` does not say so, as before Linux 5.6, the code is 1.
+The test is `but_a_filter_that_is_held_up_or_has_more_to_come_does`.

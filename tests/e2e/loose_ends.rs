@@ -102,6 +102,23 @@ fn nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code() {
     }
 }
 
+/// The first `tee` waits for a reader of `tape`. The second is fed by the errors of a process in another session.
+#[test]
+fn but_a_filter_that_is_held_up_or_has_more_to_come_does() {
+    for command in [
+        "echo result | sh -c 'echo $$ >pid; exec tee tape log' &",
+        "setsid sh -c 'echo $$ >pid; read line <>tape' 2>&1 >/dev/null | tee log &",
+    ] {
+        let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
+        std::fs::write(job.path("command"), format!("mkfifo tape; {command}")).unwrap();
+        job.start_nodes(1).attach().wait_for_file("ready");
+        job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+        let pid = std::fs::read_to_string(job.path("pid")).unwrap();
+        assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+        job.finish_with(1);
+    }
+}
+
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
 #[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {

@@ -8,6 +8,7 @@ use crate::blocking::{self, Blocking};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FlockOperation;
 use rustix::process::Pid;
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -95,7 +96,7 @@ impl Traces<&File> {
                     .iter()
                     .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
             if exited.elapsed() > longest || !is_busy && began.elapsed() > patience {
-                let may_have_work = is_busy || found.iter().any(|it| it.may_have_work(&found));
+                let may_have_work = is_busy || found.iter().any(|it| !it.has_own_session && !it.is_passive);
                 return if may_have_work { Report::Unfinished(name) } else { Report::Left(name) };
             } else if is_busy {
                 since = None;
@@ -125,14 +126,17 @@ impl Traces<&File> {
         let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
         let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
         let number = |path: &Path| path.file_name()?.to_str()?.parse::<i32>().ok();
+        // The pipes into which something may yet be written, by any process of this machine.
+        let mut live_pipes = HashSet::new();
         let examine = |process: PathBuf| {
             number(&process).filter(|&pid| pid as u32 != std::process::id())?;
-            let mut is_ours = false;
+            let (mut is_ours, mut held) = (false, Vec::new());
             for descriptor in list(&process.join("fd")) {
                 let Ok(target) = fs::read_link(&descriptor) else { continue };
                 is_ours |= pipes.contains(&target)
                     || target.to_string_lossy().starts_with("/memfd:regrow-board")
                         && fs::metadata(&descriptor).is_ok_and(|it| it.ino() == inode(self.board));
+                held.extend(Some(target).filter(|it| it.to_string_lossy().starts_with("pipe:")));
             }
             let read = |name| fs::read_to_string(process.join(name)).unwrap_or_default();
             let sum = |text: &str, skipped, count| -> u64 {
@@ -144,16 +148,30 @@ impl Traces<&File> {
             };
             let is_passive =
                 |name: &str| PASSIVE.contains(&name) && !(name == "cat" && process.join("fd/1").is_file());
+            let name = read("comm").trim().to_owned();
+            let has_own_session = rustix::process::getsid(number(&process).and_then(Pid::from_raw))
+                != rustix::process::getsid(None);
+            // One that is held up anywhere else may still have something to write.
+            let is_waiting_tee =
+                name == "tee" && is_ours && !has_own_session && read("wchan").contains("pipe_read");
+            let awaited = is_waiting_tee.then(|| fs::read_link(process.join("fd/0")).ok()).flatten();
+            let awaited = awaited.filter(|input| held.contains(input));
+            if awaited.is_none() && name != "sleep" && name != "tail" {
+                live_pipes.extend(held);
+            }
             is_ours.then(|| Leftover {
-                is_passive: is_passive(read("comm").trim()),
-                streams: ["fd/0", "fd/1"].map(|name| fs::read_link(process.join(name)).unwrap_or_default()),
-                name: read("comm").trim().into(),
-                has_own_session: rustix::process::getsid(number(&process).and_then(Pid::from_raw))
-                    != rustix::process::getsid(None),
+                is_passive: is_passive(&name),
+                awaited,
+                name,
+                has_own_session,
                 work: (sum(read("stat").rsplit(')').next().unwrap_or(""), 11, 4), sum(&read("io"), 0, 4)),
             })
         };
-        list("/proc".as_ref()).filter_map(examine).collect()
+        let mut found: Vec<Leftover> = list("/proc".as_ref()).filter_map(examine).collect();
+        for it in &mut found {
+            it.is_passive |= it.awaited.as_ref().is_some_and(|pipe| !live_pipes.contains(pipe));
+        }
+        found
     }
 }
 
@@ -161,21 +179,10 @@ struct Leftover {
     name: String,
     has_own_session: bool,
     is_passive: bool,
-    /// What its input and its output are.
-    streams: [PathBuf; 2],
+    /// The pipe on which it waits, if it is a `tee` that has written all that it was given.
+    awaited: Option<PathBuf>,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
-}
-
-impl Leftover {
-    /// An idle `tee` has written all that it was given, so it has work only if what feeds it has.
-    fn may_have_work(&self, all: &[Leftover]) -> bool {
-        let [input, _] = &self.streams;
-        let is_fed = |it: &Leftover| it.streams[1] == *input && (it.name == "cat" || it.has_own_session);
-        let is_spent =
-            self.name == "tee" && input.to_string_lossy().starts_with("pipe:") && !all.iter().any(is_fed);
-        !self.has_own_session && !self.is_passive && !is_spent
-    }
 }
 
 #[cfg(test)]
