@@ -29,3 +29,4 @@ An independent review sent `SIGTERM` to three kinds of wrapper, their ranks and 
 A second review sent `SIGHUP` and `SIGINT` to such wrappers, which ended an unfinished job with 0 until [they counted as `SIGTERM`](bug-hangup-to-a-wrapper.md).
 It also found that the test of a slow shutdown failed in 2 of 14 runs on busy cores. A trap that has acted, kills the program and exits before it has seen that die ends the job with its own code, and not with the halt.
 The job is lost either way, so the test's trap now stays until it has seen the death.
+Someone else read that change. The test still demands that the job survives, so it is as strict, and the README names both ways in which the job is lost.
