@@ -23,3 +23,4 @@ Daemons that are paused on other machines stay until they wake. A default store 
 
 `faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`. An independent review added `ssh::a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins`. It has not been tried under srun.
 The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_is_electing_a_leader_pass_for_ended` in `crates/cli/tests/command`, and a test in `console/verdict.rs`.
+Another review ran the audit's scenarios in which machines are lost before a resume, or an old run is out of reach or wakes.

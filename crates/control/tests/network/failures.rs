@@ -253,3 +253,23 @@ fn time_goes_on_in_the_history_after_a_leader_whose_clock_was_ahead() {
     let times = Vec::from_iter(losses.map(|event| event.unix_ms));
     assert!((19_000..21_000).contains(&(times[1] - times[0])), "{times:?}");
 }
+
+#[test]
+fn a_machine_that_has_answered_now_and_then_is_still_lost_within_five_seconds_of_its_end() {
+    for_seeds(5, |seed| {
+        for racks in [1, 2, 4, 16] {
+            let mut cluster = Cluster::new(seed, 16, racks, 3).started();
+            let victim = cluster.any();
+            for _ in 0..4 {
+                cluster.isolate(&[victim]);
+                cluster.run(2 * SECOND);
+                cluster.cuts.clear();
+                cluster.run(SECOND / 2);
+            }
+            cluster.power_off(victim);
+            until_lost(&mut cluster, &[victim], 5 * SECOND);
+            cluster.until_whole();
+            assert_eq!(cluster.lost(), [victim].into());
+        }
+    });
+}
