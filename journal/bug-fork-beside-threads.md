@@ -26,3 +26,4 @@ Two more system calls for each fork, in parent and child. It has not been measur
 ## Test
 
 `children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`.
+An independent review forked, two levels deep, beside threads that wrote, locked and renamed files, with and without archives. No child hung, and each had its signal mask.

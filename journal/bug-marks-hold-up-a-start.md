@@ -20,3 +20,4 @@ One more word on the board. A successor that fails before its own mark could be 
 ## Test
 
 That test, and `faults::hangs::a_script_that_runs_again_waits_for_the_job_directory_and_does_not_halt`.
+An independent review saw the second fail without the wait in `is_blind`, and killed a successor while its mark was held up. The job finished in six runs of six.
