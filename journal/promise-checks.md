@@ -229,7 +229,7 @@ Five of the jobs survived with the right answer, and the audit gave up on `crowd
 
 **`full-vaults` was a race, and has been replaced.** It broke the audit's promise 8, and did so at 91cd4c9 too under the same load. Its job halts once its stores have been full for 20 s, twice its `--wait-for-machines`,
 and on a busy computer the steps before room is made take longer than that. The job now waits for 180 s. The old limit also bounded the time from making room to a durable checkpoint, to what was left of the 20 s, so the scenario
-now demands 10 s for that. It took 0.5 to 1.1 s in three runs, in each of which room came after over 20 s. The workload and all other conditions are unchanged. This change has yet to be reviewed independently.
+now demands 10 s for that. It took 0.5 to 1.1 s in three runs, in each of which room came after over 20 s. The workload and all other conditions are unchanged. An independent review read the change and found it as strict. That a job does not give up early is tested in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
 
 **Of 173 reproducers from independent reviews 169 were right at c430aee,** against 150 of 174 at 91cd4c9. The one with 512 ranks, `halo-stands-still-after-a-loss`, was not run.
 Three of the four are known issues: `lost-with-a-mapping`, and the two of `own-system-call`. `slurm-deputy-keeps-a-halted-job` once said that the job did not halt, kept no log, and was right three times.
