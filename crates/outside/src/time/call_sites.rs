@@ -44,6 +44,9 @@ pub struct Caller {
 
 impl Caller {
     /// A register that has been changed since the call has its old value on the stack.
+    ///
+    /// The function that calls this must keep a small frame, and so leave its work to one that is never inlined.
+    /// Otherwise its own frame would fill the words that are looked at, and all sites would seem to be one.
     #[inline(always)]
     pub fn here() -> Caller {
         let mut caller = Caller::default();

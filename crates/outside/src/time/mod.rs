@@ -96,6 +96,7 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 }
 
 /// The reading, for a caller that ignores what is finer than `grain`. `None` if the kernel's will do.
+#[inline(never)] // See `Caller::here`.
 fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
     let recorded = if_recorded(|session| session.read_clock(source, zero, grain, caller));
@@ -109,6 +110,7 @@ fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
         .flatten()
 }
 
+#[inline(never)] // See `Caller::here`.
 fn calendar(grain: Duration, caller: Caller) -> Duration {
     read(libc::CLOCK_REALTIME, grain, caller).unwrap_or_else(|| machine_clock(ClockId::Realtime))
 }
