@@ -51,3 +51,6 @@ The test is `nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code`.
 An independent review found that this gave 0 with a cut-off file if `tee` was held up at one of its outputs, or was fed by a descriptor other than 1 or by a process that is not known as the rank's.
 Now `tee` is passed over only if the kernel shows it waiting to read a pipe, and nothing on the machine holds that pipe but `sleep`, `tail` and other such `tee`s. Where `/proc/PID/wchan` does not say so, as before Linux 5.6, the code is 1.
 The test is `but_a_filter_that_is_held_up_or_has_more_to_come_does`.
+
+A further review got code 1 for a `tee` that was held up at a FIFO or a full pipe, or fed by a shell, a `cat` or a server, but **code 0 with an empty or missing file in four cases that are not fixed**, in which MPICH waits and the file is whole, and which 7481b8d also got wrong:
+`(echo x; exec sleep 25) | tail -n 1 | tee log &`; `exec > >(exec tail -n 1 > log); sleep 25 &`; a `tee` under `setsid` that is held up at a FIFO; and a `tee` that is stopped when the rank exits, which probably dies of the `SIGHUP` to an orphaned process group.

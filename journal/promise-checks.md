@@ -237,3 +237,14 @@ It kills four nodes in turn. With pauses of 0.7, 1.5 and 3 s between them it say
 
 **Of 18 older reproducers 17 were right, and `timers` ran into its limit of 120 s in two runs of three.** It was right at 91cd4c9, in 82 and 84 s under the same load. That is the [cost of exact clocks](bug-timers-under-ticks.md#cost):
 4,000 of its steps took 11 s with protection off, 21 s at 91cd4c9, 29 s at c430aee, and 20 s there with `--clock-slack 10s`, in one run each. The readings were right.
+
+## 31d060f, after the last fix
+
+The checks ran side by side on 32 cores, at a load of 75 to 165. No run was undecided. P55 and P59 were not checked.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 31d060f | 271200 | 1 | 113 | 818 | 11,511,454 | P2, P7 |
+
+The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **All 18 older reproducers passed,** `sharedscratch` by a halt that it allows. `timers` took 115 s of its 120, at a load of 144 to 165.
+Wrappers that were tried by hand showed that [code 0 can still come with an empty file](bug-leftovers-are-killed.md), which is not fixed.
