@@ -119,6 +119,21 @@ fn but_a_filter_that_is_held_up_or_has_more_to_come_does() {
     }
 }
 
+/// A known issue. An idle `tail` is taken to have no work, though it may be keeping the end of its input.
+#[test]
+#[should_panic(expected = "the job has succeeded with an empty file")]
+fn so_does_a_tail_that_has_yet_to_write() {
+    let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
+    let command = "sh -c 'echo $$ >pid; echo result; exec sleep 3600' | tail -n 1 >log &";
+    std::fs::write(job.path("command"), command).unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let [pid, log] = ["pid", "log"].map(|name| std::fs::read_to_string(job.path(name)).unwrap());
+    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+    job.finish();
+    assert!(log == "result\n", "the job has succeeded with an empty file");
+}
+
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
 #[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
