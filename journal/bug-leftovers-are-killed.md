@@ -55,3 +55,6 @@ The test is `but_a_filter_that_is_held_up_or_has_more_to_come_does`.
 A further review got code 1 for a `tee` that was held up at a FIFO or a full pipe, or fed by a shell, a `cat` or a server, but **code 0 with an empty or missing file in four cases that are not fixed**, in which MPICH waits and the file is whole, and which 7481b8d also got wrong:
 `(echo x; exec sleep 25) | tail -n 1 | tee log &`; `exec > >(exec tail -n 1 > log); sleep 25 &`; a `tee` under `setsid` that is held up at a FIFO; and a `tee` that is stopped when the rank exits, which probably dies of the `SIGHUP` to an orphaned process group.
 No fix has been tried yet. `loose_ends::so_does_a_tail_that_has_yet_to_write` is expected to fail.
+
+The repair for `tee` asked every process for its session through a function that assumes it is not zero, as a kernel thread's is.
+`the_wait_for_a_process_that_is_never_idle_has_an_end` then panicked in CI. The session is now read from `/proc`. Nobody else has reviewed that change.

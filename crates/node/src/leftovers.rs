@@ -7,7 +7,6 @@
 use crate::blocking::{self, Blocking};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FlockOperation;
-use rustix::process::Pid;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
@@ -126,6 +125,12 @@ impl Traces<&File> {
         let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
         let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
         let number = |path: &Path| path.file_name()?.to_str()?.parse::<i32>().ok();
+        // `getsid` cannot give the session of a kernel thread, which is zero.
+        let session = |process: &Path| {
+            let stat = fs::read_to_string(process.join("stat")).ok()?;
+            stat.rsplit(')').next()?.split_whitespace().nth(3)?.parse::<u32>().ok()
+        };
+        let ours = session("/proc/self".as_ref());
         // The pipes into which something may yet be written, by any process of this machine.
         let mut live_pipes = HashSet::new();
         let examine = |process: PathBuf| {
@@ -149,8 +154,7 @@ impl Traces<&File> {
             let is_passive =
                 |name: &str| PASSIVE.contains(&name) && !(name == "cat" && process.join("fd/1").is_file());
             let name = read("comm").trim().to_owned();
-            let has_own_session = rustix::process::getsid(number(&process).and_then(Pid::from_raw))
-                != rustix::process::getsid(None);
+            let has_own_session = session(&process) != ours;
             // One that is held up anywhere else may still have something to write.
             let is_waiting_tee =
                 name == "tee" && is_ours && !has_own_session && read("wchan").contains("pipe_read");
