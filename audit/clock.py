@@ -1,13 +1,10 @@
 """Checks the readings of MPI_Wtime that programs/regular.c left against the true times around each."""
 
-import bisect
-import itertools
 import struct
 from collections import defaultdict, namedtuple
 
 Reading = namedtuple("Reading", "number before shown after")
-RESOLUTION = 1e-6  # The program naps between readings, so they must be exact, whatever MPI_Wtick says.
-COARSEST = 2 ** 30 / 1e9  # The most that docs/limits.md allows MPI_Wtick to say.
+RESOLUTION = 1e-6
 
 
 def incarnations(folder):
@@ -35,34 +32,19 @@ def errors(readings, origin):
         yield max(0, shown - (reading.after - origin.before), (reading.before - origin.after) - shown)
 
 
-def may_creep(predecessors):
-    """For how many readings a successor's clock may stay behind: those of about two seconds at its predecessors' best pace."""
-    times = sorted(reading.after for life in predecessors for reading in life)
-    return 32 * max(4, *(bisect.bisect(times, time + COARSEST / 16) - at for at, time in enumerate(times)))
-
-
-def judged(lives, place, resolution):
-    """The readings of one incarnation that must be true. A clock that ticks first creeps on for as long as a predecessor's may have."""
-    readings = fresh(lives[place], lives[:place])
-    if not place or resolution <= RESOLUTION:
-        return readings
-    first = errors(readings[:may_creep(lives[:place])], lives[0][0])
-    return readings[len(list(itertools.takewhile(lambda error: error > 1e-3, first))):]
-
-
-def complaints(lives, resolution=RESOLUTION):
+def complaints(lives):
     for place, life in enumerate(lives):
         for earlier, later in zip(life, life[1:]):
             if later.shown < earlier.shown:
                 yield f"reading {later.number:.0f} is {earlier.shown - later.shown:.6f} s before the last"
-        readings = judged(lives, place, resolution)
+        readings = fresh(life, lives[:place])
         for reading, error in zip(readings, errors(readings, lives[0][0])):
-            if error > resolution:
+            if error > RESOLUTION:
                 yield f"reading {reading.number:.0f} of incarnation {place} is off by {error:.6f} s"
         for earlier, later in zip(readings, readings[1:]):
             shown = later.shown - earlier.shown
             least, most = later.before - earlier.after, later.after - earlier.before
-            if not least - resolution <= shown <= most + resolution:
+            if not least - RESOLUTION <= shown <= most + RESOLUTION:
                 yield (f"the interval before reading {later.number:.0f} was {least * 1e6:.0f} to {most * 1e6:.0f} us, "
                        f"and is shown as {shown * 1e6:.0f}")
 

@@ -173,8 +173,8 @@ def false_clocks_caught():
     for name, (shown, complaint) in FALSE_CLOCKS.items():
         readings = [clock.Reading(n, n / 1e4, shown(n) / 1e4, n / 1e4) for n in range(1000)]
         yield name, any(complaint in text for text in clock.complaints([readings]))
-    # Each has a thousand readings a second, and the coarsest resolution.
+    # Each has a thousand readings a second.
     for name, (since, until) in STANDSTILLS.items():
         readings = [clock.Reading(n, n / 1e3, (since if since < n < until else n) / 1e3, n / 1e3) for n in range(9000)]
         lives = [readings[:3000], readings[2000:]]
-        yield name, any("is off by" in text for text in clock.complaints(lives, clock.COARSEST))
+        yield name, any("is off by" in text for text in clock.complaints(lives))

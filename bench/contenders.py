@@ -159,7 +159,7 @@ class Regrow(Contender):
         places = ["--job", scratch / "job", "--store", scratch / "store"]
         interval = ["--checkpoint-every", f"{self.options.checkpoint_every}s"] if self.options.checkpoint_every else []
         log = ["--log-memory", self.options.log_memory] if self.options.log_memory else []
-        run = [self.regrow, "run", "--clock-slack", "10s", *shape, *places, *interval, *log]
+        run = [self.regrow, "run", *shape, *places, *interval, *log]
         return [["env", *self.flags[:count], *run, *self.flags[count:], "--", *program]]
 
     def ask(self, question, run):

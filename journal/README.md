@@ -10,7 +10,7 @@ The [bugs](#bugs) follow the decisions.
 | [Pessimistic or causal](pessimistic-or-causal.md) | pessimistic logging, which holds what a rank emits and never the rank |
 | [When receipts are written](forecasts.md) | ahead, as forecasts, which a restarted rank follows until it is proved that they failed |
 | [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
-| [Clocks that tick](ticking-clocks.md) | each call site is shown its own time once in a tick; readings that travel were prototyped, and removed |
+| [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
@@ -214,7 +214,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank with a low limit on descriptors never slept](bug-few-descriptors.md) | `poll` refuses more descriptors than the limit |
 | [A timer for an absolute time struck at the wrong moment](bug-absolute-timers.md) | its deadline was not translated from the job's clocks |
 | [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
-| [Clocks that tick gave wrong timers by default](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
+| [Clocks that tick gave wrong timers](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
 | [Replay could disagree on whether a poll was forecast](bug-poll-known-by-its-slot.md) | a poll was known by a number that timing decides |
 | [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | even a new directory counted as a change that could not be repeated |
 | [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |

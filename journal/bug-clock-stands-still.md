@@ -29,4 +29,4 @@ When readings become frequent again the permit has to grow, by a few more receip
 `a_rank_that_is_resumed_is_on_new_ground_unless_it_was_behind_a_predecessor_at_the_cut` in `crates/protocol/tests/engine`.
 An independent review added `a_clock_goes_on_in_a_successor_whose_predecessor_died_just_as_readings_became_rare`, which is expected to fail.
 It also stopped and resumed jobs with wildcards, polls and sent readings just after kills, and they ended with the right answer.
-Since then [no clock ticks by default](bug-timers-under-ticks.md).
+Since then [no clock ticks](bug-timers-under-ticks.md).

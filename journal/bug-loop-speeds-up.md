@@ -12,7 +12,7 @@ young when its clock has only begun to tick, or when it has been split after its
 
 ## Fix
 
-A site that first appears after the job's first second may be owed only 2.5% of what it has counted so far (`outside/src/time/ticks/site.rs`).
+A site that first appears after the job's first second may be owed only 2.5% of what it has counted so far.
 That holds for a clock's first 1,024 sites, and not when one comes back after it was forgotten.
 
 ## Cost

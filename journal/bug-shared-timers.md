@@ -11,8 +11,8 @@ A clock that ticks pays each place its own time once in a tick. Timers that shar
 
 ## Fix
 
-While a place is watched, words of its registers and stack that go back and forth among a few values are found, and each value is paid its own time
-(`outside/src/time/call_sites.rs`). An interpreter's clocks are exact. So are the intervals of any places beyond the first 1,024, which used to be pooled.
+While a place is watched, words of its registers and stack that go back and forth among a few values are found, and each value is paid its own time.
+An interpreter's clocks are exact. So are the intervals of any places beyond the first 1,024, which used to be pooled.
 A length that is rare at its place is paid twice as soon. The bounds of 2%, and the seldom kernel of 2,000 us, are back in the simulated tests.
 
 **It is not mended where nothing tells the timers apart:** a kind that is only in a global variable, or that does not come back within a place's first 64 readings.
@@ -27,7 +27,7 @@ send that follows a reading. Neither was measured in a real job.
 ## Test
 
 `so_have_such_kernels_of_any_lengths_if_a_register_says_which_is_timed` in `crates/outside`, `clocks::timers_that_share_a_place_in_no_fixed_order_have_the_right_totals`
-and `clocks::no_clock_of_an_interpreted_program_ticks`.
+and `clocks::the_clocks_of_an_interpreted_program_are_exact`.
 An independent review ran these under heavy and changing load, which showed [another bug](bug-loop-speeds-up.md), and added
 `ten_equal_kernels_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, which is expected to fail.
-Since then [no clock ticks by default](bug-timers-under-ticks.md).
+Since then [no clock ticks](bug-timers-under-ticks.md).

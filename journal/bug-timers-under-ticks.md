@@ -1,4 +1,4 @@
-# Clocks that tick gave wrong timers by default
+# Clocks that tick gave wrong timers
 
 ## How it showed
 
@@ -12,18 +12,20 @@ A reading that has not moved leaves no receipt, so a successor [must stand still
 
 ## Fix
 
-No clock ticks unless the user gives `--clock-slack`, which had no effect before. The resolution then stays within that time. By default every reading is exact, and `MPI_Wtick` is a microsecond.
+No clock ticks. Every reading is exact, `MPI_Wtick` is a microsecond, and the code for ticks is gone. `--clock-slack` is accepted so that scripts go on working, and has no effect.
 
-With the option both bugs remain, and are known issues. Watching the global variables that nearby code refers to was considered and not built: a kind on the heap would still be missed.
+At first ticks were kept for users who gave that option, and both bugs with them. Neither has a sound fix: a timer's kind may be anywhere in memory, and a successor cannot know how many readings left no receipt.
+The guess at a reading's place had also been [broken by an unrelated change](bug-own-frame-hides-the-caller.md). The other entries on clocks that tick, and the unit tests that they name, are about the code up to 4cbc498.
 
 ## Cost
 
 **Each send that follows a reading waits for the loggers.** Earlier runs on a loaded computer had fast loops [2.5 to 5 times as slow](ticking-clocks.md) for that. In two short turns of the halo benchmark, with three
 machines on four cores of a heavily loaded computer, it took 2.86 and 2.85 s, against 1.47 and 2.53 s with `--clock-slack 10s`. It has not been measured on a quiet one.
-A program that seldom reads a clock loses nothing. `job.json` and a rank's setup have one more field.
+A program that seldom reads a clock loses nothing. No option buys that speed back, and the published figures for the halo benchmark, which times every step, were measured with ticks.
 
 ## Test
 
 `clocks::timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, `clocks::a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare`
-and `clocks::no_clock_ticks_unless_the_user_allows_it`. The tests of ticking clocks, and the audit's `ticking-clock`, now give the option.
+and `clocks::no_interval_is_off_by_more_than_the_resolution`, which all run with the option too, as does the audit's `clock-slack`.
+The tests that allowed an error of 67 ms or more now allow a microsecond. One no longer counts the receipts that hold sends, since each reading is now one.
 An independent review killed ranks that spun on a clock for 100 million readings, where no daemon grew beyond 150 MiB, and some of 128 that timed every step. It found that [timers counted the daemon's work](bug-timers-count-the-daemon.md).

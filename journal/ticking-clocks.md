@@ -1,7 +1,9 @@
 # Clocks that tick
 
+**This has been [removed](bug-timers-under-ticks.md), and clocks are always exact.** What follows describes the code up to 4cbc498.
+
 **Decision:** a clock is exact while it is seldom read. Otherwise each place that reads it is shown its own time once in a tick, and
-the readings between make no receipt. The code is `crates/outside/src/time`, and [the limits](../docs/limits.md#clocks-that-tick) say what a program sees.
+the readings between make no receipt. The code was in `crates/outside/src/time`.
 
 ## The problem
 
@@ -126,4 +128,4 @@ Three rules replace that. The alternatives were reasoned about, and not built.
 
 [Timers that share a place](bug-shared-timers.md) are now told apart where a register or the stack says which is read, and an interpreter's clocks are exact.
 The figures above are from before that.
-Clocks now tick [only with `--clock-slack`](bug-timers-under-ticks.md).
+Clocks then ticked only with `--clock-slack`, and now [never do](bug-timers-under-ticks.md).

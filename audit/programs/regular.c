@@ -6,7 +6,7 @@
  * three times, and the others need no receipt but their forecasts.
  * All that goes into the history, and so into every message. Each reading is also appended to
  * FOLDER/RANK.PROCESS.readings as four doubles: its number, the true time before it, its value, and the true time after.
- * With a negative pause every step is timed and none naps, so the clock ticks. FOLDER/RANK.tick then ends up with MPI_Wtick. */
+ * With a negative pause every step is timed and none naps. FOLDER/RANK.tick then ends up with MPI_Wtick. */
 #include "load.h"
 
 enum { SPAN = 64, SEASON = 700, RACE_EVERY = 331, STUMBLE_EVERY = 509, MEET_EVERY = 50, TIME_EVERY = 37, RACE = PROMPT };

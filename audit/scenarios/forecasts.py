@@ -28,37 +28,26 @@ def finish(job):
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
 
 
-@scenario("exact-clock", [32])
-def exact_clock(job):
-    """The same as the next, with the default options. No clock may tick."""
-    load(job, "--machines 6", program="regular", pause=-1)
+def time_every_step(job, options):
+    load(job, options, program="regular", pause=-1)
     job.advance(1000)
     job.kill_ranks(2, 5)
     job.advance(3000)
     finish(job)
+    tick = max(float(path.read_text()) for path in job.folder.glob("*.tick"))
+    require(tick <= clock.RESOLUTION, f"MPI_Wtick is {tick} s", 32)
 
 
-@scenario("ticking-clock", [32])
-def ticking_clock(job):
+@scenario("exact-clock", [32])
+def exact_clock(job):
     """Every step is timed, and sends its readings. Two ranks die."""
-    load(job, "--machines 6 --clock-slack 10s", program="regular", pause=-1)
-    job.advance(1000)
-    job.kill_ranks(2, 5)
-    job.advance(3000)
+    time_every_step(job, "--machines 6")
 
-    def would_show_a_standstill():
-        lasts = [clock.judged(lives, len(lives) - 1, clock.COARSEST) for lives in clock.incarnations(job.folder).values()]
-        return all(last and last[-1].before - last[0].after > 3 * clock.COARSEST for last in lasts)
-    while not would_show_a_standstill():
-        job.advance(1000)
-    job.finish()
-    ranks = clock.incarnations(job.folder)
-    ticks = {rank: float((job.folder / f"{rank}.tick").read_text()) for rank in ranks}
-    require(max(ticks.values()) <= clock.COARSEST, f"MPI_Wtick is {max(ticks.values())} s", 32)
-    found = [f"rank {rank}: {text}" for rank, lives in ranks.items() for text in clock.complaints(lives, ticks[rank])]
-    require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
-    if not any(error > 1e-3 for lives in ranks.values() for error in clock.errors(lives[0], lives[0][0])):
-        raise Unchecked("no clock ticked")
+
+@scenario("clock-slack", [32])
+def clock_slack(job):
+    """The same with the option that once let clocks tick, which must change nothing."""
+    time_every_step(job, "--machines 6 --clock-slack 10s")
 
 
 def is_lost(job, name):

@@ -4,7 +4,8 @@ use regrow_tests::{Job, Program};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
-const TICKS: &str = "--clock-slack 10s";
+/// This once let clocks tick. It must still be accepted, and change nothing.
+const SLACK: &str = "--clock-slack 10s";
 
 #[test]
 fn they_are_replayed_from_a_checkpoint() {
@@ -72,39 +73,47 @@ fn python_is_replayed_from_its_start_and_from_checkpoints() {
 
 #[test]
 fn no_interval_is_off_by_more_than_the_resolution() {
-    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", "ticking"));
+    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", "first"));
     job.finish().assert_passed();
 }
 
 #[test]
-fn no_clock_ticks_unless_the_user_allows_it() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "exact")).finish().assert_passed();
+fn nor_is_one_with_the_default_options() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "first")).finish().assert_passed();
 }
 
 #[test]
 fn timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals() {
-    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "global")).finish().assert_passed();
+    let jobs = ["", SLACK].map(|slack| {
+        Job::run(
+            format!("-n 2 --machines 3 -k 2 {slack}").trim_end(),
+            &Program::new("shared_timers.c", "global"),
+        )
+    });
+    jobs.into_iter().for_each(|job| job.finish().assert_passed());
 }
 
 #[test]
 fn a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare() {
-    let mut job =
-        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("slowing_down.c", ""));
-    job.wait_for_line("slowing down").kill_rank(0).wait_for_recovery();
-    job.tell("go");
-    job.finish().assert_passed();
+    for slack in ["", SLACK] {
+        let options = format!("-n 2 --machines 3 -k 2 --checkpoint-every 1h {slack}");
+        let mut job = Job::run(options.trim_end(), &Program::new("slowing_down.c", ""));
+        job.wait_for_line("slowing down").kill_rank(0).wait_for_recovery();
+        job.tell("go");
+        job.finish().assert_passed();
+    }
 }
 
 #[test]
 fn nor_is_one_if_the_program_asks_for_the_resolution_only_at_its_end() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("intervals.c", "late"))
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("intervals.c", "late"))
         .finish()
         .assert_passed();
 }
 
 #[test]
-fn with_protection_off_no_clock_ticks() {
-    Job::run("-n 2 --machines 2 --protection off", &Program::new("intervals.c", "exact"))
+fn nor_is_one_with_protection_off() {
+    Job::run("-n 2 --machines 2 --protection off", &Program::new("intervals.c", "first"))
         .finish()
         .assert_passed();
 }
@@ -112,32 +121,27 @@ fn with_protection_off_no_clock_ticks() {
 #[test]
 fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution() {
     let jobs = ["20 first", "20 last"]
-        .map(|args| Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("timers.c", args)));
+        .map(|args| Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("timers.c", args)));
     jobs.into_iter().for_each(|job| job.finish().assert_passed());
 }
 
 #[test]
 fn so_has_each_timer_of_a_loop_in_fortran() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("timers.f90", ""))
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("timers.f90", ""))
         .finish()
         .assert_passed();
 }
 
 #[test]
-fn a_reading_at_which_the_clock_has_not_moved_is_no_receipt_and_holds_no_send() {
-    const SENDS: u64 = 200_000;
-    let program = Program::new("many_readings.c", &SENDS.to_string());
-    let outcome = Job::run(&format!("-n 2 --machines 3 --slots 1 -k 2 {TICKS}"), &program).finish();
-    outcome.assert_passed();
-    let sender = outcome.status.machine(outcome.status.ranks[0].machine.as_ref().unwrap()).unwrap();
-    let holding: u64 = sender.time_to_saved.iter().map(|&(_, count)| count).sum();
-    assert!((1..SENDS / 20).contains(&holding), "{holding} receipts held {SENDS} sends");
+fn a_rank_that_reads_three_clocks_before_each_send_and_never_waits_gets_to_its_end() {
+    let program = Program::new("many_readings.c", "200000");
+    Job::run(&format!("-n 2 --machines 3 --slots 1 -k 2 {SLACK}"), &program).finish().assert_passed();
 }
 
 #[test]
-fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_machines_at_once() {
+fn a_program_that_sends_the_readings_of_its_clocks_outlasts_ranks_and_two_machines_at_once() {
     for (interval, seed) in [("1h", 9), ("1s", 10)] {
-        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval} {TICKS}");
+        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval} {SLACK}");
         let mut job = Job::run(&options, &Program::new("sent_timings.c", ""));
         job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
         job.kill_at_random(3, seed).wait_for_recovery();
@@ -149,7 +153,7 @@ fn a_program_that_sends_the_readings_of_ticking_clocks_outlasts_ranks_and_two_ma
 #[test]
 fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_right_log() {
     let mut job = Job::run(
-        &format!("-n 2 --machines 5 --checkpoint-every 1h {TICKS}"),
+        &format!("-n 2 --machines 5 --checkpoint-every 1h {SLACK}"),
         &Program::new("stamps.c", "log"),
     );
     for kill in 1..=5 {
@@ -159,8 +163,8 @@ fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_
 }
 
 #[test]
-fn files_that_are_named_by_ticking_clocks_have_different_names() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("stamps.c", "names"))
+fn files_that_are_named_by_clocks_have_different_names() {
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("stamps.c", "names"))
         .finish()
         .assert_passed();
 }
@@ -183,14 +187,14 @@ fn processor_time_goes_on_after_a_restore_in_every_thread() {
 
 #[test]
 fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("steady_clocks.c", "beside"))
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("steady_clocks.c", "beside"))
         .finish()
         .assert_passed();
 }
 
 #[test]
 fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
-    for (readings, slack) in [("few", TICKS), ("many", TICKS), ("few", ""), ("thousands", ""), ("many", "")] {
+    for (readings, slack) in [("few", SLACK), ("few", ""), ("thousands", ""), ("many", "")] {
         replay_team_timers("team_timers.c", readings, slack);
     }
 }
@@ -209,14 +213,14 @@ fn replay_team_timers(source: &str, readings: &str, slack: &str) {
 
 #[test]
 fn timers_that_share_a_place_in_no_fixed_order_have_the_right_totals() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::new("shared_timers.c", "local"))
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("shared_timers.c", "local"))
         .finish()
         .assert_passed();
 }
 
 #[test]
-fn no_clock_of_an_interpreted_program_ticks() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {TICKS}"), &Program::script("exact_readings.py")).finish();
+fn the_clocks_of_an_interpreted_program_are_exact() {
+    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::script("exact_readings.py")).finish();
 }
 
 #[test]

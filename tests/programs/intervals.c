@@ -1,10 +1,9 @@
 /* Holds each reading of a clock against the kernel's own, just before and just after it. No interval may be off by
  * more than the resolution that the clock reports: neither in a fast loop that sends, nor while the program spins.
  * No reading may be from the future or further behind than that, and no interval of the loop may be zero. With the
- * argument `late` the program asks for the resolution only at its end, which lets that be 16 times as coarse.
+ * argument `late` the program asks for the resolution only at its end. That must be a microsecond.
  *
- * Some intervals may be off by a microsecond only: those of a program that seldom reads a clock, and with the argument
- * `exact` all of them. Even in a fast loop, a sleep or a spin must last as long as the program asked, and show it. */
+ * Even in a fast loop, a sleep or a spin must last as long as the program asked, and show it. */
 #include "testing.h"
 #include <sys/syscall.h>
 #include <time.h>
@@ -13,8 +12,6 @@ enum { STEPS = 1000, SPINS = 20000, RARE = 10 };
 
 /* For the rounding of doubles. */
 static const double ROUNDING = 1e-8, EXACT = 1e-6;
-/* The resolutions that docs/limits.md gives. */
-static const double TICKING = (1 << 26) / 1e9, COARSEST = (1 << 30) / 1e9;
 
 /* The most by which any interval was off. */
 static double worst;
@@ -88,8 +85,7 @@ static void wait_in_a_fast_loop(int step) {
 /* `origin` is an exact reading. */
 static void examine(const char *name, double (*clock)(void), double resolution, Reading origin) {
     Reading reading = take(clock);
-    /* A clock that stood still would get three times too far behind. */
-    double until = reading.after + 3 * resolution;
+    double until = reading.after + 0.2;
     int goes_on = 1;
     for (uint64_t step = 1, digest = 0; goes_on; step++) {
         work(digest & 1 ? 300e-6 : 200e-6);
@@ -109,19 +105,19 @@ static void examine(const char *name, double (*clock)(void), double resolution, 
     for (int spin = 0; spin < SPINS; spin++) reading = check(name, clock, resolution, reading);
 }
 
-static void ask_for_resolutions(double resolutions[2], double coarsest) {
+static void ask_for_resolutions(double resolutions[2]) {
     struct timespec told;
     clock_getres(CLOCK_MONOTONIC, &told);
     resolutions[0] = seconds(told), resolutions[1] = MPI_Wtick();
     for (int which = 0; which < 2; which++)
-        REQUIRE(resolutions[which] <= coarsest + 1e-12, "the resolution is %g s", resolutions[which]);
+        REQUIRE(resolutions[which] <= EXACT + 1e-12, "the resolution is %g s", resolutions[which]);
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "exact|ticking|late");
+    start(&argc, &argv, 1, "first|late");
     int is_late = !strcmp(argv[1], "late");
-    double resolutions[2] = {COARSEST, COARSEST};
-    if (!is_late) ask_for_resolutions(resolutions, strcmp(argv[1], "exact") ? TICKING : EXACT);
+    double resolutions[2] = {EXACT, EXACT};
+    if (!is_late) ask_for_resolutions(resolutions);
 
     Reading origins[2] = {take(monotonic), take(MPI_Wtime)};
     for (int operation = 0; operation < RARE; operation++) {
@@ -135,7 +131,7 @@ int main(int argc, char **argv) {
         for (int more = 0; more < 10; more++) take_after_step(monotonic);
         wait_in_a_fast_loop(step);
     }
-    if (is_late) ask_for_resolutions(resolutions, COARSEST);
+    if (is_late) ask_for_resolutions(resolutions);
     for (int which = 0; is_late && which < 2; which++)
         REQUIRE(worst <= resolutions[which] + ROUNDING, "an interval was off by %g s, and the resolution is %g", worst,
                 resolutions[which]);

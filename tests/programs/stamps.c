@@ -1,4 +1,4 @@
-/* Uses the readings of clocks that tick, since it also times every exchange with them.
+/* Uses the readings of clocks with which it also times every exchange.
  *
  *   log     Each rank writes them to its own log and to stdout, and at the end reads the log back. Five times, rank 1 makes
  *           a directory `held.N` just after such lines, and stays there until it is killed.

@@ -1,7 +1,7 @@
 /* Reads clocks in ways that are not recorded. None may run backwards.
  *
  *   used     Two threads read their own and the process's processor time, until there is a file called `stop`.
- *   beside   The main thread reads a clock that ticks, and now and then does so while another thread is in MPI. */
+ *   beside   The main thread reads a clock in every step, and now and then does so while another thread is in MPI. */
 #define _GNU_SOURCE
 #include "testing.h"
 #include <pthread.h>

@@ -70,9 +70,6 @@ pub struct Description {
     /// Where each daemon serves its metrics, on its own address.
     #[serde(default)]
     pub metrics_port: Option<u16>,
-    /// How far a rank's clocks may be behind. `None` for exact ones.
-    #[serde(default)]
-    pub clock_slack: Option<Duration>,
 }
 
 impl Description {

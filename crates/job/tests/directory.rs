@@ -36,7 +36,6 @@ fn description() -> Description {
         failure_timeout: Duration::from_secs(3),
         protection: true,
         metrics_port: None,
-        clock_slack: None,
         encrypt: false,
     }
 }

@@ -156,7 +156,7 @@ pub fn wtime() -> f64 {
 }
 
 pub fn wtick() -> f64 {
-    regrow_rank::clock_resolution().as_secs_f64()
+    regrow_rank::CLOCK_RESOLUTION.as_secs_f64()
 }
 
 /// For profilers to intercept.

@@ -51,7 +51,7 @@ pub use script::{die_with_parent, halt_by, note_finalized, require_same_changes,
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};
-pub use time::{Caller, clock_resolution, now_for_any_thread};
+pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
@@ -102,10 +102,10 @@ pub struct Outside {
 
 impl Outside {
     /// The job's clock showed zero at `created`, since 1970. `place` is this rank, and the number of ranks.
-    pub fn new(created: Option<Duration>, clock_slack: Option<Duration>, place: (u32, u32)) -> Outside {
+    pub fn new(created: Option<Duration>, place: (u32, u32)) -> Outside {
         files::note_beginning_of_replay(created.unwrap_or_default());
         Outside {
-            clocks: time::Clocks::new(created, clock_slack),
+            clocks: time::Clocks::new(created),
             files: files::Files::new(place),
             children: children::Children::default(),
             script: script::Script::None,

@@ -10,7 +10,7 @@ use crate::files::{self, Place};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
-use crate::{Caller, children, code, datagrams, identity, script, time, undoing};
+use crate::{children, code, datagrams, identity, script, time, undoing};
 use libc::*;
 
 /// Greater than the number of any call that concerns us.
@@ -159,8 +159,8 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
-/// `caller` is needed to start a child, and to tell who reads a clock.
-pub fn route(call: Syscall, caller: Caller) -> Routed {
+/// `stack` is the program's stack pointer, which matters only to a call that starts a child.
+pub fn route(call: Syscall, stack: usize) -> Routed {
     // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
     let Some(kind) = kind(call.number).filter(|_| !regrow_snapshot::is_copying()) else {
         return Routed::Unwatched;
@@ -193,7 +193,7 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
     if let Some(result) = crate::signals::watch_termination(call) {
         return Routed::Answered(result);
     }
-    if let Some(result) = files::late_input::answer_early(call, caller) {
+    if let Some(result) = files::late_input::answer_early(call) {
         return Routed::Answered(result);
     }
     files::late_input::before_call(call);
@@ -216,14 +216,14 @@ pub fn route(call: Syscall, caller: Caller) -> Routed {
         Kind::Wait if script::is_watched() => script::route(call, None),
         _ if script::is_watched() && !threads::is_rank() => script::route(call, kind.place(call)),
         _ if undoing::others::is_child() => undoing::others::route(call),
-        Kind::Start if threads::is_rank() => match children::start(call, caller.stack) {
+        Kind::Start if threads::is_rank() => match children::start(call, stack) {
             Start::Unrecorded => None,
             Start::Replayed(result) => Some(result),
             Start::Live => return Routed::StartsChild,
         },
         Kind::Descriptor if let Some(result) = children::use_shared_offset(call) => Some(result),
         Kind::Descriptor | Kind::Pipe if pipes::concerns_us(call) && threads::is_rank() => pipes::route(call),
-        Kind::Clock if threads::is_rank() => time::answer(call, caller),
+        Kind::Clock if threads::is_rank() => time::answer(call),
         _ => answer(call, kind),
     };
     let result = result.or_else(|| identity::translate_thread(call));

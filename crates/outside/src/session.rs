@@ -24,12 +24,6 @@ pub trait Recorder {
     /// The outcomes of the glances that replay has left out since this was last asked.
     fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)>;
 
-    /// How long a receipt usually holds a send. It is zero with protection off.
-    fn hold(&mut self) -> Duration;
-
-    /// How long this incarnation has waited for messages. It is not the same in replay.
-    fn waited(&mut self) -> Duration;
-
     /// `None` means "nothing new", which costs no receipt of its own.
     fn note(&mut self, outcome: Option<Outcome>);
 
@@ -40,9 +34,6 @@ pub trait Recorder {
 
     /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
     fn is_in_replay(&self) -> bool;
-
-    /// Whether a predecessor may have got further than this in any way: by its forecasts, or by calls that ended in `pass`.
-    fn may_trail_predecessor(&self) -> bool;
 
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;

@@ -22,7 +22,7 @@ mod start;
 
 pub use abort::abort;
 pub use leaving::send_unless_finalized;
-pub use regrow_outside::clock_resolution;
+pub use regrow_outside::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 
@@ -85,14 +85,9 @@ pub fn machine_name() -> String {
 /// Seconds on a recorded clock that never runs backwards. A signal handler that has interrupted Regrow gets no receipt.
 /// Nor does a thread that `may_be_watchdog` while another is in a call, since that call may never end.
 pub fn seconds(may_be_watchdog: bool) -> f64 {
-    seconds_for(regrow_outside::Caller::here(), may_be_watchdog)
-}
-
-#[inline(never)] // See `Caller::here`.
-fn seconds_for(caller: regrow_outside::Caller, may_be_watchdog: bool) -> f64 {
     let mut recorded = None;
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
-    try_with(patience, |runtime| recorded = Some(runtime.time(caller)));
+    try_with(patience, |runtime| recorded = Some(runtime.time()));
     recorded.map_or_else(unrecorded_seconds, |time| time.as_secs_f64())
 }
 

@@ -52,14 +52,6 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.take_skipped_glances()
     }
 
-    fn waited(&mut self) -> Duration {
-        self.link.daemon().map_or(Duration::ZERO, |daemon| daemon.waited_for_messages())
-    }
-
-    fn hold(&mut self) -> Duration {
-        self.link.daemon().map_or(Duration::ZERO, |daemon| daemon.cost_of_hold())
-    }
-
     fn note(&mut self, outcome: Option<Outcome>) {
         self.engine.note(self.link, outcome);
     }
@@ -74,10 +66,6 @@ impl regrow_outside::Recorder for Recorder<'_> {
 
     fn is_in_replay(&self) -> bool {
         self.engine.is_in_replay()
-    }
-
-    fn may_trail_predecessor(&self) -> bool {
-        self.engine.may_trail_predecessor()
     }
 
     fn has_joined(&self) -> bool {

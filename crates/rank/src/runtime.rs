@@ -6,7 +6,7 @@ use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
-use regrow_outside::{Caller, Entrance, Outside, Patience, Session};
+use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::Record;
@@ -149,11 +149,7 @@ impl Runtime {
         let mut runtime = Runtime {
             engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing),
             checkpointer: Checkpointer::new(),
-            outside: Outside::new(
-                setup.as_ref().map(|it| it.created),
-                setup.as_ref().and_then(|it| it.clock_slack),
-                link.place(),
-            ),
+            outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
             last_messages: Vec::new(),
             has_joined: false,
@@ -283,8 +279,8 @@ impl Runtime {
     }
 
     /// `MPI_Wtime`.
-    pub fn time(&mut self, caller: Caller) -> Duration {
-        self.look_outside(false, |session| session.job_time(caller))
+    pub fn time(&mut self) -> Duration {
+        self.look_outside(false, |session| session.job_time())
     }
 
     /// A checkpoint can be taken before a session, and never inside one.

@@ -15,7 +15,6 @@ pub fn setup() -> Setup {
         first_placement: Default::default(),
         protected: true,
         is_resumed: false,
-        clock_slack: None,
         daemon: 0,
         machine: String::new(),
         created: Duration::ZERO,

@@ -57,7 +57,6 @@ pub struct Setup {
     pub machine: String,
     /// When the job was created, since 1970.
     pub created: std::time::Duration,
-    pub clock_slack: Option<std::time::Duration>,
     /// The daemon's process.
     pub daemon: u32,
     /// The size of a page of the sender log, and how many there are.

@@ -349,11 +349,6 @@ impl RankEnd {
         crate::clock() < deadline && self.wait_at_most(deadline, Awaited::Choice, is_ready)
     }
 
-    pub fn waited_for_messages(&self) -> Duration {
-        let waits = &self.header().waits;
-        waits[Awaited::Message].read(|| Duration::ZERO) + waits[Awaited::Choice].read(|| Duration::ZERO)
-    }
-
     pub fn note_held_out_in_vain(&self, time: Duration) {
         self.header().counts.in_vain.add(time.as_nanos() as u64);
     }
@@ -704,7 +699,6 @@ mod tests {
             ranks: 3,
             protected: true,
             is_resumed: false,
-            clock_slack: None,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

@@ -240,7 +240,7 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
-    /// Let clocks that are read often be behind by up to this much, from 70ms on. That is faster, and can make timers wrong [default: exact clocks]
+    /// Has no effect, since clocks are always exact. It is accepted so that older scripts go on working
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub clock_slack: Option<Duration>,
     /// Encrypt connections. They are always authenticated

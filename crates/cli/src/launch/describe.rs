@@ -101,7 +101,6 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         encrypt: options.encrypt,
         resumed: None,
         metrics_port: options.metrics_port,
-        clock_slack: options.clock_slack,
     })
 }
 

@@ -140,7 +140,6 @@ impl RankProcess {
             is_resumed: job.resumed.is_some() && incarnation_id.incarnation == 1,
             machine: spawn_config.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
-            clock_slack: job.clock_slack,
             daemon: std::process::id(),
             page_size,
             pages,

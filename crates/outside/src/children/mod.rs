@@ -281,7 +281,6 @@ impl Session<'_> {
             regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
-        self.outside.clocks.note_naming();
         let unseen = self.intend(Question::about(START, 0), |session| {
             // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
             session.recorder.await_lease();

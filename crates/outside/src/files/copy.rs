@@ -33,7 +33,7 @@ impl End {
 }
 
 fn as_program(call: Syscall) -> Returned {
-    if let Routed::Answered(result) = route(call, crate::Caller::default()) { result } else { call.execute() }
+    if let Routed::Answered(result) = route(call, 0) { result } else { call.execute() }
 }
 
 pub fn copy(call: Syscall) -> Option<Returned> {

@@ -9,7 +9,6 @@
 
 use super::path_of;
 use super::table::is_listed;
-use crate::Caller;
 use crate::route::{Routed, route};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
@@ -175,11 +174,11 @@ impl Drop for HeldSignals {
 
 /// Answers a read or a poll that ends before stdin has come. The kernel would call the file ready, and a program that only
 /// looks for a command now and then would wait in its read for ever.
-pub fn answer_early(call: Syscall, caller: Caller) -> Option<Returned> {
+pub fn answer_early(call: Syscall) -> Option<Returned> {
     match call.number {
         _ if !IS_LATE.load(Relaxed) => None,
         SYS_read | SYS_readv if call.int(0) == 0 && is_input(0) => wait_to_read(),
-        SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6 => wait_to_poll(call, caller),
+        SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6 => wait_to_poll(call),
         _ => None,
     }
 }
@@ -210,7 +209,7 @@ fn wait_to_read() -> Option<Returned> {
 }
 
 /// Polls the other descriptors a nap at a time. Time is counted in naps, so that replay makes as many.
-fn wait_to_poll(call: Syscall, caller: Caller) -> Option<Returned> {
+fn wait_to_poll(call: Syscall) -> Option<Returned> {
     let is_select = matches!(call.number, SYS_select | SYS_pselect6);
     // SAFETY: the kernel would use these buffers.
     let at = |index: usize, len| unsafe { buffer(call.args[index], len) };
@@ -252,7 +251,7 @@ fn wait_to_poll(call: Syscall, caller: Caller) -> Option<Returned> {
             }
             _ => Syscall { number: SYS_ppoll, args: [sets[0], count, timeout, mask[0], mask[1], 0] },
         };
-        let result = if let Routed::Answered(result) = route(nap, caller) { result } else { nap.execute() };
+        let result = if let Routed::Answered(result) = route(nap, 0) { result } else { nap.execute() };
         let has_come = {
             let _lifted = crate::lift_limits();
             wait.look_between_naps(&job())

@@ -207,9 +207,6 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&show(path));
         }
-        if is_change(call, place) {
-            session.outside.clocks.note_naming();
-        }
         let second = second_place(call);
         let fds = [Some(place), second].map(|place| origin(&call, place?).0);
         for place in [Some(place), second].into_iter().flatten() {

@@ -1,7 +1,6 @@
 //! The way from a stub into Rust. To the library it must look like a `syscall` instruction, which
 //! changes no register but rax, rcx and r11.
 
-use crate::Caller;
 use crate::route::{self, Routed, WATCHED};
 use crate::syscall::Syscall;
 use std::arch::naked_asm;
@@ -56,13 +55,10 @@ pub unsafe extern "C" fn entry() {
         // These make a `Syscall`.
         "push r9", "push r8", "push r10", "push rdx", "push rsi", "push rdi", "push rax",
         "mov rdi, rsp",
-        // These are the program's other registers that a call preserves.
-        "push r15", "push r14", "push r13", "push r12", "push qword ptr [rbp]", "push rbx",
-        "mov rsi, rsp",
         "push rcx",
         ".cfi_def_cfa rbp, 16 + 128",
         ".cfi_offset rbp, -(16 + 128)",
-        ".cfi_offset rip, -(16 + 128 + 14 * 8)",
+        ".cfi_offset rip, -(16 + 128 + 8 * 8)",
         "sub rsp, {room}",
         "and rsp, -64",
         // `xsave` leaves most of its header alone, and `xrstor` insists on zeroes there.
@@ -133,14 +129,13 @@ pub unsafe extern "C" fn entry() {
 }
 
 /// If the call has been dealt with, its result replaces its number.
-extern "C" fn divert(call: &mut Syscall, registers: &[usize; 6]) -> u8 {
+extern "C" fn divert(call: &mut Syscall) -> u8 {
     if call.number >> STARTED != 0 {
         call.number = (call.number as i32).into();
         crate::children::started(call.number);
         return ANSWERED;
     }
-    let caller = Caller { stack: &raw const *call as usize + ABOVE_CALL, registers: *registers };
-    match route::route(*call, caller) {
+    match route::route(*call, &raw const *call as usize + ABOVE_CALL) {
         routed @ (Routed::Unwatched | Routed::StartsChild) if let Some(result) = crate::fork::fork(*call) => {
             if result != 0 && matches!(routed, Routed::StartsChild) {
                 crate::children::started(result);

@@ -3,24 +3,19 @@
 //! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
 //! runs backwards, on whichever machine the rank finds itself.
 
-mod call_sites;
 mod children;
 mod clock;
 mod deadlines;
 mod readings;
-mod resolution;
 mod teams;
-mod ticks;
 mod timeline;
 mod transfers;
 mod unrecorded;
 mod waits;
 
-pub use call_sites::Caller;
 pub use children::Used;
 pub use deadlines::wait;
 pub use readings::Clocks;
-pub use resolution::clock_resolution;
 pub use timeline::{freeze, now_for_any_thread, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::{length_of_wait, wait_through_checkpoints};
@@ -38,18 +33,22 @@ use std::time::Duration;
 /// What the first incarnation's monotonic clocks showed when the job was created, and how far its atomic time led the calendar.
 static UPTIMES: OnceLock<[Duration; 4]> = OnceLock::new();
 
+/// What `MPI_Wtick` and `clock_getres` report. Clocks move in steps of this length while a program spins on them, which would
+/// otherwise make ten million receipts a second.
+pub const RESOLUTION: Duration = Duration::from_micros(1);
+
 const OF_PROCESS: c_int = 2;
 const OF_THREAD: c_int = 6;
 const TICKS_PER_SECOND: u128 = 100;
 
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
-    pub fn job_time(&mut self, caller: Caller) -> Duration {
+    pub fn job_time(&mut self) -> Duration {
         if self.is_out_of_glances() {
             unrecorded::note_ahead(Source::Job);
             return timeline::now_for_any_thread();
         }
-        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO, caller)
+        self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
     }
 
     /// Until the rank first moves, its clocks show what its machine's do.
@@ -96,10 +95,9 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 }
 
 /// The reading, for a caller that ignores what is finer than `grain`. `None` if the kernel's will do.
-#[inline(never)] // See `Caller::here`.
-fn read(clock: c_int, grain: Duration, caller: Caller) -> Option<Duration> {
+fn read(clock: c_int, grain: Duration) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
-    let recorded = if_recorded(|session| session.read_clock(source, zero, grain, caller));
+    let recorded = if_recorded(|session| session.read_clock(source, zero, grain));
     Some(zero + recorded.or_else(|| unrecorded::read(source))?)
 }
 
@@ -110,9 +108,8 @@ fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
         .flatten()
 }
 
-#[inline(never)] // See `Caller::here`.
-fn calendar(grain: Duration, caller: Caller) -> Duration {
-    read(libc::CLOCK_REALTIME, grain, caller).unwrap_or_else(|| machine_clock(ClockId::Realtime))
+fn calendar(grain: Duration) -> Duration {
+    read(libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
 }
 
 #[cfg(test)]
@@ -140,10 +137,10 @@ fn timeval(time: Duration) -> libc::timeval {
 }
 
 /// The system calls that read a clock.
-pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
+pub fn answer(call: Syscall) -> Option<Returned> {
     let ticks = |time: Duration| (time.as_millis() * TICKS_PER_SECOND / 1000) as i64;
     match call.number {
-        libc::SYS_clock_gettime if let Some(now) = read(call.int(0), Duration::ZERO, caller) => {
+        libc::SYS_clock_gettime if let Some(now) = read(call.int(0), Duration::ZERO) => {
             call.output(1, timespec(now));
         }
         // Any other, such as the processor time of a second thread, is shown as the kernel has it.
@@ -161,7 +158,7 @@ pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
             call.output(1, now);
         }
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
-            match if_recorded(|session| session.read_usage(caller)) {
+            match if_recorded(|session| session.read_usage()) {
                 Some(usage) => call.output(1, usage),
                 None if call.execute() == 0 => call.output(1, unrecorded::usage().map(timeval)),
                 None => return None,
@@ -179,8 +176,8 @@ pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
         }
         libc::SYS_times => {
             let (used, now) = if_recorded(|session| {
-                let used = session.read_times(caller);
-                (used, session.read_clock(Source::Job, Duration::ZERO, Duration::from_millis(10), caller))
+                let used = session.read_times();
+                (used, session.read_clock(Source::Job, Duration::ZERO, Duration::from_millis(10)))
             })
             .or_else(|| {
                 let (mut of_kernel, [user, system]) = ([0u64; 4], unrecorded::usage());
@@ -198,7 +195,7 @@ pub fn answer(call: Syscall, caller: Caller) -> Option<Returned> {
 
 /// Takes the place of the C library's function.
 pub unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
-    let Some(now) = read(clock, Duration::ZERO, Caller::here()) else {
+    let Some(now) = read(clock, Duration::ZERO) else {
         // SAFETY: the caller passes what the system call expects.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, time) } as c_int;
     };
@@ -215,7 +212,7 @@ unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_
     unsafe {
         let result = libc::syscall(libc::SYS_clock_getres, clock, resolution) as c_int;
         if let Some(resolution) = resolution.as_mut().filter(|_| result == 0 && source_of(clock).is_some()) {
-            *resolution = timespec(clock_resolution()).max(*resolution);
+            *resolution = timespec(RESOLUTION).max(*resolution);
         }
         result
     }
@@ -226,7 +223,7 @@ unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -
     // SAFETY: each is null, or has room for its answer. A time zone is two integers, always zero.
     unsafe {
         if let Some(time) = time.as_mut() {
-            *time = timeval(calendar(Duration::from_micros(1), Caller::here()));
+            *time = timeval(calendar(Duration::from_micros(1)));
         }
         if let Some(zone) = zone.cast::<[c_int; 2]>().as_mut() {
             *zone = [0; 2];
@@ -237,7 +234,7 @@ unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
-    let now = calendar(Duration::from_secs(1), Caller::here()).as_secs() as libc::time_t;
+    let now = calendar(Duration::from_secs(1)).as_secs() as libc::time_t;
     // SAFETY: it is null, or has room for the answer.
     if let Some(copy) = unsafe { copy.as_mut() } {
         *copy = now;

@@ -1,8 +1,7 @@
 //! Recorded readings of clocks. Each one at which a clock advances is a receipt.
 
-use super::call_sites::{CallSites, Caller};
 use super::clock::{Advance, Clock, Look};
-use super::{Used, deadlines, machine_clock, resolution, teams, timeline, timeval, unrecorded};
+use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
@@ -14,7 +13,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Job,
-    /// The job's time too. It is kept apart so that a program's timers do not make its dates tick.
+    /// The job's time too.
     Calendar,
     // The rest measure processor time.
     Process,
@@ -48,7 +47,7 @@ impl Change {
     /// A program that spins on a clock makes a million a second, so an exact reading is a bare number.
     fn encode(&self) -> Outcome {
         match *self {
-            Change::Clock(source, Advance { time, system: 0, permit: 0, .. }) => {
+            Change::Clock(source, Advance { time, system: 0 }) => {
                 Outcome::Number(time * SOURCES.len() as u64 + source as u64)
             }
             _ => Outcome::Bytes(postcard::to_stdvec(self).expect("a Vec has room")),
@@ -58,7 +57,7 @@ impl Change {
     fn decode(outcome: &Outcome) -> Option<Change> {
         match outcome {
             Outcome::Number(number) => {
-                let advance = Advance { time: number / SOURCES.len() as u64, ..Advance::default() };
+                let advance = Advance { time: number / SOURCES.len() as u64, system: 0 };
                 Some(Change::Clock(SOURCES[*number as usize % SOURCES.len()], advance))
             }
             Outcome::Bytes(bytes) => postcard::from_bytes(bytes).ok(),
@@ -75,7 +74,6 @@ pub(super) enum Glance {
 
 pub struct Clocks {
     clocks: [Clock; SOURCES.len()],
-    call_sites: CallSites,
     /// A glance that replay has taken too soon, in a parallel region, and how many more it has been asked for there.
     overrun: Option<(Call, u64)>,
     counters: Counters,
@@ -85,13 +83,10 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(created: Option<Duration>, slack: Option<Duration>) -> Clocks {
-        // All of an interpreter's timers are read from one place, and nothing there tells them apart.
-        resolution::allow(slack.filter(|_| !crate::is_interpreter()).unwrap_or_default());
+    pub fn new(created: Option<Duration>) -> Clocks {
         timeline::start(created);
         Clocks {
-            clocks: SOURCES.map(Clock::new),
-            call_sites: CallSites::default(),
+            clocks: Default::default(),
             overrun: None,
             counters: [0; 14],
             reaped: Used::default(),
@@ -105,33 +100,24 @@ impl Clocks {
 
     pub fn note_restore(&mut self) {
         unrecorded::after_restore();
-        self.clocks.iter_mut().for_each(Clock::note_replay);
-    }
-
-    /// The rank is about to make a name, or a child that may. Any reading so far may be a part of it.
-    pub fn note_naming(&mut self) {
-        self.clocks.iter_mut().for_each(Clock::note_naming);
     }
 
     /// Says whether the glance was taken in a parallel region.
-    fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
+    fn replay(&mut self, outcome: &Outcome) -> bool {
         let (change, was_in_region) = match Change::decode(outcome) {
             Some(Change::InRegion(change)) => (change.map(|change| *change), true),
             change => (change, false),
         };
-        if let Some(Change::Clock(source, _)) = change {
-            self.clocks[source as usize].note_replay();
-        }
-        change.into_iter().for_each(|change| self.apply(call, change));
+        change.into_iter().for_each(|change| self.apply(change));
         was_in_region
     }
 
-    fn apply(&mut self, call: Call, change: Change) {
+    fn apply(&mut self, change: Change) {
         match change {
-            Change::Clock(source, advance) => self.clocks[source as usize].apply(call, advance),
+            Change::Clock(source, advance) => self.clocks[source as usize].apply(advance),
             Change::Counters(counters) => self.counters = counters,
             Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
-            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(call, *change)),
+            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(*change)),
         }
     }
 }
@@ -161,15 +147,13 @@ impl Session<'_> {
     /// Says whether a predecessor took it in a parallel region. `None` if it is live.
     fn take_glance(&mut self) -> Option<bool> {
         let recalled = self.recorder.glance();
-        for (call, outcome) in self.recorder.take_skipped_glances() {
-            self.outside.clocks.replay(call, &outcome);
+        for (_, outcome) in self.recorder.take_skipped_glances() {
+            self.outside.clocks.replay(&outcome);
         }
         match recalled {
             Recalled::Live => None,
             Recalled::Missed => Some(false),
-            Recalled::Found(outcome) => {
-                Some(self.outside.clocks.replay(self.recorder.position().0, &outcome))
-            }
+            Recalled::Found(outcome) => Some(self.outside.clocks.replay(&outcome)),
         }
     }
 
@@ -186,60 +170,29 @@ impl Session<'_> {
             if teams::is_in_region() { Some(Change::InRegion(change.map(Box::new))) } else { change };
         self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
-            self.outside.clocks.apply(self.recorder.position().0, change);
+            self.outside.clocks.apply(change);
         }
     }
 
     /// The caller will add `zero`, and then drop what is finer than `grain`.
-    pub(super) fn read_clock(
-        &mut self,
-        source: Source,
-        zero: Duration,
-        grain: Duration,
-        caller: Caller,
-    ) -> Duration {
-        self.outside.clocks.clocks[source as usize].count(self.recorder.position().1, deadlines::sleeps());
+    pub(super) fn read_clock(&mut self, source: Source, zero: Duration, grain: Duration) -> Duration {
         let glance = self.glance();
-        let (call, may_trail) = (self.recorder.position().0, self.recorder.may_trail_predecessor());
-        let Clocks { clocks, call_sites, overrun, .. } = &mut self.outside.clocks;
-        let clock = &mut clocks[source as usize];
-        let is_in_region = teams::is_in_region();
-        let has_left_region = clock.note_region(is_in_region);
-        let mut live_at = None;
-        if glance == Glance::Replayed || may_trail && clock.may_have_been_silent(call) {
-            clock.note_replay();
-            if glance == Glance::Live && is_in_region {
-                // Only a reading outside the region can have been silent.
-                *overrun = Some((call, 0));
-            }
-        } else {
-            if unrecorded::take_is_ahead(source) {
-                clock.catch_up();
-            } else if has_left_region {
-                // How far the clock has crept in there is not the same in replay, so this reading needs a receipt.
-                clock.show_interval();
-            }
-            let mut times = std::iter::repeat_with(|| nanoseconds(timeline::now()));
-            let now = *live_at.insert(times.find(|&now| !clock.is_too_soon(now)).expect("time goes on"));
-            let look = Look {
+        let clock = &mut self.outside.clocks.clocks[source as usize];
+        let has_slept = clock.note_sleeps(deadlines::sleeps());
+        let has_left_region = clock.note_region(teams::is_in_region());
+        let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now()));
+        if let Some(now) = live_at {
+            let advance = clock.decide(Look {
                 now,
                 measured: measure(source, now),
-                hold: if resolution::is_exact() { 0 } else { nanoseconds(self.recorder.hold()) },
-                waited: nanoseconds(self.recorder.waited()),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),
-            };
-            let advance = clock.decide(call, look, |has_begun_to_tick| {
-                if has_begun_to_tick {
-                    call_sites.find_code();
-                }
-                call_sites.of(caller)
+                // The program may have seen a later time in a reading that was not recorded, or that replay leaves out.
+                must_advance: unrecorded::take_is_ahead(source) || has_left_region || has_slept,
             });
-            if advance.is_some() || is_in_region || !clock.may_be_silent(call) {
-                self.note_change(advance.map(|advance| Change::Clock(source, advance)));
-            }
+            self.note_change(advance.map(|advance| Change::Clock(source, advance)));
         }
-        let time = self.outside.clocks.clocks[source as usize].show(call);
+        let time = self.outside.clocks.clocks[source as usize].shown().time;
         if source.is_elapsed_time() {
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
@@ -249,17 +202,16 @@ impl Session<'_> {
         Duration::from_nanos(time)
     }
 
-    /// The time in the program and in the kernel, and whether what goes with them should be read afresh.
-    fn read_processor_time(&mut self, caller: Caller) -> ([Duration; 2], bool) {
-        let time = self.read_clock(Source::Usage, Duration::ZERO, Duration::ZERO, caller);
-        let clock = &self.outside.clocks.clocks[Source::Usage as usize];
-        let system = Duration::from_nanos(clock.system());
-        ([time - system, system], !clock.stands_still())
+    /// The time in the program and in the kernel.
+    fn read_processor_time(&mut self) -> [Duration; 2] {
+        let time = self.read_clock(Source::Usage, Duration::ZERO, Duration::ZERO);
+        let system = Duration::from_nanos(self.outside.clocks.clocks[Source::Usage as usize].shown().system);
+        [time - system, system]
     }
 
-    pub(super) fn read_usage(&mut self, caller: Caller) -> Usage {
-        let (times, is_fresh) = self.read_processor_time(caller);
-        if is_fresh && self.glance() == Glance::Live {
+    pub(super) fn read_usage(&mut self) -> Usage {
+        let times = self.read_processor_time();
+        if self.glance() == Glance::Live {
             let counters = usage().counters;
             self.note_change(
                 (counters != self.outside.clocks.counters).then_some(Change::Counters(counters)),
@@ -270,11 +222,9 @@ impl Session<'_> {
     }
 
     /// The kernel's `struct tms`.
-    pub(super) fn read_times(&mut self, caller: Caller) -> [Duration; 4] {
-        let ([user, system], is_fresh) = self.read_processor_time(caller);
-        if is_fresh {
-            self.read_usage_of_children();
-        }
+    pub(super) fn read_times(&mut self) -> [Duration; 4] {
+        let [user, system] = self.read_processor_time();
+        self.read_usage_of_children();
         let clocks = &self.outside.clocks;
         let [of_children, system_of_children] = clocks.shown_of_children.max(clocks.reaped).times();
         [user, system, of_children, system_of_children]
@@ -285,8 +235,6 @@ fn nanoseconds(time: Duration) -> u64 {
     time.as_nanos() as u64
 }
 
-/// A clock of processor time takes a system call even at a silent reading, as it does without Regrow. Nothing else
-/// could say how much of it each interval is owed.
 pub fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
         Source::Job | Source::Calendar => [now, 0],

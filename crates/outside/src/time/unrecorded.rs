@@ -31,7 +31,7 @@ pub fn take_is_ahead(source: Source) -> bool {
     IS_AHEAD[source as usize].load(SeqCst) && IS_AHEAD[source as usize].swap(false, SeqCst)
 }
 
-/// A signal handler's reading does not count, since a timer's would stop all ticks.
+/// A signal handler's reading does not count, since it may have interrupted a recorded one.
 fn note_reading(source: Source) {
     if threads::is_recorded_thread() && !threads::is_inside() {
         note_ahead(source);

@@ -23,7 +23,6 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             first_placement: Default::default(),
             protected: true,
             is_resumed: false,
-            clock_slack: None,
             daemon: 0,
             machine: String::new(),
             created: Duration::ZERO,

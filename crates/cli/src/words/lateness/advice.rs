@@ -32,7 +32,7 @@ impl Source {
             ),
             Held(Reason::Clock) => (
                 "sends held after reading a clock",
-                "Turn off the program's timers, time many steps at once, or give --clock-slack",
+                "Turn off the program's timers, or time many steps at once",
             ),
             Held(Reason::File) => (
                 "sends held after using files",

@@ -402,7 +402,6 @@ impl RankProcesses for World {
             first_placement: Default::default(),
             protected: true,
             is_resumed: false,
-            clock_slack: None,
             machine: String::new(),
             created: Duration::ZERO,
             daemon: 0,
