@@ -248,3 +248,18 @@ The checks ran side by side on 32 cores, at a load of 75 to 165. No run was unde
 
 The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **All 18 older reproducers passed,** `sharedscratch` by a halt that it allows. `timers` took 115 s of its 120, at a load of 144 to 165.
 Wrappers that were tried by hand showed that [code 0 can still come with an empty file](bug-leftovers-are-killed.md), which is not fixed.
+
+## 4cbc498, before the third batch of fixes
+
+This was one pass over all 81 scenarios, with `--minutes 0 --jobs 4`, in 8 minutes on four cores of a busy computer. No run was undecided.
+No message was lost, repeated, reordered or changed, and all 15 forgeries were caught.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 4cbc498 | 271300 | 1 | 113 | 806 | 8,716,239 | P2, P7 |
+
+The bad run was `lost-with-a-mapping`, which halts, and is a known issue. P30, P57 and P58 held in part, and the pass does not check P55 and P59.
+
+**The audit's `full-vaults-then-loss` had the same race as `full-vaults`, and has been replaced.** Its job halted once its stores had been full for 20 s, and on a busy computer 14 s had passed when room was made.
+The job now waits for 180 s. The old limit left at most 17 s from making room to durable checkpoints, since the 150 steps before that take 3 s or more. So the scenario now demands 15 s for that, which includes the recovery.
+It took 2.4 to 3.5 s in three runs. The workload, the faults and all other conditions are unchanged.

@@ -8,7 +8,7 @@ from pathlib import Path
 from .common import MIB, copies, load, require, scenario
 
 
-def load_with_full_disks(job, bulk, wait="10s"):
+def load_with_full_disks(job, bulk):
     """Three of five disks are full from the start. Loggers keep receipts in memory, so the job runs."""
     job.store.mkdir(mode=0o700)
     for name in "m2", "m3", "m4":
@@ -18,7 +18,8 @@ def load_with_full_disks(job, bulk, wait="10s"):
         (disk / "store").mkdir(mode=0o700)
         (job.store / name).symlink_to(disk / "store")
         (disk / "ballast").write_bytes(bytes(4096))
-    load(job, f"--machines 5 --wait-for-machines {wait}", bulk=bulk, pause=20000)
+    # A job halts once its stores have been full for twice this long, and a busy computer is slow to take a scenario's steps.
+    load(job, "--machines 5 --wait-for-machines 90s", bulk=bulk, pause=20000)
     job.advance(50)
     job.until("rank 4 has a checkpoint in the 2 vaults with room", lambda: len(copies(job, 4)) == 2)
 
@@ -27,11 +28,19 @@ def make_room(job, name):
     subprocess.run(["mount", "-o", "remount,size=2g", job.folder / f"disk-{name}"], check=True)
 
 
+def require_durable_within(job, seconds):
+    """Room has just been made, so that exactly k vaults have some."""
+    made = time.monotonic()
+    job.until("checkpoints are durable with exactly k vaults", lambda: min(job.checkpoints()) > 0)
+    took = time.monotonic() - made
+    job.note(f"checkpoints were durable {took:.1f} s after room was made")
+    require(took < seconds, f"checkpoints were durable only {took:.0f} s after room was made")
+
+
 @scenario("full-vaults", [8], quick=True, needs="mounts")
 def full_vaults(job):
     bulk, logs, complaints = 16384, {}, {}
-    # A job halts once its stores have been full for twice this long, and a busy computer is slow to take the steps below.
-    load_with_full_disks(job, bulk, wait="90s")
+    load_with_full_disks(job, bulk)
 
     def watch(steps):
         """No log shrinks or falls far short of what was sent, and no checkpoint counts."""
@@ -62,11 +71,7 @@ def full_vaults(job):
     watch(60)
     peak = sum(rank["log_bytes"] for rank in job.status()["ranks"])
     make_room(job, "m3")
-    made = time.monotonic()
-    job.until("checkpoints are durable with exactly k vaults", lambda: min(job.checkpoints()) > 0)
-    took = time.monotonic() - made
-    job.note(f"checkpoints were durable {took:.1f} s after room was made")
-    require(took < 10, f"checkpoints were durable only {took:.0f} s after room was made")
+    require_durable_within(job, 10)
     job.until("the logs shrink", lambda: sum(rank["log_bytes"] for rank in job.status()["ranks"]) < peak / 2)
     job.finish()
     require(not complaints, "; ".join(complaints.values()))
@@ -83,6 +88,8 @@ def full_vaults_then_loss(job):
     job.destroy("m0", "m1", status=status)
     for name in "m2", "m3", "m4":
         make_room(job, name)
+    # That includes the recovery from the loss.
+    require_durable_within(job, 15)
     job.finish()
 
 
