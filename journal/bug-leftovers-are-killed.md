@@ -41,7 +41,7 @@ with a session of its own. **The cost is that a job which leaves a monitor runni
 child now inherits the daemon's pipes at descriptors 1005 and 1006, which shows a redirected one. The tests are `a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file`,
 `nor_while_cat_has`, `the_wait_for_a_process_that_is_never_idle_has_an_end`, `nor_is_one_that_has_no_work_of_its_own` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
 
-**Still open:** a helper with a session of its own is given 10 s, since nothing tells it from a server. And a stop is still refused beside a helper that never ends. Its test runs the same
+**Still open:** a stop is still refused beside a helper that never ends. Its test runs the same
 loop as the one whose file must not be cut off, so no rule can tell them apart. An archive without the helper would lose its work at a resume, with exit code 0. One that a resume
 refuses would take the place of an older one that is sound. Only to capture and restore the helper would mend this, which was not tried.
 
@@ -52,9 +52,30 @@ An independent review found that this gave 0 with a cut-off file if `tee` was he
 Now `tee` is passed over only if the kernel shows it waiting to read a pipe, and nothing on the machine holds that pipe but `sleep`, `tail` and other such `tee`s. Where `/proc/PID/wchan` does not say so, as before Linux 5.6, the code is 1.
 The test is `but_a_filter_that_is_held_up_or_has_more_to_come_does`.
 
-A further review got code 1 for a `tee` that was held up at a FIFO or a full pipe, or fed by a shell, a `cat` or a server, but **code 0 with an empty or missing file in four cases that are not fixed**, in which MPICH waits and the file is whole, and which 7481b8d also got wrong:
+A further review got code 1 for a `tee` that was held up at a FIFO or a full pipe, or fed by a shell, a `cat` or a server, but **code 0 with an empty or missing file in four cases**, in which MPICH waits and the file is whole, and which 7481b8d also got wrong:
 `(echo x; exec sleep 25) | tail -n 1 | tee log &`; `exec > >(exec tail -n 1 > log); sleep 25 &`; a `tee` under `setsid` that is held up at a FIFO; and a `tee` that is stopped when the rank exits, which probably dies of the `SIGHUP` to an orphaned process group.
-No fix has been tried yet. `loose_ends::so_does_a_tail_that_has_yet_to_write` is expected to fail.
+The last section has their fix.
 
 The repair for `tee` asked every process for its session through a function that assumes it is not zero, as a kernel thread's is.
 `the_wait_for_a_process_that_is_never_idle_has_an_end` then panicked in CI. The session is now read from `/proc`. Nobody else has reviewed that change.
+
+## One rule for what is idle
+
+The guesses at which filters have nothing left to write are gone. Anything may have work, except `sleep`, a `tail` that follows a file, Regrow's own relay, and a server, which has a session of its own *and listens on a socket*.
+If the wait runs out beside anything else, each orphaned `sleep` and `tail -f` is killed, since it may be all that keeps a filter's input open. The filter then writes what it has and ends, and the code is 0. If anything that may have work stays, the code is 1.
+A `sleep` whose parent lives is left alone, since its end would set a watchdog off.
+
+The paused `tee` did die of the kernel's `SIGHUP`. The first process now sends `SIGCONT` to its group as it exits (`wake_group`), so that the kernel finds nobody paused.
+
+**The cost** is that a monitor under `setsid` which is never ended now keeps the job for `--wait-for-machines` and gives 1, as any other does. So does a shell in a `tmux` that the job has started, or a `cat` that waits for a FIFO.
+Each watched process makes one more system call as it exits.
+
+The tests are `a_tail_that_has_yet_to_write_is_given_the_end_of_its_input`, `one_with_a_session_of_its_own_is_waited_for_like_any_other`, `nor_while_one_with_a_session_of_its_own_has`, `a_helper_that_is_paused_as_the_rank_exits_finishes_its_file`
+and `a_watchdog_is_left_asleep`. `a_helper_that_does_not_end_is_neither_waited_for_nor_killed` ran the very loop that must be waited for, so it now starts a server that listens.
+
+**Still open:**
+
+- A server that has work left after 10 s of idleness (`a_job_does_not_succeed_while_a_server_has_yet_to_finish_its_file`). That test and the one of a server that must not be waited for run the same program, so no rule can pass both.
+  A file that is open for writing would not tell them apart: servers keep logs and locks open, and this one has closed its file.
+- A paused helper where the first process is not watched (`so_does_a_paused_helper_with_protection_off`). The kernel sends its signal before the daemon hears of the exit. It would send none if each rank had a session of its own,
+  or if the daemon adopted orphans. Neither was built: the first changes how ranks are scheduled and signalled, and the second has the daemon reap processes that it does not know.

@@ -65,15 +65,41 @@ fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
     }
 }
 
+/// The rank has run this command and exited, and the job has ended.
+fn leaving(options: &str, command: &str) -> Job {
+    let mut job = Job::init(options, &program("command"));
+    std::fs::write(job.path("command"), command).unwrap();
+    job.start_nodes(1).attach().wait_for_file("ready");
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    job
+}
+
+/// It finishes `packed` once there is a file called `more`. The rank goes on when it listens.
+const SERVER: &str = r#"setsid python3 -c '
+import os, socket, time
+open("packed", "w").write("first\n")
+server = socket.socket(socket.AF_UNIX); server.bind("socket"); server.listen()
+while os.path.exists("packed") and not os.path.exists("more"): time.sleep(1)
+open("packed", "a").write("second\n")' & until [ -e socket ]; do sleep 0.1; done"#;
+
 #[test]
 fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
-    // It has a session of its own, as a server has.
-    let mut job = packing_with("setsid sh", "-n 1 --wait-for-machines 1h", ">/dev/null 2>&1");
-    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let mut job = leaving("-n 1 --wait-for-machines 1h", SERVER);
     job.tell("more");
     let outcome = job.finish();
     assert!(outcome.stderr.contains("is no longer waited for"), "{}", outcome.stderr);
     assert_eq!(outcome.read("packed"), "first\nsecond\n");
+}
+
+/// A known issue. Nothing tells it from a server that never ends.
+#[test]
+#[should_panic(expected = "the file is not whole")]
+fn a_job_does_not_succeed_while_a_server_has_yet_to_finish_its_file() {
+    let mut job = leaving("-n 1", SERVER);
+    let packed = std::fs::read_to_string(job.path("packed")).unwrap();
+    job.tell("more");
+    job.finish();
+    assert!(packed == "first\nsecond\n", "the file is not whole");
 }
 
 #[test]
@@ -97,7 +123,10 @@ fn nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code() {
         job.start_nodes(1).attach().wait_for_file("ready");
         job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
         let pid = std::fs::read_to_string(job.path("pid")).unwrap();
-        assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+        // The `sleep` has been ended for the sake of the filter.
+        if code != 0 {
+            assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
+        }
         job.finish_with(code);
     }
 }
@@ -119,19 +148,43 @@ fn but_a_filter_that_is_held_up_or_has_more_to_come_does() {
     }
 }
 
-/// A known issue. An idle `tail` is taken to have no work, though it may be keeping the end of its input.
 #[test]
-#[should_panic(expected = "the job has succeeded with an empty file")]
-fn so_does_a_tail_that_has_yet_to_write() {
-    let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
-    let command = "sh -c 'echo $$ >pid; echo result; exec sleep 3600' | tail -n 1 >log &";
-    std::fs::write(job.path("command"), command).unwrap();
-    job.start_nodes(1).attach().wait_for_file("ready");
-    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
-    let [pid, log] = ["pid", "log"].map(|name| std::fs::read_to_string(job.path(name)).unwrap());
-    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
-    job.finish();
-    assert!(log == "result\n", "the job has succeeded with an empty file");
+fn a_tail_that_has_yet_to_write_is_given_the_end_of_its_input() {
+    for filter in ["tail -n 1 >log", "tail -n 1 | tee log"] {
+        let command = format!("sh -c 'echo result; exec sleep 3600' | {filter} &");
+        let job = leaving("-n 1 --wait-for-machines 5s", &command);
+        let log = std::fs::read_to_string(job.path("log")).unwrap();
+        job.finish();
+        assert!(log == "result\n", "the job has succeeded with an empty file");
+    }
+}
+
+/// The end of its `sleep` would set it off.
+#[test]
+fn a_watchdog_is_left_asleep() {
+    let command = "(sh -c 'echo $$ >pid; exec sleep 3600'; touch fired) &";
+    let job = leaving("-n 1 --wait-for-machines 5s", command);
+    let (pid, has_fired) = (std::fs::read_to_string(job.path("pid")).unwrap(), job.path("fired").exists());
+    assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL) && !has_fired);
+    job.finish_with(1);
+}
+
+fn assert_paused_helper_finishes(options: &str) {
+    let paused = "until grep -q stopped /proc/$!/status; do sleep 0.1; done";
+    let job = leaving(options, &format!("sh -c 'kill -STOP $$; echo result >log' & {paused}"));
+    assert!(job.finish().file("log").exists(), "the job has succeeded without the file");
+}
+
+#[test]
+fn a_helper_that_is_paused_as_the_rank_exits_finishes_its_file() {
+    assert_paused_helper_finishes(ONE);
+}
+
+/// A known issue. Nothing runs between the rank's exit and the kernel's `SIGHUP`.
+#[test]
+#[should_panic(expected = "the job has succeeded without the file")]
+fn so_does_a_paused_helper_with_protection_off() {
+    assert_paused_helper_finishes("-n 1 --protection off");
 }
 
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
@@ -159,16 +212,20 @@ fn nor_while_cat_has() {
     job.finish_with(1);
 }
 
-/// A known issue. Nothing tells it from a server, which never ends.
 #[test]
-#[should_panic(expected = "the file is not whole")]
 fn nor_while_one_with_a_session_of_its_own_has() {
-    let mut job = packing_with("setsid sh", "-n 1", ">/dev/null 2>&1");
+    let mut job = packing_with("setsid sh", "-n 1 --wait-for-machines 5s", ">/dev/null 2>&1");
     job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
-    let packed = std::fs::read_to_string(job.path("packed")).unwrap();
     job.tell("more");
+    assert_eq!(job.finish_with(1).read("packed"), "first\nsecond\n");
+}
+
+/// It is idle for longer than a server is given.
+#[test]
+fn one_with_a_session_of_its_own_is_waited_for_like_any_other() {
+    let job = leaving("-n 1", "setsid sh -c 'sleep 16; echo result >log' >/dev/null 2>&1 &");
+    assert!(job.path("log").exists(), "the job has ended without the file");
     job.finish();
-    assert!(packed == "first\nsecond\n", "the file is not whole");
 }
 
 #[test]

@@ -2,14 +2,16 @@
 //!
 //! The exit is reported only once those have ended, so that the job's output and files are whole. MPICH waits too, even
 //! for a process whose output goes elsewhere. But the wait has an end, and a process that is idle then may be a monitor, or
-//! may be waiting for a queue or a tape. Nothing tells which, so the job does not end with 0.
+//! may be waiting for a queue or a tape. Nothing tells which, so the job ends with 0 only if all that is left is
+//! known to have no work. A filter shows what it still has only at the end of its input, so it is given that first.
 
 use crate::blocking::{self, Blocking};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FlockOperation;
-use std::collections::HashSet;
+use rustix::process::{Pid, PidfdFlags, Signal};
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -18,12 +20,10 @@ use std::time::{Duration, Instant};
 /// How long any such process is given, even after a rank that has failed.
 const GRACE: Duration = Duration::from_secs(2);
 /// The least time for which they must all have been idle before they are taken for helpers that never end.
-/// It is all that is given to those with a session of their own, which are servers such as `ssh-agent`.
+/// It is all that is given to servers such as `ssh-agent`.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 /// How long they are waited for if they stay busy, unless they may be idle for longer than that.
 const LONGEST_WAIT: Duration = Duration::from_secs(6 * 3600);
-/// These do no work of their own, unless `cat` is copying into a file.
-const PASSIVE: [&str; 3] = ["sleep", "tail", "cat"];
 const NAP: Duration = Duration::from_millis(10);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Less than this in each second is idle: a twentieth of a core, in the kernel's ticks, or so many bytes.
@@ -76,14 +76,13 @@ impl Traces<&File> {
         reports: &Sender<Report>,
         blocking: &Blocking,
     ) -> Report {
-        let (mut nap, mut since, exited) = (GRACE, None, Instant::now());
+        let (mut nap, mut since, exited, mut has_closed) = (GRACE, None, Instant::now(), false);
         while !self.are_gone_within(std::mem::replace(&mut nap, LOOK_EVERY), blocking) {
             let found = self.find(blocking);
-            // The relay of a child's output is a `cat`, which would tell the user nothing.
-            let order = |it: &&Leftover| PASSIVE.iter().position(|&name| name == it.name);
-            let name = found.iter().min_by_key(order).map_or("?", |it| &it.name).to_owned();
-            let are_servers = !found.is_empty() && found.iter().all(|it| it.has_own_session);
-            let patience = if are_servers { LEAST_PATIENCE } else { patience };
+            let name = found.iter().min_by_key(|it| it.kind).map_or("?", |it| &it.name).to_owned();
+            let has = |kind| found.iter().any(|it| it.kind == kind);
+            let are_servers = has(Kind::Server) && !has(Kind::Worker) && !has(Kind::Waiter);
+            let patience = if are_servers || has_closed { LEAST_PATIENCE } else { patience };
             let work = found.iter().fold((0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1));
             let (began, before): (Instant, (u64, u64)) = *since.get_or_insert((Instant::now(), work));
             let seconds = patience.as_secs();
@@ -94,9 +93,14 @@ impl Traces<&File> {
                     .pipes
                     .iter()
                     .any(|pipe| rustix::io::ioctl_fionread(pipe).is_ok_and(|len| len >= 4096));
-            if exited.elapsed() > longest || !is_busy && began.elapsed() > patience {
-                let may_have_work = is_busy || found.iter().any(|it| !it.has_own_session && !it.is_passive);
-                return if may_have_work { Report::Unfinished(name) } else { Report::Left(name) };
+            let is_late = exited.elapsed() > longest;
+            if is_late || !is_busy && began.elapsed() > patience {
+                if !is_busy && !has(Kind::Worker) {
+                    return Report::Left(name);
+                } else if is_late || has_closed || !end_waiters(&found) {
+                    return Report::Unfinished(name);
+                }
+                (has_closed, since) = (true, None);
             } else if is_busy {
                 since = None;
             }
@@ -120,79 +124,108 @@ impl Traces<&File> {
     }
 
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
-    fn find(&self, _: &Blocking) -> Vec<Leftover> {
+    fn find(&self, blocking: &Blocking) -> Vec<Leftover> {
         let inode = |file: &File| file.metadata().map_or(0, |status| status.ino());
         let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
         let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-        let number = |path: &Path| path.file_name()?.to_str()?.parse::<i32>().ok();
-        // `getsid` cannot give the session of a kernel thread, which is zero.
-        let session = |process: &Path| {
-            let stat = fs::read_to_string(process.join("stat")).ok()?;
-            stat.rsplit(')').next()?.split_whitespace().nth(3)?.parse::<u32>().ok()
-        };
-        let ours = session("/proc/self".as_ref());
-        // The pipes into which something may yet be written, by any process of this machine.
-        let mut live_pipes = HashSet::new();
+        // `getsid` cannot give a session that is zero.
+        let own = read("/proc/self/stat".as_ref(), blocking);
+        let own_session = own.rsplit(')').next().and_then(|it| it.split_whitespace().nth(3)?.parse().ok());
         let examine = |process: PathBuf| {
-            number(&process).filter(|&pid| pid as u32 != std::process::id())?;
-            let (mut is_ours, mut held) = (false, Vec::new());
-            for descriptor in list(&process.join("fd")) {
-                let Ok(target) = fs::read_link(&descriptor) else { continue };
-                is_ours |= pipes.contains(&target)
+            let pid = process.file_name()?.to_str()?.parse().ok().filter(|&pid| pid != std::process::id())?;
+            let held = Vec::from_iter(
+                list(&process.join("fd")).filter_map(|link| Some((fs::read_link(&link).ok()?, link))),
+            );
+            held.iter().find(|(target, link)| {
+                pipes.contains(target)
                     || target.to_string_lossy().starts_with("/memfd:regrow-board")
-                        && fs::metadata(&descriptor).is_ok_and(|it| it.ino() == inode(self.board));
-                held.extend(Some(target).filter(|it| it.to_string_lossy().starts_with("pipe:")));
-            }
-            let read = |name| fs::read_to_string(process.join(name)).unwrap_or_default();
+                        && fs::metadata(link).is_ok_and(|it| it.ino() == inode(self.board))
+            })?;
+            // What is read below is of this process, or else a signal through this reaches nobody.
+            let pidfd = rustix::process::pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
+            let read = |name| read(&process.join(name), blocking);
+            let (name, stat, command) = (read("comm").trim().to_owned(), read("stat"), read("cmdline"));
+            let stat = stat.rsplit(')').next().unwrap_or("").trim_start();
             let sum = |text: &str, skipped, count| -> u64 {
-                text.split_whitespace()
-                    .skip(skipped)
-                    .take(count)
-                    .filter_map(|it| it.parse::<u64>().ok())
-                    .sum()
+                let numbers = text.split_whitespace().skip(skipped).take(count);
+                numbers.filter_map(|it| it.parse::<u64>().ok()).sum()
             };
-            let is_passive =
-                |name: &str| PASSIVE.contains(&name) && !(name == "cat" && process.join("fd/1").is_file());
-            let name = read("comm").trim().to_owned();
-            let has_own_session = session(&process) != ours;
-            // One that is held up anywhere else may still have something to write.
-            let is_waiting_tee =
-                name == "tee" && is_ours && !has_own_session && read("wchan").contains("pipe_read");
-            let awaited = is_waiting_tee.then(|| fs::read_link(process.join("fd/0")).ok()).flatten();
-            let awaited = awaited.filter(|input| held.contains(input));
-            if awaited.is_none() && name != "sleep" && name != "tail" {
-                live_pipes.extend(held);
-            }
-            is_ours.then(|| Leftover {
-                is_passive: is_passive(&name),
-                awaited,
-                name,
-                has_own_session,
-                work: (sum(read("stat").rsplit(')').next().unwrap_or(""), 11, 4), sum(&read("io"), 0, 4)),
-            })
+            let has_own_session = Some(sum(stat, 3, 1)) != own_session;
+            let kind = match &*name {
+                _ if stat.starts_with(['T', 't']) => Kind::Worker,
+                "sleep" => Kind::Waiter,
+                "tail" if follows(&command) && !read("wchan").contains("pipe") => Kind::Waiter,
+                "cat" if command == "/bin/cat\0" && held.len() == 2 => Kind::Relay,
+                _ if has_own_session && listens(&process, &held, blocking) => Kind::Server,
+                _ => Kind::Worker,
+            };
+            let work = (sum(stat, 11, 4), sum(&read("io"), 0, 4));
+            Some(Leftover { name, kind, pid, parent: sum(stat, 1, 1) as u32, pidfd, work })
         };
-        let mut found: Vec<Leftover> = list("/proc".as_ref()).filter_map(examine).collect();
-        for it in &mut found {
-            it.is_passive |= it.awaited.as_ref().is_some_and(|pipe| !live_pipes.contains(pipe));
-        }
-        found
+        list("/proc".as_ref()).filter_map(examine).collect()
     }
+}
+
+/// In the order in which they are worth naming.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    /// It may have work left, as anything may that is not known to have none.
+    Worker,
+    /// It has a session of its own, and listens on a socket.
+    Server,
+    /// `sleep`, or a `tail` that follows a file.
+    Waiter,
+    /// Regrow's own, which passes on what the others print.
+    Relay,
 }
 
 struct Leftover {
     name: String,
-    has_own_session: bool,
-    is_passive: bool,
-    /// The pipe on which it waits, if it is a `tee` that has written all that it was given.
-    awaited: Option<PathBuf>,
+    kind: Kind,
+    pid: u32,
+    parent: u32,
+    pidfd: Option<OwnedFd>,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
+}
+
+/// They may be all that keeps the input of a filter open. Says whether there were any.
+fn end_waiters(found: &[Leftover]) -> bool {
+    // A parent would take the end for its cue, as a watchdog does.
+    let is_orphan = |it: &Leftover| found.iter().all(|other| other.pid != it.parent);
+    let waiters = found.iter().filter(|it| it.kind == Kind::Waiter && is_orphan(it));
+    let pidfds = waiters.filter_map(|it| it.pidfd.as_ref());
+    pidfds.filter(|pidfd| rustix::process::pidfd_send_signal(pidfd, Signal::KILL).is_ok()).count() > 0
+}
+
+/// Empty if the process has gone.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn read(path: &Path, _: &Blocking) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+}
+
+/// Whether this command line of `tail` makes it write at once, and never end.
+fn follows(command: &str) -> bool {
+    let mut options = command.split('\0').filter_map(|word| word.strip_prefix('-'));
+    options.any(|it| it.starts_with("-follow") || !it.starts_with('-') && it.contains(['f', 'F']))
+}
+
+/// Whether any of the descriptors that the process has `held` is a socket that waits for connections.
+fn listens(process: &Path, held: &[(PathBuf, PathBuf)], blocking: &Blocking) -> bool {
+    // Each table has the socket's state in its fourth column, and its inode in this one.
+    let tables = [("net/unix", "00010000", 6), ("net/tcp", "0A", 9), ("net/tcp6", "0A", 9)];
+    tables.into_iter().any(|(table, listening, column)| {
+        read(&process.join(table), blocking).lines().any(|line| {
+            let field = |at| line.split_whitespace().nth(at).unwrap_or("");
+            field(3) == listening
+                && held.iter().any(|(target, _)| *target == Path::new(&format!("socket:[{}]", field(column))))
+        })
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::os::fd::OwnedFd;
 
     #[test]
     #[expect(clippy::disallowed_methods, reason = "a test may wait")]

@@ -242,6 +242,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             pipes::note_opened(fd);
         }
     }
+    if call.number == SYS_exit_group {
+        crate::signals::wake_group();
+    }
     result.map_or(Routed::Unwatched, Routed::Answered)
 }
 
