@@ -230,3 +230,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A stranger with a failed rank's id was killed](bug-strangers-were-signalled.md) | restored scripts and orphans kept old ids |
 | [A child of `fork` could hang](bug-fork-beside-threads.md) | another thread had the lock of the heap when it was copied |
 | [Regrow's own frame hid a timer's place](bug-own-frame-hides-the-caller.md) | the compiler inlined a reading into the function that looks at the stack |
+| [A trap for `SIGUSR1` finished an unfinished job](bug-trap-for-a-notice.md) | it killed the program, and the script's 0 counted |

@@ -465,6 +465,15 @@ fn a_trap_that_asks_the_program_to_end_still_runs() {
 }
 
 #[test]
+fn a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program() {
+    for signal in [Signal::USR1, Signal::USR2] {
+        let job = signalled_within("warned", signal);
+        assert_eq!(job.assert_halts(&["its script another signal", "its code was 0"]).read("log"), "done\n");
+    }
+    signalled_within("warned-failing", Signal::USR1).finish_with(99);
+}
+
+#[test]
 fn a_trap_for_sigterm_that_asks_the_program_to_end_runs() {
     let mut job = signalled_within("terminated", Signal::TERM);
     let status = job.wait_to_see("its effect", |it| it.state == "halted" || it.ranks[0].incarnation > 0);

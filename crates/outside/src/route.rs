@@ -207,7 +207,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             undoing::others::route(call)
         }
         Kind::Memory | Kind::Sleep | Kind::Termination => None,
-        Kind::Signal if script::is_watched() && crate::signals::ENDING.contains(&call.int(0)) => {
+        Kind::Signal if script::is_watched() && crate::signals::is_wrapped_in_script(call.int(0)) => {
             crate::signals::set_action(call)
         }
         Kind::Signal if !threads::is_rank() => crate::signals::set_bare_action(call),

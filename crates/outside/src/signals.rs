@@ -23,6 +23,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::thread::Timespec;
 use std::ffi::CStr;
 use std::io::Write;
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 /// These say that the rank has crashed, whoever sends them. The last two are the C library's.
@@ -30,7 +31,9 @@ const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, 
 /// Fortran's handlers of these only print a backtrace, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// These end a daemon too.
-pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+/// Batch systems give notice of a limit with these, and a script's trap may then end the program before it is done.
+const NOTICES: [i32; 5] = [SIGUSR1, SIGUSR2, SIGALRM, SIGURG, SIGXCPU];
 /// These ask nothing of the program. They come with a pause of its machine, with a shutdown, or from a terminal.
 const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
 /// A mark needs more room than a program may have given its alternate stack.
@@ -82,6 +85,11 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     match sender {
         Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
             admit_termination(sender)
+        }
+        Some((pid, _)) if NOTICES.contains(&signal) && script::is_watched() && !threads::is_rank() => {
+            if let Some(board) = Board::inherited().filter(|board| !is_of_job(board, pid)) {
+                board.note_script_signalled();
+            }
         }
         _ if !DUMPING.contains(&signal) => mark(signal, sender),
         _ => {}
@@ -168,9 +176,8 @@ fn admit_termination((pid, user): Sender) {
     let Some(board) = Board::inherited().filter(|_| threads::is_rank() || script::is_watched()) else {
         return;
     };
-    let group_of = |pid: pid_t| execute(SYS_getpgid, [pid as usize, 0, 0, 0]);
-    // A script may end a helper of its own, and give it little time. A sender in another namespace has no id.
-    if pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0)) {
+    // A script may end a helper of its own, and give it little time.
+    if is_of_job(&board, pid) {
         return;
     }
     IS_TERMINATING.store(true, SeqCst);
@@ -185,6 +192,12 @@ fn admit_termination((pid, user): Sender) {
             board.note_terminated();
         }
     });
+}
+
+/// Whether the sender of a signal is known to belong to the job. One in another namespace has no id.
+fn is_of_job(board: &Board<BorrowedFd>, pid: pid_t) -> bool {
+    let group_of = |pid: pid_t| execute(SYS_getpgid, [pid as usize, 0, 0, 0]);
+    pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0))
 }
 
 fn execute(number: c_long, [a, b, c, d]: [usize; 4]) -> Returned {
@@ -304,7 +317,11 @@ fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {
     HANDLERS.get(signal as usize).filter(|_| !UNWRAPPED.contains(&signal))
 }
 
-/// `rt_sigaction`, in the rank, and for [`ENDING`] in its script.
+pub fn is_wrapped_in_script(signal: i32) -> bool {
+    ENDING.contains(&signal) || NOTICES.contains(&signal)
+}
+
+/// `rt_sigaction`, in the rank, and for a signal that [`is_wrapped_in_script`].
 pub fn set_action(call: Syscall) -> Option<Returned> {
     exchange_action(call, true)
 }

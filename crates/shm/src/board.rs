@@ -53,6 +53,7 @@ const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
 const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
 const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
+const IS_SCRIPT_SIGNALLED: u64 = FIRST_PROCESS_START - 4;
 const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
 const FORMER_IDS: u64 = KEY_DIGEST - 4 * MOST_FORMER_IDS;
 const MOST_FORMER_IDS: u64 = 16;
@@ -341,6 +342,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_terminated(&self) {
         self.set_word(IS_TERMINATED, 1);
+    }
+
+    /// Whether the script has handled a signal from outside the job, such as a batch system's notice of a time limit.
+    pub fn is_script_signalled(&self) -> bool {
+        self.word(IS_SCRIPT_SIGNALLED) != 0
+    }
+
+    pub fn note_script_signalled(&self) {
+        self.set_word(IS_SCRIPT_SIGNALLED, 1);
     }
 
     /// The family of the command that could still be run again, or zero.

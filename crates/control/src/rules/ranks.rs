@@ -216,8 +216,8 @@ impl Ledger {
     fn end_by_program(&mut self, code: i32, report: String) {
         match self.notes.iter().find(|(_, notes)| notes.is_terminated && code == 0) {
             Some((rank, _)) => self.halt(format!(
-                "rank {rank} had been sent SIGTERM from outside the job, so the program may have ended before it was done, \
-                 though its code was 0.\nSee from its output how far it got."
+                "rank {rank} had been sent SIGTERM from outside the job, or its script another signal, so the program may have \
+                 ended before it was done, though its code was 0.\nSee from its output how far it got."
             )),
             None => self.end(code, report),
         }

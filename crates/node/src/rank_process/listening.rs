@@ -54,6 +54,13 @@ impl RankProcess {
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        // A trap may have ended the program, and the script's code then says nothing of that.
+        if matches!(death, Some(Death::Exited(_)))
+            && self.board.is_script_signalled()
+            && !self.board.has_finalized()
+        {
+            self.board.note_terminated();
+        }
         if (is_look_due || death.is_some()) && !self.is_terminated && self.board.is_terminated() {
             self.is_terminated = true;
             news.proposals.push(Proposal::Terminated { incarnation_id: self.incarnation_id });

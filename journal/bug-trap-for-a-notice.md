@@ -1,0 +1,22 @@
+# A trap for SIGUSR1 finished an unfinished job
+
+## How it showed
+
+Batch systems send `SIGUSR1` or `SIGUSR2` before a time limit. With `trap 'kill $!' USR1; ./model & wait; wait; echo done`, the program died and the job exited with 0, as under MPICH.
+
+## Cause
+
+A rank that [its own script ends](bug-script-ends-its-rank.md) has not failed, and the job gets the script's code. Only `SIGTERM` and its like were known to come from outside.
+
+## Fix
+
+A script's handlers of `USR1`, `USR2`, `ALRM`, `URG` and `XCPU` are wrapped too, and note on the board a signal from outside the job. If that script exits and its program has not called `MPI_Finalize`, the job halts in place of exiting with 0.
+Any other code stays, since batch scripts act on it. So does the 0 of a program that was asked to end, and did so in order.
+
+## Cost
+
+One more word on the board. A program that never calls `MPI_Finalize` halts at its end if its script has handled such a signal. The time was not measured.
+
+## Test
+
+`loose_ends::a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program`.
