@@ -231,3 +231,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A child of `fork` could hang](bug-fork-beside-threads.md) | another thread had the lock of the heap when it was copied |
 | [Regrow's own frame hid a timer's place](bug-own-frame-hides-the-caller.md) | the compiler inlined a reading into the function that looks at the stack |
 | [A trap for `SIGUSR1` finished an unfinished job](bug-trap-for-a-notice.md) | it killed the program, and the script's 0 counted |
+| [An interrupt that bash had dropped halted the job](bug-dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
+| [A script that tested for its own log could not run again](bug-status-of-an-unfinished-log.md) | the status showed what the first run had written later |

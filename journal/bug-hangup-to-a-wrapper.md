@@ -16,12 +16,12 @@ In a script they [count as `SIGTERM`](bug-late-shutdown.md). In a rank, one from
 ## Cost
 
 A script takes them two seconds late. If a user has sent one to a wrapper that handles it, a job that would end with 0 halts, and the report speaks of `SIGTERM`.
-That includes bash with no trap, which handles `SIGINT` while it waits, and then drops it. Such a job used to end with 0, so this is a known issue. No repair was built: a handler does not show whether it
+That at first included bash with no trap, which handles `SIGINT` while it waits, and then drops it. That [has been mended](bug-dropped-interrupt.md). A trap does not show whether it
 will drop the signal or skip the script's last lines, and a needless halt is better than an unfinished job that ends with 0.
 
 ## Test
 
 `endings::nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm`, the test after it, and `unrecorded::the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own`.
 An independent review ran wrappers with traps, `nohup`, `timeout -s INT` and Ctrl-C on a terminal, and they ended as they did before the fix.
-It added `an_interrupt_that_a_wrapper_has_dropped_halts_nothing`, which is expected to fail.
+It added `an_interrupt_that_a_wrapper_has_dropped_halts_nothing`.
 A second review found that a trap for `SIGQUIT` still ended an unfinished job with 0, so that counts too (`loose_ends::so_is_a_sigquit`).

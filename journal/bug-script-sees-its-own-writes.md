@@ -34,4 +34,4 @@ In `scripts`: the two that begin with `a_script_that_runs_again_does_not_see_wha
 `a_script_that_runs_again_does_not_read_what_it_has_yet_to_write_through_the_same_descriptor`, `a_script_that_makes_a_hard_link_runs_again`,
 `a_script_that_makes_a_temporary_directory_runs_again`, `a_script_that_reads_a_file_between_two_writes_runs_again` and `a_script_that_empties_its_lock_file_runs_again`.
 An independent review ran 28 wrappers through one early failure, before and after this fix. The only new halts were those under "Cost".
-`a_script_that_tests_for_its_own_unfinished_log_runs_again` is expected to fail.
+The halt for a status [has been mended](bug-status-of-an-unfinished-log.md).

@@ -209,13 +209,45 @@ fn nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm() {
     }
 }
 
-/// A known issue. While bash waits for a command it has a handler of its own, which looks like a trap.
+/// While bash waits for a command it has a handler of its own, which looks like a trap.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn an_interrupt_that_a_wrapper_has_dropped_halts_nothing() {
     let (job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", "flag 0 0").through("untrapped.sh"));
     assert!(rank.parent().and_then(Process::find).unwrap().signal(Signal::INT));
     job.stop();
+}
+
+fn interrupted(how: u32) -> Job {
+    let program = Program::new("shutdown.c", &format!("flag {how} 0")).through("heeding.sh");
+    let (job, rank, _) = before_a_shutdown(&program);
+    assert!(rank.parent().and_then(Process::find).unwrap().signal(Signal::INT));
+    job
+}
+
+#[test]
+fn nor_does_it_if_the_wrapper_has_a_trap_for_its_exit() {
+    assert_eq!(interrupted(0).stop().read("log"), "done\n".repeat(5));
+}
+
+/// A known issue. Nothing shows whether a trap has made the script skip its last lines.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn nor_does_one_whose_trap_does_nothing() {
+    interrupted(4).stop();
+}
+
+#[test]
+fn an_interrupt_for_which_a_wrapper_skips_its_last_lines_still_halts_the_job() {
+    for how in [1, 2] {
+        let mut job = interrupted(how);
+        job.tell("stop");
+        job.assert_halts(&["rank 2 had been sent SIGTERM"]);
+    }
+}
+
+#[test]
+fn so_does_one_that_it_passes_on_under_job_control() {
+    interrupted(3).assert_halts(&["rank 2 had been sent SIGTERM"]);
 }
 
 #[test]

@@ -657,13 +657,36 @@ fn a_time_limit_around_the_program_outlives_a_failure() {
     assert!(has_limit, "the time limit has gone");
 }
 
-/// A known issue. The status of a file shows its length, whatever the script wants of it.
 #[test]
-#[should_panic(expected = "the script could not run again")]
 fn a_script_that_tests_for_its_own_unfinished_log_runs_again() {
     let mut job = wrapped("logging");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("notes"), "note\n");
+}
+
+#[test]
+fn it_is_told_the_length_and_the_time_that_the_log_had_then() {
+    let mut job = wrapped("measuring");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("seen"), "0 newer 4 4 8\n");
+}
+
+#[test]
+fn a_length_that_lacks_what_python_had_written_halts_the_job() {
+    for how in ["mixed", "mixed-quitting"] {
+        let mut job = wrapped(how);
+        job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+        job.assert_halts(&["had changed", "/notes the first time"]);
+    }
+}
+
+/// A known issue. The second run would have to make its changes to a copy, which every later look would have to find.
+#[test]
+#[should_panic(expected = "the script could not run again")]
+fn a_script_that_edits_its_input_in_place_runs_again() {
+    let mut job = wrapped("editing");
     job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/notes the first time"]);
+    job.assert_halts(&["had to run again", "input"]);
     panic!("the script could not run again");
 }
 

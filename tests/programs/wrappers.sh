@@ -38,6 +38,20 @@ lingering) "$@"; touch ended; await go; echo line >log ;;
 cleaning) trap 'touch cleaned; kill -KILL $!; for ((SECONDS = 0; SECONDS < 120; )); do :; done; exit 1' TERM; "$@" & wait ;;
 exec-timed) exec timeout 1h "$@" ;;
 logging) echo begun; exec 3>notes; [ -f notes ] && echo note >&3; echo waiting; await go; exec "$@" ;;
+measuring)
+    sleep 0.1; mkdir -p stamp; touch stamp; sleep 0.1
+    exec 3>notes
+    seen=$(stat -c %s notes); [ notes -nt stamp ] && seen+=' newer'
+    echo one >&3; seen+=" $(stat -c %s notes) $(find notes -printf %s)"
+    echo two >&3; seen+=" $(stat -c %s notes)"
+    echo waiting; await go; "$@"; echo "$seen" >seen
+    ;;
+mixed*)
+    exec 3>notes; echo one >&3; python3 -c 'print("two")' >&3
+    [ "$2 $(stat -c %s notes)" != "mixed-quitting 4" ] || exit 0
+    echo waiting; await go; exec "$@"
+    ;;
+editing) echo old >input; sed -i s/old/new/ input; echo waiting; await go; exec "$@" ;;
 timed) timeout 1h "$@"; exit $? ;;
 timed-shell) timeout 1h bash -c 'trap "touch cleaned" EXIT; "$@"' - "$@"; exit $? ;;
 timed-hard) exec timeout -s KILL 1h "$@" ;;

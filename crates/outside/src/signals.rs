@@ -10,7 +10,7 @@
 //! - The user's may be a request that the program understands. It gets that, but the job can no longer end as a success.
 //!
 //! `SIGHUP` and `SIGINT` end a daemon too, so their mark comes after the same wait. The system's are failures too. In a script
-//! they count as `SIGTERM`, since a trap often passes them on as that.
+//! they count as `SIGTERM`, since a trap often passes them on as that, except a `SIGINT` that bash drops.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -48,6 +48,8 @@ static HANDLERS: [(AtomicUsize, AtomicBool); 65] =
 static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
 /// The board's word of that name, for a checkpoint to hold.
 static IS_TERMINATED: AtomicBool = AtomicBool::new(false);
+/// The handler of `SIGINT` that the present one has displaced.
+pub static BEFORE_INTERRUPT: AtomicUsize = AtomicUsize::new(SIG_ERR);
 /// Whether this process has made a `signalfd`.
 static HAS_SIGNALFD: AtomicBool = AtomicBool::new(false);
 
@@ -84,7 +86,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
     match sender {
         Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
-            admit_termination(sender)
+            admit_termination(signal, sender)
         }
         Some((pid, _)) if NOTICES.contains(&signal) && script::is_watched() && !threads::is_rank() => {
             if let Some(board) = Board::inherited().filter(|board| !is_of_job(board, pid)) {
@@ -171,8 +173,8 @@ pub fn carry_termination() {
     }
 }
 
-/// Returns if the program may act on this `SIGTERM`.
-fn admit_termination((pid, user): Sender) {
+/// Returns if the program may act on this `SIGTERM`, or on what counts as one.
+fn admit_termination(signal: c_int, (pid, user): Sender) {
     let Some(board) = Board::inherited().filter(|_| threads::is_rank() || script::is_watched()) else {
         return;
     };
@@ -186,6 +188,9 @@ fn admit_termination((pid, user): Sender) {
         let _ = rustix::thread::nanosleep(&SHUTDOWN);
         if is_system((pid, user)) {
             script::end_incarnation(&board);
+        }
+        if signal == SIGINT && script::drops_interrupt() {
+            return;
         }
         // A wrapper may pass the signal on as its own, or skip its last lines. A helper beside a running rank can do neither.
         if threads::is_rank() || board.has_rank_left() || board.rank_process().is_none_or(is_descendant) {
@@ -254,7 +259,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
                 && Board::inherited().is_some_and(|board| !board.is_terminated())
                 && let Some(sender) = sender_of_pending()
             {
-                admit_termination(sender);
+                admit_termination(SIGTERM, sender);
             }
             return Some(result);
         }
@@ -266,7 +271,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
                 call.output(1, info);
             }
             if let Some(sender) = sender(&info).filter(|_| result == SIGTERM.into()) {
-                admit_termination(sender);
+                admit_termination(SIGTERM, sender);
             } else if result > 0 {
                 mark(result as c_int, sender(&info));
             }
@@ -278,7 +283,7 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
                 let info: signalfd_siginfo = call.with(1, call.args[1] + at).input(1)?;
                 let sender = is_sent(info.ssi_code).then_some((info.ssi_pid as pid_t, info.ssi_uid));
                 if let Some(sender) = sender.filter(|_| info.ssi_signo == SIGTERM as u32) {
-                    admit_termination(sender);
+                    admit_termination(SIGTERM, sender);
                 } else {
                     mark(info.ssi_signo as c_int, sender);
                 }
@@ -354,6 +359,9 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
         old.handler = before.0;
     }
     if result == 0 {
+        if call.int(0) == SIGINT && new.is_some() {
+            BEFORE_INTERRUPT.store(old.handler, SeqCst);
+        }
         call.output(2, old);
     }
     Some(result)

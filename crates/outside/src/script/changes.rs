@@ -2,7 +2,7 @@
 //!
 //! Much that scripts do changes nothing the second time: `mkdir -p`, `ln -s`, or copying an input again.
 
-use super::{board, halt, history, turn};
+use super::{board, halt, history, lengths, turn};
 use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
@@ -24,6 +24,7 @@ pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
             if named_file(call.int(0)).is_some_and(|status| status.st_size as usize != size) {
                 refuse("resize", &path_of(call.int(0)));
             }
+            lengths::give_up(call.int(0));
             // `cp` ends a sparse file so. A length that is set first says nothing of the bytes.
             if rustix::fs::tell(borrow(call.int(0).max(0))) == Ok(size as u64) {
                 history::note_filled(call.int(0));
@@ -155,6 +156,7 @@ fn check_write(call: Syscall) {
     if !len.is_ok_and(|len| held[..len] == bytes[..len] && (len == bytes.len() || may_go_on)) {
         refuse("write other bytes to", &path_of(fd));
     }
+    lengths::extend(fd, at, bytes.len() as u64);
     if at + bytes.len() as u64 >= status.st_size as u64 {
         history::note_filled(fd);
     }

@@ -6,15 +6,16 @@
 //! reaching `MPI_Init` with one.
 //!
 //! What a file holds is judged apart from that. A script that runs again only repeats what is there, so it may look at a
-//! file that it has written exactly when it has begun that anew, and has come to its end.
+//! file that it has written exactly when it has begun that anew, and has come to its end. Until then it may
+//! only ask for the status (`lengths`).
 
 use super::changes::{is_a_file, named_file};
-use super::{board, halt};
+use super::{board, halt, lengths};
 use crate::files::{Log, Name, Place, flags_of, parent, path_of, second_place, show};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use libc::*;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Stat, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -40,6 +41,8 @@ enum Step {
     Filled,
     /// In place of a path it has what `mktemp` was given.
     Seed,
+    /// The script has been told that the file is shorter than this, which is its real length.
+    Shortened(lengths::File, i64),
 }
 
 impl Step {
@@ -55,7 +58,7 @@ fn log_name() -> Vec<u8> {
     format!("script-{}", board().rank()).into()
 }
 
-fn in_job_directory<T>(action: impl Fn(&Log) -> rustix::io::Result<T>) -> T {
+pub fn in_job_directory<T>(action: impl Fn(&Log) -> rustix::io::Result<T>) -> T {
     patiently(|_| action(&Log::of_rank(&board())))
         .unwrap_or_else(|errno| halt(&format!("its script cannot use the job directory: {errno}")))
 }
@@ -181,9 +184,16 @@ impl History {
         let is_begun_anew = own.contains(&Step::Emptied) || self.is_made(path) && own.contains(&Step::Begun);
         let is_filled =
             own.iter().rfind(|step| matches!(step, Step::Emptied | Step::Filled)) == Some(&Step::Filled);
-        let is_whole =
-            |it: rustix::fs::Stat| it.st_mode & S_IFMT == S_IFREG && (is_filled || it.st_size == 0);
+        let is_whole = |it: Stat| it.st_mode & S_IFMT == S_IFREG && (is_filled || it.st_size == 0);
         is_begun_anew && rustix::fs::lstat(path).is_ok_and(is_whole)
+    }
+
+    /// The real status of a file that this incarnation has yet to finish again, and the one that it would have had.
+    fn unfinished(&self, fd: RawFd) -> Option<(Stat, Stat)> {
+        let (real, path) = (named_file(fd)?, path_of(fd));
+        self.0.iter().find(|entry| entry.1 == Step::Written && entry.2 == path)?;
+        let hollow = lengths::hollow((real.st_dev, real.st_ino))?;
+        (hollow.st_size < real.st_size).then_some((real, hollow))
     }
 
     /// Comes before a look at `name`, which leads to `target`.
@@ -241,6 +251,17 @@ impl History {
         earlier > own
     }
 
+    /// The script has had a wrong length unless it has since written all that was in the file. Some may have been Python's.
+    fn refuse_unfilled(&self) {
+        for (_, step, path) in self.0.iter().filter(|entry| entry.0 == board().incarnation()) {
+            if let &Step::Shortened(file, len) = step
+                && lengths::hollow(file).is_none_or(|it| it.st_size < len)
+            {
+                refuse(path);
+            }
+        }
+    }
+
     fn refuse_stale(&self, is_meant: impl Fn(&[u8]) -> bool) {
         if let Some((.., path)) = self.0.iter().find(|entry| is_meant(&entry.2) && self.is_stale(&entry.2)) {
             refuse(path);
@@ -295,7 +316,17 @@ pub fn has_emptied_before(call: Syscall, place: Place) -> bool {
 /// Call in `MPI_Init`.
 pub fn require_same_changes() {
     if regrow_shm::Board::inherited().is_some_and(|board| !board.has_checkpoint()) {
-        History::read().refuse_stale(|_| true);
+        let history = History::read();
+        history.refuse_stale(|_| true);
+        history.refuse_unfilled();
+    }
+}
+
+/// A wrong length may have made the script end without the program.
+pub fn before_end_of_process() {
+    let is_first = board().first_process().is_none_or(|first| first == crate::threads::real_pid() as u32);
+    if is_first && !board().has_checkpoint() {
+        History::read().refuse_unfilled();
     }
 }
 
@@ -362,7 +393,18 @@ pub fn follow(
         let target = open_target(place.directory, call.path(place.argument)).ok();
         let is_stat = matches!(call.number, SYS_stat | SYS_lstat | SYS_newfstatat | SYS_statx);
         let shows_contents = flags.is_some() || is_stat && !is_command(&["chmod", "chgrp", "ln"]);
-        history.refuse_look(&name, target.as_ref().map(AsRawFd::as_raw_fd), shows_contents);
+        let target = target.as_ref().map(AsRawFd::as_raw_fd);
+        let unfinished = target.filter(|_| is_stat && shows_contents).and_then(|fd| history.unfinished(fd));
+        history.refuse_look(&name, target, shows_contents && unfinished.is_none());
+        if let Some((real, hollow)) = unfinished {
+            let file = (real.st_dev, real.st_ino);
+            note(Step::Shortened(file, real.st_size), &Vec::from_iter(target.map(path_of)));
+            let result = answer(call).unwrap_or_else(|| call.execute());
+            if result == 0 {
+                lengths::show(call, file, &hollow);
+            }
+            return Some(result);
+        }
     }
     answer(call)
 }
@@ -440,6 +482,7 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
         }
         if flags & (O_TRUNC | O_EXCL) != 0 {
             note(Step::Emptied, &paths);
+            lengths::begin(result as RawFd);
         }
     }
     result

@@ -18,6 +18,7 @@ pub mod ids;
 mod input;
 mod keeping;
 mod last_lines;
+mod lengths;
 mod nameless;
 mod sharing;
 mod tee;
@@ -30,7 +31,7 @@ pub use history::require_same_changes;
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
-pub use waiting::die_with_parent;
+pub use waiting::{die_with_parent, drops_interrupt};
 
 use crate::Outside;
 use crate::files::Place;
@@ -88,6 +89,9 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_getrandom | SYS_clock_gettime => history::repeat_seed(call),
         _ => {
             waiting::forestall(call, place);
+            if call.number == SYS_exit_group {
+                history::before_end_of_process();
+            }
             if call.number == SYS_kill && call.int(1) != 0 {
                 last_lines::give_up();
                 waiting::note_signal(call);
@@ -117,6 +121,9 @@ pub fn note_exec() {
 
 /// Comes last as a process exits or calls `exec`.
 pub fn note_leaving() {
+    if is_watched() {
+        history::before_end_of_process();
+    }
     if board().rank_process() == Some(crate::threads::real_pid() as u32) {
         board().note_rank_left();
     }

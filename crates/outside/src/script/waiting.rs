@@ -12,7 +12,7 @@ use regrow_snapshot::{Captured, Options, Staging};
 use rustix::fs::MemfdFlags;
 use rustix::process::{Pid, Signal};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
@@ -31,6 +31,36 @@ static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
 static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// How long a machine that shuts down is given to send its signal to every process.
 const SHUTDOWN: Duration = Duration::from_secs(1);
+
+/// Whether this process is in a wait that [`is_untrapped_bash`].
+static IS_HEEDLESS: AtomicBool = AtomicBool::new(false);
+/// Whether it has had a `SIGINT` there.
+static HAS_DROPPED: AtomicBool = AtomicBool::new(false);
+
+/// Without job control, which would give `wait4` options, bash sets a handler of `SIGINT` for each wait. So the one before
+/// that shows whether there is a trap. The one that it has for the sake of `trap ... EXIT` blocks other signals, and no trap does.
+fn is_untrapped_bash(wait: Syscall) -> bool {
+    let (before, [for_exit, _, _, mask]) =
+        (crate::signals::BEFORE_INTERRUPT.load(Relaxed), action_of(SIGVTALRM));
+    wait.int(2) == 0
+        && (before == SIG_DFL || before == for_exit && mask != 0)
+        && family::link(crate::threads::real_pid() as u32, "exe").ends_with(b"/bash")
+}
+
+/// In the handler of a user's `SIGINT`: whether the script will go on as if there had been none.
+pub fn drops_interrupt() -> bool {
+    IS_HEEDLESS.load(Relaxed) && {
+        HAS_DROPPED.store(true, Relaxed);
+        true
+    }
+}
+
+/// Bash heeds it after all if its command dies of `SIGINT`, and in the builtin `wait`, where it sends itself another.
+fn heed_interrupt(signal: i32) {
+    if signal == SIGINT && HAS_DROPPED.load(Relaxed) {
+        board().note_terminated();
+    }
+}
 
 /// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
@@ -68,6 +98,7 @@ fn has_trap() -> bool {
 /// Comes before `kill`. A rank that its own script ends has not failed, and must not be restarted.
 pub fn note_signal(call: Syscall) {
     let (target, signal, own) = (call.int(0), call.int(1), crate::threads::real_pid());
+    heed_interrupt(signal);
     let is_ending = [SIGHUP, SIGINT, SIGQUIT, SIGABRT, SIGKILL, SIGALRM, SIGTERM].contains(&signal);
     let is_alive = |&rank: &u32| is_ending && !family::link(rank, "exe").is_empty();
     let Some(rank) = board().rank_process().filter(is_alive) else { return };
@@ -99,16 +130,22 @@ fn has_effect(call: Syscall, place: Option<Place>) -> bool {
 
 /// For the sake of `trap ... EXIT`, bash gives one handler to all the signals that would end it.
 fn handler_of(signal: i32) -> usize {
+    action_of(signal)[0]
+}
+
+/// The handler, the flags, the restorer and the mask.
+fn action_of(signal: i32) -> [usize; 4] {
     let mut action = [0usize; 4];
     let args = [signal as usize, 0, &raw mut action as usize, size_of::<u64>(), 0, 0];
     let call = Syscall { number: SYS_rt_sigaction, args };
     crate::signals::set_bare_action(call).unwrap_or_else(|| call.execute());
-    action[0]
+    action
 }
 
 pub fn wait(call: Syscall) -> Returned {
     let mut status = 0;
     let (call_for_us, mut nap) = (call.with(1, &raw mut status as usize), NAPS.0);
+    IS_HEEDLESS.store(is_untrapped_bash(call), Relaxed);
     let result = loop {
         let is_patient = call.int(2) & WNOHANG == 0;
         let has_joined = is_patient && leave_image();
@@ -123,8 +160,11 @@ pub fn wait(call: Syscall) -> Returned {
             result => break result,
         }
     };
+    IS_HEEDLESS.store(false, Relaxed);
     if result <= 0 {
         return result;
+    } else if WIFSIGNALED(status) {
+        heed_interrupt(WTERMSIG(status));
     }
     let is_rank = board().rank_process() == Some(result as u32);
     let takes_rank_along = || CHILD_ABOVE_RANK.load(Relaxed) == result as i32 && !board().has_rank_left();

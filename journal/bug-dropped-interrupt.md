@@ -1,0 +1,25 @@
+# An interrupt that bash had dropped halted the job
+
+## How it showed
+
+A user's `SIGINT` reached a bash wrapper that had no trap for it. The wrapper and the program went on to their ends, and the job then halted.
+
+## Cause
+
+Bash sets a handler of its own while it waits for a command, and [every handler counted as a trap](bug-hangup-to-a-wrapper.md).
+
+## Fix
+
+Regrow remembers which handler the present one has displaced. If bash is in a wait without job control, and that was the default or the one which it keeps for `trap ... EXIT`, there is no trap, and the signal does not count.
+It counts after all if a command then dies of `SIGINT`, or if bash sends one, as it does to itself in the builtin `wait`. The system's `SIGINT` is still a failure of the rank.
+
+**Still open.** A trap that does nothing halts the job at its end. From outside the shell it cannot be told from `trap 'exit 0' INT`, which skips the last lines, so no fix was tried.
+
+## Cost
+
+One `readlink` for each wait of such a script, which was not measured. A program under such a wrapper that gets the user's `SIGINT` too, and ends early with 0, now ends the job with 0, as it does with no wrapper.
+
+## Test
+
+`endings::an_interrupt_that_a_wrapper_has_dropped_halts_nothing` and the test after it failed without the fix. `an_interrupt_for_which_a_wrapper_skips_its_last_lines_still_halts_the_job` and the test after it
+guard the earlier fix. `nor_does_one_whose_trap_does_nothing` is expected to fail.
