@@ -233,3 +233,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A trap for `SIGUSR1` finished an unfinished job](bug-trap-for-a-notice.md) | it killed the program, and the script's 0 counted |
 | [An interrupt that bash had dropped halted the job](bug-dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
 | [A script that tested for its own log could not run again](bug-status-of-an-unfinished-log.md) | the status showed what the first run had written later |
+| [A failure long after a command that was not waited for halted the job](bug-command-not-waited-for.md) | the child's end had no receipt that replay could find |

@@ -18,7 +18,7 @@ their relays.
 ## Cost
 
 One system call for each child at each capture. What such a child has printed appears at the next checkpoint. A failure between the child's start and
-that checkpoint still halts the job.
+that checkpoint still halted the job, which [was narrowed later](bug-command-not-waited-for.md).
 
 ## Test
 

@@ -284,7 +284,26 @@ fn a_child_that_a_handler_has_reaped_is_in_the_way_of_no_later_restore() {
     assert_eq!([outcome.read("log"), outcome.stdout], ["once\n"; 2]);
 }
 
-/// A known issue. The handler that reaps the child interrupts Regrow, so no receipt says that the child has ended.
+#[test]
+fn a_rank_survives_failures_once_it_has_sent_or_received_after_commands_that_it_did_not_wait_for() {
+    for program in [Program::new("launch_often.f90", ""), Program::new("ignored_children.c", "ignore")] {
+        let mut job = Job::run("-n 2 --machines 5 --spares 1 --checkpoint-every 1h", &program);
+        job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+        job.kill_machines(&["m0"]);
+        let outcome = job.stop().with_whole_output();
+        assert_eq!([outcome.read("log"), outcome.stdout], ["once\n".repeat(3), "before\nonce\n".repeat(3)]);
+    }
+}
+
+/// Replay would not run the handler.
+#[test]
+fn it_does_not_if_a_handler_of_its_own_has_reaped_one() {
+    let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("ignored_children.c", "handle"));
+    job.wait_for_file("ready").kill_rank(0).tell("stop");
+    job.assert_halts(&["rank 0"]);
+}
+
+/// A known issue. The rank has been in one call ever since, where replay could find no point for the child's end.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]
 fn a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for() {

@@ -126,6 +126,12 @@ impl Outside {
         self.files.needs_attention()
     }
 
+    /// Whether [`Session::look_for_vanished_children`] has anything to do.
+    #[inline]
+    pub fn may_lose_children(&self) -> bool {
+        children::may_vanish()
+    }
+
     /// Whether [`Session::check_mappings`] has anything to do.
     #[inline]
     pub fn has_mappings(&self) -> bool {

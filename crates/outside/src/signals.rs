@@ -100,6 +100,9 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         with_room(children::before_handler);
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
+    if signal == SIGCHLD && children::reap_in_place_of(handler) {
+        return;
+    }
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     unsafe { std::mem::transmute::<usize, Handler>(handler)(signal, info, context) }
     if DUMPING.contains(&signal) && !is_about_to_die_of(signal) {
@@ -342,6 +345,9 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
     let (own, before) = (wrapper as Handler as usize, (handler.load(SeqCst), has_added_info.load(SeqCst)));
     let (mut new, mut old) = (call.input::<Action>(1), Action::default());
     if let Some(new) = new.as_mut().filter(|new| wraps && new.handler != own) {
+        if call.int(0) == SIGCHLD {
+            children::note_reaper(new.handler);
+        }
         let is_handler = ![SIG_DFL, SIG_IGN].contains(&new.handler);
         has_added_info.store(is_handler && new.flags & SA_SIGINFO as usize == 0, SeqCst);
         if is_handler {

@@ -443,6 +443,10 @@ impl Runtime {
 
     #[inline]
     fn prepare_to_communicate(&mut self) {
+        if self.outside.may_lose_children() {
+            self.session(|session| session.look_for_vanished_children());
+            self.check_mappings(false);
+        }
         self.attend_to_files();
         self.progress += 1;
         if let Some(daemon) = self.link.daemon() {

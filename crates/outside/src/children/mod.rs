@@ -19,7 +19,7 @@ mod words;
 
 pub use inherited::use_shared_offset;
 pub use printing::print_before_abort;
-pub use waiting::wait;
+pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
 use crate::files::Lent;

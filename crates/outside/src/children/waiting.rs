@@ -7,10 +7,11 @@ use crate::syscall::{Returned, Syscall, failure};
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use libc::*;
+use regrow_protocol::rank::Recalled;
 use rustix::io::Errno;
 use rustix::process::{Pid, WaitId, WaitIdOptions};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 const INFO: usize = size_of::<siginfo_t>();
 const USAGE: usize = size_of::<rusage>();
@@ -20,6 +21,55 @@ const PID: usize = 16;
 
 /// How many waits are under way. One may have reaped a child, and be about to record that.
 static WAITS: AtomicUsize = AtomicUsize::new(0);
+
+/// Who reaps the children that the program does not wait for.
+static REAPER: AtomicU8 = AtomicU8::new(NOBODY);
+const NOBODY: u8 = 0;
+/// The kernel or libgfortran. Neither leaves a trace in the program, so replay can do without them.
+const SILENT: u8 = 1;
+/// The program has had a handler of its own, which replay would not run.
+const PROGRAM: u8 = 2;
+/// The handler that libgfortran sets for `execute_command_line` with `wait=.false.`. It only reaps.
+static FORTRANS: AtomicUsize = AtomicUsize::new(0);
+
+/// The program has set this action for `SIGCHLD`.
+pub fn note_reaper(handler: usize) {
+    if handler == SIG_DFL {
+        return;
+    } else if handler != SIG_IGN && is_in_fortran(handler) {
+        FORTRANS.store(handler, SeqCst);
+    }
+    let is_silent = [SIG_IGN, FORTRANS.load(SeqCst)].contains(&handler);
+    REAPER.fetch_max(if is_silent { SILENT } else { PROGRAM }, SeqCst);
+}
+
+fn is_in_fortran(address: usize) -> bool {
+    // SAFETY: zeroes are a valid value, and `dladdr` gives the name of a loaded object as a string.
+    unsafe {
+        let mut info: Dl_info = std::mem::zeroed();
+        dladdr(address as *const c_void, &mut info) != 0
+            && !info.dli_fname.is_null()
+            && std::ffi::CStr::from_ptr(info.dli_fname)
+                .to_bytes()
+                .rsplit(|&byte| byte == b'/')
+                .next()
+                .is_some_and(|name| name.starts_with(b"libgfortran"))
+    }
+}
+
+/// Does the work of that handler, if it is libgfortran's. Its own waits would make receipts where replay has no signal.
+pub fn reap_in_place_of(handler: usize) -> bool {
+    let is_fortrans = handler == FORTRANS.load(SeqCst);
+    let args = [-1isize as usize, 0, WNOHANG as usize, 0, 0, 0];
+    while is_fortrans && (Syscall { number: SYS_wait4, args }).execute() > 0 {}
+    is_fortrans
+}
+
+/// Whether a child may go with no receipt and no trace. The answer is the same in replay.
+#[inline]
+pub fn may_vanish() -> bool {
+    UNREAPED.load(Relaxed) != 0 && REAPER.load(Relaxed) == SILENT
+}
 
 pub fn wait(call: Syscall) -> Option<Returned> {
     if UNREAPED.load(Relaxed) == 0 || call.number == SYS_rt_sigsuspend {
@@ -38,6 +88,40 @@ impl Session<'_> {
     /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts in any
     /// case, since it never learns that such a child has ended.
     pub fn bury_vanished_children(&mut self) -> bool {
+        let vanished = self.vanished_children();
+        self.bury_all(vanished)
+    }
+
+    /// The same at a point that replay finds again: call before each send and each receive.
+    pub fn look_for_vanished_children(&mut self) {
+        let question = Question::about(SYS_waitid, usize::MAX);
+        let vanished = match self.recorder.recall() {
+            Recalled::Missed => return,
+            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Live => {
+                let vanished = self.vanished_children();
+                // Nothing need wait for this miss. A successor that lacks it also lacks the child's end, and halts.
+                if vanished.is_empty() {
+                    return self.recorder.pass();
+                }
+                self.recorder.note(Some(question.encode(&vanished, &[])));
+                vanished
+            }
+        };
+        let _lifted = crate::lift_limits();
+        self.bury_all(vanished);
+    }
+
+    fn bury_all(&mut self, vanished: Vec<i32>) -> bool {
+        if vanished.is_empty() {
+            return false;
+        }
+        vanished.into_iter().for_each(|pid| self.bury_child(pid));
+        self.prepare_to_communicate();
+        true
+    }
+
+    fn vanished_children(&self) -> Vec<i32> {
         let has_vanished = |pid: i32| {
             let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
             let look = |pid| rustix::process::waitid(WaitId::Pid(pid), options);
@@ -45,12 +129,7 @@ impl Session<'_> {
         };
         let own = self.outside.children.unreaped.iter().filter(|(_, child)| child.printed.is_some());
         let vanished = Vec::from_iter(own.map(|(&pid, _)| pid).filter(|&pid| has_vanished(pid)));
-        if vanished.is_empty() || WAITS.load(SeqCst) != 0 {
-            return false;
-        }
-        vanished.into_iter().for_each(|pid| self.bury_child(pid));
-        self.prepare_to_communicate();
-        true
+        if WAITS.load(SeqCst) == 0 { vanished } else { Vec::new() }
     }
 }
 
