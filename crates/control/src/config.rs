@@ -8,13 +8,16 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-/// Everything but `id`, `machine`, `first_life` and `contacts` is the same on every machine of a job.
+/// Everything but `id`, `machine`, `first_life`, `shares_directory` and `contacts` is the same on every machine of a job.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: MachineId,
     pub machine: Machine,
     /// False if a daemon has run under this name in this job before. Only a first life may found the job.
     pub first_life: bool,
+    /// Whether most founders are known to have started from the same job directory as this machine. Otherwise what
+    /// tells a first life from a later one may be lost with a machine's disk.
+    pub shares_directory: bool,
     pub ranks: u32,
     pub k: usize,
     /// The machines that the job starts with.
@@ -41,6 +44,7 @@ impl Config {
             id,
             machine,
             first_life: true,
+            shares_directory: false,
             ranks,
             k,
             founders,

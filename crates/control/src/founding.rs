@@ -8,10 +8,11 @@
 //! 2. Each voter binds a founding vote to the first daemon that claims it, and hears no other.
 //! 3. Nobody who has heard that the job is under way proposes a start, and a start needs a hello from
 //!    every founder or a long wait, in which any running member says so.
-//! 4. A start needs most of all the founders in their first life, which each has only once.
+//! 4. A start needs most of all the founders in their first life, which each has only once. It needs
+//!    every one of them unless they share the job directory, since a copy can come back unused.
 //!
 //! A window remains if a marker of a first life is wiped: before the start, towards voters that never
-//! heard the predecessor; or afterwards, if a majority of all the founders restart so while no
+//! heard the predecessor; or afterwards, if all that a start needs restart so while no
 //! member can be reached. Either could start the job twice. The two would differ in lineage, and so
 //! ignore each other.
 
@@ -118,7 +119,8 @@ impl Founding {
     /// The founders that have not come in their first life, if they are too many. The job may be under way on them.
     pub fn too_many_missing<'a>(&self, config: &'a Config) -> Option<Vec<&'a str>> {
         let names = config.founders.iter().map(|founder| founder.name.as_str());
-        (2 * self.first_lives.len() <= config.founders.len())
+        let needed = if config.shares_directory { names.len() / 2 + 1 } else { names.len() };
+        (self.first_lives.len() < needed)
             .then(|| names.filter(|&name| !self.first_lives.contains(name)).collect())
     }
 

@@ -279,6 +279,13 @@ impl JobDir {
         files::published(&directory).any(|other| other != name && is_original(directory.join(other)))
     }
 
+    /// Whether over half of the founders have left their marks here. Such marks outlive their machines.
+    pub fn has_most_marks(&self) -> bool {
+        let marks = std::collections::HashSet::<_>::from_iter(files::published(&self.leg_path.join(STARTED)));
+        let founders = &self.description.hosts;
+        2 * founders.iter().filter(|founder| marks.contains(&founder.name)).count() > founders.len()
+    }
+
     /// Whether the history has the start of this leg, as of each before it.
     fn is_under_way(&self) -> bool {
         let is_start = |event: &&Event| matches!(event.what, What::Started { .. } | What::Resumed { .. });

@@ -9,6 +9,7 @@ use regrow_transport::Mesh;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+const COUNT_MARKS_EVERY: Duration = Duration::from_millis(500);
 /// How many signs of life the job gives while a machine that is cut off waits for it.
 const SIGNS_IN_A_WAIT: u32 = 8;
 
@@ -22,6 +23,9 @@ pub struct Lookout {
     telling: Option<Pending<u64>>,
     signed: Instant,
     signing: Option<Pending<()>>,
+    /// `None` once the marks of most founders have been found.
+    counted: Option<Instant>,
+    counting: Option<Pending<bool>>,
 }
 
 impl Lookout {
@@ -35,6 +39,26 @@ impl Lookout {
             telling: None,
             signed: Instant::now(),
             signing: None,
+            counted: Some(Instant::now()),
+            counting: None,
+        }
+    }
+
+    /// Only a job whose founders share its directory may start without some of them.
+    pub fn count_marks(&mut self, state: &DaemonState, view: &View) {
+        if let Some(are_most) = self.counting.as_ref().and_then(Pending::poll) {
+            (self.counting, self.counted) = (None, Some(Instant::now()));
+            if are_most.unwrap_or(false) {
+                state.member.note_shared_directory();
+                self.counted = None;
+            }
+        }
+        let is_due = self.counted.is_some_and(|counted| counted.elapsed() > COUNT_MARKS_EVERY);
+        if view.roster.version == 0 && is_due && self.counting.is_none() {
+            let job = state.job.clone();
+            self.counting = Some(
+                state.workers.run("lookout", move |blocking| Ok(job.directory(blocking).has_most_marks())),
+            );
         }
     }
 

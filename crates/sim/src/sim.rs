@@ -198,6 +198,7 @@ impl Sim {
             let (ranks, founders) = (scenario.workload.ranks(), scenario.founders());
             let config = regrow_control::Config {
                 first_life,
+                shares_directory: true,
                 contacts: self.daemons.iter().map(|daemon| daemon.description.address).collect(),
                 protected: scenario.protected,
                 wait_for_machines: scenario.wait_for_machines,

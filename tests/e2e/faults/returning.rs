@@ -1,6 +1,6 @@
 //! Machines that come back before their file server, or their address, does.
 
-use regrow_tests::{Cluster, Way, staged_build};
+use regrow_tests::{Cluster, Program, Way, staged_build};
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -76,6 +76,34 @@ fn and_with_its_own_copy_of_the_job_directory() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
     cluster.shell_on("m1", "mkdir copy && cp -a job/job.json job/key copy && mount --bind copy job");
     cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
+}
+
+#[test]
+fn most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory() {
+    let mut cluster =
+        Cluster::init("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
+    let (all, most) = (["m0", "m1", "m2", "m3", "m4"], ["m0", "m1", "m2"]);
+    let from_copy = "copy=$(mktemp -d -p .) && cp -a unused/. $copy && mount --bind $copy job";
+    cluster.shell("cp -a job unused");
+    all.iter().for_each(|name| _ = cluster.boot_after(name, from_copy));
+    cluster.attach().wait_for_progress();
+    cluster.lose_console().crash(&all);
+    most.iter().for_each(|name| _ = cluster.boot_after(name, from_copy));
+    cluster.wait("the daemons to give up", |job| {
+        let status = job.regrow("status job --json");
+        assert!(!status.contains(r#""state":"running""#), "the job has started a second time");
+        std::fs::read_to_string(job.path("job/logs/m0-6.err"))
+            .ok()
+            .filter(|log| log.contains("could not start"))
+    });
+    assert_eq!(cluster.wait_for_exit("m0"), Some(70));
+}
+
+#[test]
+fn with_a_shared_one_most_are_enough_for_the_first_start() {
+    let mut cluster =
+        Cluster::init("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
+    cluster.boot("m0").boot("m1").boot("m2").attach().wait_for_progress();
 }
 
 #[test]

@@ -23,6 +23,11 @@ impl Control {
         self.say_hello();
     }
 
+    /// Call when [`Config::shares_directory`](crate::Config::shares_directory) has become true.
+    pub fn note_shared_directory(&mut self) {
+        self.config.shares_directory = true;
+    }
+
     pub(super) fn tick_joining(&mut self) {
         self.founding.iter_mut().for_each(|founding| founding.tick());
         let period = (self.config.founders.len().div_ceil(HELLOS_PER_TICK) as u64).min(pace::HELLO);

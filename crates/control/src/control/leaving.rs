@@ -151,9 +151,10 @@ impl Control {
                 founding.too_many_missing(&self.config).filter(|_| self.consensus.is_some())
             {
                 return format!(
-                    "{me} could not start or join the job in {seconds} s. A start needs most of its machines, \
-                     with daemons that have not run in it before (not {}).\nCheck that `regrow node` runs on \
-                     them, and that they can reach each other by both TCP and UDP.",
+                    "{me} could not start or join the job in {seconds} s. A start needs all of its machines, \
+                     or most if they share the job directory, with daemons that have not run in it before \
+                     (not {}).\nCheck that `regrow node` runs on them, and that they can reach each other \
+                     by both TCP and UDP.",
                     list(missing.into_iter()),
                 );
             }

@@ -104,14 +104,50 @@ fn nor_do_they_after_a_power_cut_that_has_left_the_others_their_disks() {
     assert!(end.report.contains("(not m4, m5, m6, m7, m8)"), "{}", end.report);
 }
 
-/// A known issue. These know exactly what they would know at a first start to which two machines never came.
+/// These know exactly what they would know at a first start to which two machines never came.
 #[test]
-#[should_panic(expected = "disagrees about version 1")]
 fn nor_do_most_of_all_founders() {
-    let mut cluster = Cluster::new(1, 5, 1, 3).started();
+    let mut cluster = with_copies().started();
     cluster.isolate(&[0, 1, 2]);
     (0..3).for_each(|machine| cluster.boot_as(machine, true));
     cluster.run(70 * SECOND);
+    assert!((0..3).all(|machine| cluster.machines[machine].view.roster.version == 0));
+}
+
+#[test]
+fn nor_all_but_one_after_a_power_cut() {
+    let mut cluster = with_copies().started();
+    (0..5).for_each(|machine| cluster.power_off(machine));
+    (0..5).for_each(|machine| cluster.boot_as(machine, machine < 4));
+    cluster.until(200 * SECOND, |cluster| cluster.running().is_empty());
+    let Standing::CutOff(end) = &cluster.machines[0].view.standing else { panic!("{}", cluster.describe()) };
+    assert!(end.report.contains("(not m4)"), "{}", end.report);
+}
+
+/// A known issue. Nothing is left anywhere that tells this from the first start.
+#[test]
+#[should_panic(expected = "disagrees about version 1")]
+fn nor_does_every_one_of_them() {
+    let mut cluster = with_copies().started();
+    (0..5).for_each(|machine| cluster.power_off(machine));
+    (0..5).for_each(|machine| cluster.boot_as(machine, true));
+    cluster.run(70 * SECOND);
+}
+
+#[test]
+fn with_copies_the_start_waits_for_a_founder_that_is_very_late() {
+    let mut cluster = with_copies();
+    cluster.boot_all(0..4);
+    cluster.run(70 * SECOND);
+    cluster.boot(4);
+    cluster.until_whole();
+    assert_eq!(cluster.view().events[0].what, What::Started { ranks: 20, machines: 5 });
+}
+
+fn with_copies() -> Cluster {
+    let mut cluster = Cluster::new(1, 5, 1, 3);
+    cluster.shares_directory = false;
+    cluster
 }
 
 #[test]

@@ -49,6 +49,7 @@ enum Request {
     Propose(Proposal),
     Adopt(Box<Connection>),
     Unreachable(MachineId),
+    SharedDirectory,
     Stop,
 }
 
@@ -105,6 +106,10 @@ impl Member {
     /// A hint that a connection to `machine` was refused, reset or closed. A wrong one does no harm.
     pub fn unreachable(&self, machine: MachineId) {
         self.request(Request::Unreachable(machine));
+    }
+
+    pub fn note_shared_directory(&self) {
+        self.request(Request::SharedDirectory);
     }
 
     pub fn view(&self) -> View {
@@ -208,6 +213,7 @@ impl Driver {
             match self.inbox.try_recv() {
                 Ok(Request::Propose(proposal)) => self.control.propose(self.now(), proposal),
                 Ok(Request::Unreachable(machine)) => self.control.handle_unreachable(self.now(), machine),
+                Ok(Request::SharedDirectory) => self.control.note_shared_directory(),
                 Ok(Request::Adopt(connection)) => {
                     self.last_used.insert(connection.peer(), Instant::now());
                     self.mesh.adopt(*connection);

@@ -23,6 +23,8 @@ pub struct Cluster {
     pub k: usize,
     pub ranks: u32,
     pub protected: bool,
+    /// False if each machine has its own copy of the job directory.
+    pub shares_directory: bool,
     pub wait_for_machines: Duration,
     pub loss: f64,
     pub jitter: Duration,
@@ -95,6 +97,7 @@ impl Cluster {
             k,
             ranks: 4 * machines as u32,
             protected: true,
+            shares_directory: true,
             wait_for_machines: 60 * SECOND,
             loss: 0.0,
             jitter: MS,
@@ -136,6 +139,7 @@ impl Cluster {
         let described = Machine { name, rack, address: address(machine), pid: 0, platform: 0, lost: false };
         let config = Config {
             first_life,
+            shares_directory: self.shares_directory,
             protected: self.protected,
             wait_for_machines: self.wait_for_machines,
             ..Config::new(id, described, self.ranks, self.k, self.founders.clone())
