@@ -15,15 +15,17 @@ Farewells and views name their job, and left output and the journal have it in t
 what is another job's. A daemon looks every 2 s whether another job has been made at its path, and then leaves, as it does for a later leg.
 It does not come back as a spare of that job. The old job writes no history there, and prunes no archives or undo records.
 
+A script or a child could still leave an undo record there, and so could a rank that had made one in that cut before, or that had been resumed. Whoever keeps records now opens the job directory each time, checks that it is its job's,
+and reaches the records only through that descriptor (`Keeper::checking`). That happens in the keeper's own thread, whose calls do not come back into Regrow.
+
 ## Cost
 
 The old job ends, where it used to run on. Each daemon reads one short file every 2 s, off its event loop. A rank or a child reads the key, and looks at the directory's owner, before it
-opens a file of its claims for writing, and a rank before its first undo record of each cut. If they are not its job's, it waits as in an outage. On a file server that is one more round trip for each lock and each claim of a child, which was not measured.
-A script can still leave an undo record there until its daemon has looked. To read the key before its records would come back into Regrow as one of its own calls.
+opens a file of its claims for writing, and any process before it uses the undo records. If they are not its job's, it waits as in an outage. On a file server that is one more round trip for each lock and each claim of a child, and two for each change that may need a record, which was not measured.
 
 ## Test
 
 `what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
 `archives::nor_do_ranks_write_claims_into_that_of_another_job` is for the claims. An independent review found that undo records were still written there, where they would have stood for the other job's own (`nor_records_of_how_files_were`).
-`nor_do_scripts_leave_such_records_there` is expected to fail.
+`nor_do_scripts_leave_such_records_there` is for scripts, and `records_go_to_the_directory_that_was_checked_whatever_takes_its_name` in `crates/undo` for a swap just after the check.
 An independent review moved and removed the directory under a running console, and the job still ended with all its output.

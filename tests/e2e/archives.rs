@@ -162,16 +162,19 @@ fn nor_records_of_how_files_were() {
     assert_leaves_another_job_alone(job, "undo");
 }
 
-/// A known issue. A script does not read the key before its records.
 #[test]
-#[should_panic(expected = "a script has left a record in another job's directory")]
 fn nor_do_scripts_leave_such_records_there() {
     let program = Program::new("loose_ends.c", "lingering").through("wrappers.sh");
     let mut job = Job::run("-n 1 --archive-every 1s", &program);
     job.wait_for_file("ready").wait_until("an archive", |status| status.archive.is_some());
     job.tell("stop").wait_for_file("ended");
-    let has_records = in_another_jobs_directory(&mut job, "undo", |job| _ = job.wait_for_file("log"));
+    let end = Instant::now() + Duration::from_secs(5);
+    let has_records = in_another_jobs_directory(&mut job, "undo", |job| {
+        job.wait("the script to try", |job| (job.path("log").exists() || Instant::now() > end).then_some(()));
+        assert!(!job.path("log").exists() || job.path("job/undo").exists(), "it has written with no record");
+    });
     assert!(!has_records, "a script has left a record in another job's directory");
+    assert_eq!(job.finish().read("log"), "line\n");
 }
 
 /// The rank is about to write its log. Nothing called `name` may appear in a directory that takes the job's place.

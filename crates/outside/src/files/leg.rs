@@ -8,7 +8,7 @@ use crate::Session;
 use regrow_shm::Board;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// Where the rank last was.
 #[derive(Default)]
@@ -30,21 +30,38 @@ fn computer() -> Vec<u8> {
 /// Fails as in an outage if another job's directory, or another user's, has taken the place of this job's.
 pub fn require_own_directory() -> rustix::io::Result<()> {
     let Some(board) = Board::lent().or_else(Board::inherited) else { return Ok(()) };
+    check_of_directory(&board)?(super::parent(&board.undo()))
+}
+
+/// The same for the directory that it is given. It needs no descriptor of the process's.
+pub fn check_of_directory(
+    board: &Board<BorrowedFd>,
+) -> rustix::io::Result<impl Fn(&[u8]) -> rustix::io::Result<()> + Send + Sync + use<>> {
     let (claims, undo, user) = (board.claims(), board.undo(), rustix::fs::fstat(board.0)?.st_uid);
-    let is_foreign = rustix::fs::stat(super::parent(&undo)).is_ok_and(|it| it.st_uid != user);
-    let head = |name: &[u8]| {
-        let (path, mut head) = (super::join(super::parent(&claims), name), vec![0; 256]);
-        let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        rustix::io::read(file, &mut head[..])
-            .ok()
-            .map(|len| super::show(head[..len].trim_ascii()).into_owned())
-    };
-    // A running job can do without a key that has been deleted or damaged.
-    let is_another = !is_foreign
-        && head(b"key")
-            .is_some_and(|key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 != board.key_digest())
-        && !head(b"job.json").is_some_and(|text| text.contains(&format!("\"id\": {},", board.job_id())));
-    if is_foreign || is_another { Err(rustix::io::Errno::NOTCONN) } else { Ok(()) }
+    let leg = super::parent(&claims).strip_prefix(super::parent(&undo)).unwrap_or_default().to_vec();
+    let (key_digest, id) = (board.key_digest(), format!("\"id\": {},", board.job_id()));
+    Ok(move |job: &[u8]| {
+        let is_foreign = rustix::fs::stat(job).is_ok_and(|it| it.st_uid != user);
+        let head = |leg: &[u8], name: &[u8]| {
+            let (path, mut head) = (super::join(&[job, leg].concat(), name), vec![0; 256]);
+            let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            rustix::io::read(file, &mut head[..])
+                .ok()
+                .map(|len| super::show(head[..len].trim_ascii()).into_owned())
+        };
+        // A running job can do without a key that has been deleted or damaged.
+        let is_another = || match head(&leg, b"key") {
+            Some(key) => {
+                xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 != key_digest
+                    && !head(&leg, b"job.json").is_some_and(|text| text.contains(&id))
+            }
+            // The other job may not have got as far as this leg.
+            None => {
+                head(b"", b"job.json").is_some_and(|text| text.contains("\"id\": ") && !text.contains(&id))
+            }
+        };
+        if is_foreign || is_another() { Err(rustix::io::Errno::NOTCONN) } else { Ok(()) }
+    })
 }
 
 impl Session<'_> {

@@ -23,8 +23,12 @@ fn with_keeper(
     cut: u64,
     keep: &impl Fn(&mut Keeper) -> Result<()>,
 ) -> Result<()> {
-    let current = slot.take().filter(|keeper| keeper.cut() == cut);
-    let mut keeper = current.unwrap_or_else(|| Keeper::new(&board.undo(), cut, board.spans_hosts()));
+    let mut keeper = match slot.take().filter(|keeper| keeper.cut() == cut) {
+        Some(current) => current,
+        // Another job's directory would keep a record, and one day take it for its own.
+        None => Keeper::new(&board.undo(), cut, board.spans_hosts())
+            .checking(crate::files::check_of_directory(board)?),
+    };
     match keep(&mut keeper) {
         // The file system is being mounted again.
         Err(Errno::NOENT)
@@ -73,10 +77,6 @@ impl Session<'_> {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
         let kept = self.patiently("keep what a file held at the latest archive", |session| {
-            // A new keeper makes its shelf. Another job's directory would keep that, and one day take it for its own.
-            if session.outside.keeper.as_ref().is_none_or(|keeper| keeper.cut() != cut) {
-                crate::files::require_own_directory()?;
-            }
             let kept = with_keeper(&mut session.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
             session.recorder.await_lease();

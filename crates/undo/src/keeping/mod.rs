@@ -19,8 +19,11 @@ pub use names::Move;
 
 use crate::record::{Id, Key, Record, Was};
 use crate::shelf::Shelf;
+use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 
 /// Bounds the memory of a program that changes ever more files. Whatever is forgotten is on the shelf.
 const MOST_REMEMBERED: usize = 1 << 14;
@@ -49,13 +52,22 @@ pub struct Keeper {
     /// The thread that is about to make the change. A forked child has its parent's keeper, and threads may share one.
     thread: i32,
     has_noted_own_disk: bool,
+    is_own: Option<Box<Check>>,
 }
+
+/// Is given a path that leads to a directory, and fails unless that is the job's.
+type Check = dyn Fn(&[u8]) -> Result<()> + Send + Sync;
 
 impl Keeper {
     /// `directory` is [`Undo::directory`](crate::Undo::directory). `spans_hosts` says whether the job has disks that
     /// a roll-back could not reach.
     pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> Keeper {
         Keeper { shelf: Shelf::new(crate::as_path(directory), cut), spans_hosts, ..Keeper::default() }
+    }
+
+    /// Has each use of the shelf begin with `is_own`. Another job's directory may have taken the place of this one's.
+    pub fn checking(self, is_own: impl Fn(&[u8]) -> Result<()> + Send + Sync + 'static) -> Keeper {
+        Keeper { is_own: Some(Box::new(is_own)), ..self }
     }
 
     pub fn cut(&self) -> u64 {
@@ -78,13 +90,31 @@ impl Keeper {
         }
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {
-            if !self.has_created_shelf {
-                self.shelf.create()?;
-                self.has_created_shelf = true;
-            }
-            keep(self)?;
-            self.sync()
+            self.in_own_directory(|keeper| {
+                if !keeper.has_created_shelf {
+                    keeper.shelf.create()?;
+                    keeper.has_created_shelf = true;
+                }
+                keep(keeper)?;
+                keeper.sync()
+            })
         })
+    }
+
+    /// `work` reaches the shelf through the very directory that was checked, whatever takes its name meanwhile.
+    fn in_own_directory(&mut self, work: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
+        let Some((is_own, job)) = self.is_own.as_ref().zip(self.shelf.path.ancestors().nth(2)) else {
+            return work(self);
+        };
+        let directory = fs::open(job, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        let pinned = through(directory.as_fd());
+        is_own(pinned.as_os_str().as_bytes())?;
+        let below = self.shelf.path.strip_prefix(job).expect("it is an ancestor");
+        let path = pinned.join(below);
+        let named = std::mem::replace(&mut self.shelf.path, path);
+        let result = work(self);
+        self.shelf.path = named;
+        result
     }
 
     fn sync(&mut self) -> Result<()> {

@@ -215,6 +215,22 @@ fn a_change_on_a_machines_own_disk_is_refused_unless_it_leaves_nothing() {
 }
 
 #[test]
+fn records_go_to_the_directory_that_was_checked_whatever_takes_its_name() {
+    let (mut world, before) = model(false);
+    let (job, aside) = (world.job.path().to_owned(), world.job.path().with_extension("aside"));
+    let (from, to) = (job.clone(), aside.clone());
+    let mut keeper = world.keeper().checking(move |_| {
+        fs::rename(&from, &to).and_then(|()| fs::create_dir(&from)).unwrap();
+        Ok(())
+    });
+    world.make(&mut keeper, &Remove("a")).unwrap();
+    fs::remove_dir(&job).expect("nothing was put there");
+    fs::rename(aside, job).unwrap();
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), before);
+}
+
+#[test]
 fn a_deleted_file_whose_directory_was_taken_away_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Remove("d/e/a")]);
