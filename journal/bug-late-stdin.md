@@ -35,7 +35,8 @@ A poll of several descriptors used to find stdin ready at once, and no signal en
 and end a read unless their handler has `SA_RESTART`. How each nap has ended is a receipt.
 
 With protection off, a read of a stdin that was lost waited for ever. The daemon now looks in `/proc` each second for a thread that is held in a read of that pipe, and then halts the job.
-It does not see one that only polls, or where the kernel hides a process's system call from its parent.
+So it does for one in a `poll` or `select` of that pipe alone, with no timeout. Any other poll may end by itself, and is left alone.
+It sees nothing where the kernel hides a process's system call from its parent.
 
 ## Cost
 
@@ -45,7 +46,7 @@ Each read or poll of a late stdin makes one more receipt, and twenty a second wh
 
 ## Test
 
-`late_input::` in `tests/e2e`. That for a poll of a lost stdin with protection off is expected to fail.
+`late_input::` in `tests/e2e`.
 An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.
 A second ran jobs in the background of an interactive shell, with Ctrl-Z, `bg`, `fg` and a hang-up, and found the poll with no timeout.
 A third killed ranks, with and without checkpoints, while they or a second thread waited in a read, a poll or a `select`, with and without a timer's signals, and cancelled such a thread. All held.

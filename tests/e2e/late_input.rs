@@ -164,16 +164,24 @@ fn a_poll_beside_it_finds_the_output_of_a_child_and_so_does_its_replay() {
     assert_eq!(job.finish().stdout, "started\nheard\nsum 6\n");
 }
 
-/// A known issue. The daemon sees only a thread that is held in a read of the pipe.
 #[test]
-#[should_panic(expected = "rank 0 waits for ever")]
 fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
+    for how in ["awaits", "selects"] {
+        let (mut job, pipe) = Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", how));
+        job.wait_for_line("started");
+        std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended")
+            .unwrap();
+        job.assert_halts(&["it reads its stdin, which is lost"]);
+        drop(pipe);
+    }
+}
+
+#[test]
+fn but_not_one_whose_poll_something_else_will_end() {
     let (mut job, pipe) =
-        Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "awaits"));
+        Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "passing"));
     job.wait_for_line("started");
     std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let has_ended = job.has_ended();
-    drop((job, pipe));
-    assert!(has_ended, "rank 0 waits for ever");
+    job.finish();
+    drop(pipe);
 }

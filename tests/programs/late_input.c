@@ -10,7 +10,7 @@
 static void ring(int number) {}
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|alarmed|restarted|beside|after");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|selects|passing|alarmed|restarted|beside|after");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -30,6 +30,20 @@ int main(int argc, char **argv) {
         if (!strcmp(argv[1], "polls")) puts("ready"), fflush(stdout);
         while (!strcmp(argv[1], "polls") && access("stop", F_OK)) usleep(5000);
         if (!strcmp(argv[1], "awaits")) fcntl(0, F_SETFL, O_NONBLOCK), poll(&(struct pollfd){0, POLLIN}, 1, -1);
+        if (!strcmp(argv[1], "selects")) {
+            fd_set set;
+            FD_ZERO(&set);
+            FD_SET(0, &set);
+            select(1, &set, NULL, NULL, NULL);
+        }
+        if (!strcmp(argv[1], "passing")) {
+            FILE *child = popen("sleep 5; echo", "r");
+            poll(&(struct pollfd){0, POLLIN}, 1, 2500);
+            poll((struct pollfd[]){{0, POLLIN}, {fileno(child), POLLIN}}, 2, -1);
+            pclose(child);
+            MPI_Barrier(MPI_COMM_WORLD);
+            return MPI_Finalize();
+        }
         if (!strcmp(argv[1], "alarmed")) {
             signal(SIGALRM, ring), ualarm(50000, 50000);
             if (poll(&(struct pollfd){0, POLLIN}, 1, -1) != -1) puts("not interrupted");

@@ -10,7 +10,8 @@ use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// How often the readers of a stdin that is lost are looked for.
@@ -62,16 +63,45 @@ fn pipe_from(mut late: File, job: PathBuf, board: Board<File>) -> io::Result<Fil
     Ok(OwnedFd::from(reader).into())
 }
 
-/// Whether a thread on this machine is held in a call that reads `pipe`.
+/// Whether a thread on this machine is held in a call that waits for `pipe` alone.
 fn is_awaited(pipe: &PipeWriter) -> bool {
     let Ok(own) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return false };
     let list = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let reads = |thread: PathBuf| {
-        let call = fs::read_to_string(thread.join("syscall")).ok()?;
-        let [number, fd] = *call.split(' ').collect::<Vec<_>>().first_chunk()?;
-        [libc::SYS_read, libc::SYS_readv, libc::SYS_splice].contains(&number.parse().ok()?).then_some(())?;
-        let fd = u32::from_str_radix(fd.strip_prefix("0x")?, 16).ok()?;
-        fs::read_link(thread.join(format!("fd/{fd}"))).ok().filter(|it| *it == own)
+    let waits = |thread: PathBuf| {
+        let is_own = |fd: &u64| fs::read_link(thread.join(format!("fd/{fd}"))).is_ok_and(|it| it == own);
+        awaited_by(&thread).is_some_and(|fds| !fds.is_empty() && fds.iter().all(is_own))
     };
-    list("/proc".into()).flat_map(|process| list(process.join("task"))).any(|thread| reads(thread).is_some())
+    list("/proc".into()).flat_map(|process| list(process.join("task"))).any(waits)
+}
+
+/// The descriptors that the thread with this directory in `/proc` reads or polls, if that has no timeout.
+fn awaited_by(thread: &Path) -> Option<Vec<u64>> {
+    const MOST: u64 = 1024;
+    let call = fs::read_to_string(thread.join("syscall")).ok()?;
+    let (number, args) = call.split_once(' ')?;
+    let args =
+        Vec::from_iter(args.split(' ').map_while(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok()));
+    let memory = |address: u64, len: u64| {
+        let mut bytes = vec![0; if address == 0 { 0 } else { len as usize }];
+        File::open(thread.join("mem")).ok()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+    };
+    let polled = |address, count: u64| {
+        let entries = memory(address, (count <= MOST).then(|| count * size_of::<libc::pollfd>() as u64)?)?;
+        let fd = |entry: &[u8]| u64::try_from(i32::from_ne_bytes(*entry.first_chunk()?)).ok();
+        Some(entries.chunks(size_of::<libc::pollfd>()).filter_map(fd).collect())
+    };
+    match (number.parse().ok()?, *args.first_chunk::<5>()?) {
+        (libc::SYS_read | libc::SYS_readv | libc::SYS_splice, [fd, ..]) => Some(vec![fd]),
+        (libc::SYS_poll, [entries, count, timeout, ..]) if (timeout as i32) < 0 => polled(entries, count),
+        (libc::SYS_ppoll, [entries, count, 0, ..]) => polled(entries, count),
+        (libc::SYS_select | libc::SYS_pselect6, [count @ ..=MOST, read, write, except, 0]) => {
+            let sets = [read, write, except].map(|set| memory(set, count.div_ceil(8)));
+            let sets = sets.into_iter().collect::<Option<Vec<_>>>()?;
+            let has = |set: &Vec<u8>, fd: u64| {
+                set.get(fd as usize / 8).is_some_and(|bits| bits >> (fd % 8) & 1 == 1)
+            };
+            Some((0..count).filter(|&fd| sets.iter().any(|set| has(set, fd))).collect())
+        }
+        _ => None,
+    }
 }
