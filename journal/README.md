@@ -140,6 +140,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A learner that the leader could not reach kept the voters one short](bug-learner-never-promoted.md) | a leader never gave up on a learner |
 | [A daemon that was killed left its checkpoints](bug-store-left-behind.md) | only the daemon cleared a store that the user had chosen |
 | [A machine that was cut off for long never came back](bug-long-cut.md) | it took the silence for the end of the job |
+| [One machine's mount halted the job](bug-one-bad-mount.md) | a rank took its own mount's errors for the server's |
 | [A launcher that was cut off ended a healthy job](bug-launcher-cut-off.md) | it signalled its daemons on a guess from silence |
 | [Tolerance was claimed that did not exist](bug-tolerance-overstated.md) | `can_lose` knew nothing of ranks that cannot be restored, nor `doctor` of uneven racks |
 | [One machine that could open no connection halted the job](bug-no-new-connection.md) | only data connections were complained of |

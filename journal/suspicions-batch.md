@@ -13,4 +13,4 @@ An independent review saw these once, or found them by reading. This is what bec
 | If `regrow resume` is killed between its new leg and srun, the script waits until the time limit | Fixed. `batch::the_script_requeues_a_job_whose_launcher_was_killed_before_it_had_started_the_daemons` |
 | `regrow resume` over ssh ends with 2 after it has begun a leg, if a paused daemon has its port | It can happen, and loses nothing. The new leg names the archive and its fallback, and has the output so far. The files are where any resume puts them, and the old daemon is fenced out. The command can be run again |
 | `output.journal` is deleted or cut short between two legs | Tried, after a stop. What it held is gone, since it is the only copy, but never unnoticed: each stream has its position in the archive. `resume` and `attach` said how many bytes were missing and ended with 1, and `resume --check` called the job finished. Lines that the archive still holds are printed again |
-| One machine's mount gives errors for good, and the job halts after five minutes with spares idle | Open, and no wrong answer. A rank cannot tell its own mount from the server. To restart it elsewhere would, in an outage of the server, restart every rank three times before the same halt. A rank that has caught up also gets three more tries, so a path that fails everywhere would restart it for ever. `faults::outages::a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good` is expected to fail |
+| One machine's mount gives errors for good, and the job halts after five minutes with spares idle | [Fixed](bug-one-bad-mount.md), unless the rank has writes that are not synced |

@@ -73,15 +73,29 @@ static int look(const char *what) {
     return pass("outage");
 }
 
+static int has_mount(void) {
+    struct statfs system = {0};
+    long result = SYS_statfs;
+    __asm__ volatile("syscall" : "+a"(result) : "D"("server"), "S"(&system) : "rcx", "r11", "memory");
+    return system.f_type == RAMFS_MAGIC;
+}
+
+/* On a machine where `server` is a mount, no sync succeeds. */
+static int append_in_vain(void) {
+    DO(dup2(open("shared/log", O_WRONLY | O_CREAT | O_APPEND, 0666), FILE_NUMBER));
+    begin_outage(SYS_fsync, 0), failures = has_mount() ? 1 << 30 : 0;
+    DO(write(FILE_NUMBER, "line\n", 5));
+    DO(fsync(FILE_NUMBER));
+    return pass("outage");
+}
+
 /* Looks for a file many times. On a machine where `server` is a mount, that fails for good, after one answer if it `has_lived`. */
 static int look_in_vain(int has_lived) {
     struct stat status;
-    struct statfs system = {0};
     DO(dup2(open(".", O_RDONLY), FILE_NUMBER));
     if (has_lived) access("server/file", F_OK);
-    long result = SYS_statfs;
-    __asm__ volatile("syscall" : "+a"(result) : "D"("server"), "S"(&system) : "rcx", "r11", "memory");
-    if (system.f_type == RAMFS_MAGIC) begin_outage(SYS_newfstatat, 0), failures = 1 << 30;
+    /* The calls are the same on every machine, or a replay elsewhere would diverge. */
+    begin_outage(SYS_newfstatat, 0), failures = has_mount() ? 1 << 30 : 0;
     for (int look = 0; look < 100; look++) {
         REQUIRE(fstatat(FILE_NUMBER, "server/file", &status, 0), "it has found a file");
         REQUIRE(errno == (has_lived ? ENOENT : EBADFD), "it got: %s", strerror(errno));
@@ -99,10 +113,11 @@ static int look_first(const char *path, int seconds) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|first-look|linked");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|first-look|linked");
     const char *what = argv[1];
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
+    if (!strcmp(what, "dying-append")) return append_in_vain();
     if (!strcmp(what, "dead") || !strcmp(what, "dying")) return look_in_vain(!strcmp(what, "dying"));
     char seen[16] = "";
     int file = open("server/file", O_RDWR | O_CREAT | (strcmp(what, "append") ? 0 : O_APPEND), 0666);

@@ -2,6 +2,7 @@
 
 use crate::syscall::Returned;
 use crate::{Session, lift_limits};
+use regrow_protocol::roster::SEE_TO_SERVER;
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
 use std::time::Duration;
@@ -65,10 +66,17 @@ impl Session<'_> {
     pub(crate) fn wait_out<T>(&mut self, doing: &str, action: impl FnMut(&mut Self) -> Result<T>) -> T {
         match self.patiently(doing, action) {
             Ok(result) => result,
-            Err(errno) if is_outage(errno) => self.recorder.halt(format!(
-                "it could not {doing} for {} s: {errno}. See to the file server, and resume",
-                LONGEST_OUTAGE.as_secs()
-            )),
+            Err(errno) if is_outage(errno) => {
+                let reason = format!(
+                    "it could not {doing} for {} s: {errno}{SEE_TO_SERVER}",
+                    LONGEST_OUTAGE.as_secs()
+                );
+                // It may be only this machine's mount. But that could yet deliver writes which it has not synced.
+                if self.outside.files.has_settled() {
+                    self.recorder.leave_machine(reason)
+                }
+                self.recorder.halt(reason)
+            }
             Err(errno) => self.recorder.halt(format!("it cannot {doing}: {errno}. Mend that, and resume")),
         }
     }

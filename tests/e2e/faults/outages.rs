@@ -61,19 +61,32 @@ fn a_dead_mount_behind_a_symbolic_link_gives_the_program_its_error() {
     assert!(!is_waiting, "the rank waits as in an outage");
 }
 
-/// A known issue. A rank cannot tell its own mount from the server. This waits for five minutes.
+/// This waits for five minutes.
 #[test]
-#[should_panic(expected = "one machine's mount has halted the job")]
 fn a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good() {
     let mut cluster = Cluster::init("-n 1 --machines 3 --spares 1 -k 2", &Program::new("outage.c", "dying"));
     cluster.boot_after("m0", "mkdir server && mount -t ramfs server server").boot_all().give_cores_back();
     cluster.wait("the job to end", |job| job.has_ended().then_some(()));
     let stderr = std::fs::read_to_string(cluster.path("console.err")).unwrap();
+    assert!(!stderr.contains("halted"), "one machine's mount has halted the job: {stderr}");
+    cluster.may_restart([0]);
+    let outcome = cluster.finish();
+    outcome.assert_passed();
+    assert_ne!(outcome.status.ranks[0].machine.as_deref(), Some("m0"));
+}
+
+/// A known issue. The mount might yet deliver the write, after a successor has gone further.
+#[test]
+#[should_panic(expected = "one machine's mount has halted the job")]
+fn so_does_one_that_has_a_write_under_way() {
+    let program = Program::new("outage.c", "dying-append");
+    let mut cluster = Cluster::init("-n 1 --machines 3 --spares 1 -k 2", &program);
+    cluster.shell("mkdir shared && mount -t ramfs shared shared");
+    cluster.boot_after("m0", "mkdir server && mount -t ramfs server server").boot_all();
+    cluster.wait("the job to end", |job| job.has_ended().then_some(()));
+    let stderr = std::fs::read_to_string(cluster.path("console.err")).unwrap();
     drop(cluster);
-    assert!(
-        !stderr.contains("it could not look at a file for 300 s"),
-        "one machine's mount has halted the job"
-    );
+    assert!(!stderr.contains("log could not be stored"), "one machine's mount has halted the job");
 }
 
 #[test]

@@ -110,6 +110,8 @@ pub struct Ledger {
     /// The live machines whose daemons have said that a signal ends them.
     signalled: BTreeSet<MachineId>,
     links: Links,
+    /// The last machine that a rank has left for its file server's errors, and when.
+    bad_mount: Option<(MachineId, u64)>,
     notes: BTreeMap<Rank, RankNotes>,
     /// They go into the roster only at the end, since each change would copy them there.
     finishes: BTreeMap<Rank, Finish>,
@@ -139,6 +141,7 @@ impl Ledger {
             births: BTreeMap::new(),
             signalled: BTreeSet::new(),
             links: Links::default(),
+            bad_mount: None,
             notes: BTreeMap::new(),
             finishes: BTreeMap::new(),
             shortages: BTreeMap::new(),

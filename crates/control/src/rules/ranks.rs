@@ -6,7 +6,7 @@ use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
 use regrow_protocol::machine::{HAS_WAITED, MAY_BE_WRONG};
-use regrow_protocol::roster::{Finish, Placement, Proposal, Stop};
+use regrow_protocol::roster::{Finish, Placement, Proposal, SEE_TO_SERVER, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -34,6 +34,8 @@ pub(super) struct RankNotes {
 
 /// Thousands of ranks may each have their own variant of one complaint.
 const MOST_WARNINGS: usize = 20;
+/// A day: long enough for a rank that was moved to replay as far as the path that fails.
+const MOUNT_BLAMED_MS: u64 = 24 * 3600 * 1000;
 
 impl Ledger {
     /// Whether granting `proposal` would change anything.
@@ -104,6 +106,9 @@ impl Ledger {
         match *proposal {
             Proposal::Crashed { incarnation_id, signal, progress, circumstance } => {
                 self.crashed(incarnation_id.rank, signal, progress, circumstance)
+            }
+            Proposal::Unfit { incarnation_id, ref reason } if reason.ends_with(SEE_TO_SERVER) => {
+                self.blame_mount(incarnation_id.rank, reason)
             }
             Proposal::Unfit { incarnation_id, ref reason } => self.unfit(incarnation_id.rank, reason),
             Proposal::Restored { incarnation_id: IncarnationId { rank, incarnation }, checkpoint } => {
@@ -179,13 +184,7 @@ impl Ledger {
                     incarnation_id.rank
                 ),
             ),
-            Proposal::Halt { incarnation_id, ref reason } => self.halt(format!(
-                "rank {} on {} cannot go on: {}.\n{}",
-                incarnation_id.rank,
-                self.roster.name(self.home(incarnation_id.rank)),
-                reason.trim_end_matches('.'),
-                if reason.contains(MAY_BE_WRONG) { "Check that file." } else { NOTHING_WRONG },
-            )),
+            Proposal::Halt { incarnation_id, ref reason } => self.halt_for(incarnation_id.rank, reason),
             Proposal::Archive(ref step) => self.take_step(step),
             Proposal::Order(ref order) => self.obey(order),
             Proposal::Movable { incarnation_id, order, set } => {
@@ -306,6 +305,27 @@ impl Ledger {
                 list(tried.iter().map(|&id| self.roster.name(id))),
             )),
         }
+    }
+
+    /// A rank cannot tell its machine's mount from the server. A second machine with the same trouble settles that.
+    fn blame_mount(&mut self, rank: Rank, reason: &str) {
+        let (home, now) = (self.home(rank), self.unix_ms);
+        let is_second = self.bad_mount.is_some_and(|(other, at)| other != home && now < at + MOUNT_BLAMED_MS);
+        let is_alone = self.roster.machines.values().filter(|machine| !machine.lost).count() < 2;
+        if is_second || is_alone {
+            return self.halt_for(rank, reason);
+        }
+        self.bad_mount = Some((home, now));
+        self.unfit(rank, reason.trim_end_matches(SEE_TO_SERVER));
+    }
+
+    fn halt_for(&mut self, rank: Rank, reason: &str) {
+        self.halt(format!(
+            "rank {rank} on {} cannot go on: {}.\n{}",
+            self.roster.name(self.home(rank)),
+            reason.trim_end_matches('.'),
+            if reason.contains(MAY_BE_WRONG) { "Check that file." } else { NOTHING_WRONG },
+        ))
     }
 
     fn caught_up(&mut self, IncarnationId { rank, incarnation }: IncarnationId) {

@@ -70,6 +70,20 @@ fn an_unfit_rank_tries_two_other_machines() {
 }
 
 #[test]
+fn ranks_leave_one_machine_whose_mount_fails_and_a_second_halts_the_job() {
+    let mut job = Job::on(5);
+    let reason = format!("it could not read{}", regrow_protocol::roster::SEE_TO_SERVER);
+    let first = job.rank(0).machine;
+    for rank in [0, 1] {
+        job.propose(rank, |incarnation_id| Proposal::Unfit { incarnation_id, reason: reason.clone() });
+        job.propose(rank, |incarnation_id| Proposal::CaughtUp { incarnation_id });
+        assert!(job.rank(rank).incarnation == 1 && job.rank(rank).machine != first);
+    }
+    job.propose(0, |incarnation_id| Proposal::Unfit { incarnation_id, reason: reason.clone() });
+    job.assert_halted(&["cannot go on: it could not read. See to the file server"]);
+}
+
+#[test]
 fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
     let mut job = Job::on(5);
     job.propose(7, |incarnation_id| Proposal::Exited { incarnation_id, code: 9, finish: Finish::default() });

@@ -165,6 +165,11 @@ impl Files {
         self.claims.keep_files_open();
     }
 
+    /// Whether all that the rank has written is synced.
+    pub fn has_settled(&self) -> bool {
+        self.run.since.is_none()
+    }
+
     /// Replay has left something out, which has to be looked at when it ends.
     pub fn expect_attaching(&mut self) {
         self.is_detached = true;

@@ -131,6 +131,9 @@ pub struct Finish {
     pub has_left_work: bool,
 }
 
+/// Ends the reason of a [`Proposal::Unfit`] whose rank has had only errors from a file server for a long time.
+pub const SEE_TO_SERVER: &str = ". See to the file server, and resume";
+
 /// A change that a daemon asks for. Each is idempotent, and void if its `incarnation_id` has been replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Proposal {

@@ -1,0 +1,27 @@
+# One machine's mount halted the job
+
+## How it showed
+
+One machine's mount of the file server gave errors for good. After five minutes the job halted, with spares idle.
+
+## Cause
+
+A rank cannot tell its own mount from the server, and assumed the server.
+
+## Fix
+
+A rank that has waited in vain, and has synced all its writes, now asks to be restarted elsewhere. Consensus grants that to the ranks of one machine (`control/src/rules/ranks.rs`).
+If a second machine has the same trouble within a day, it is the server or the path, and the job halts as before. So nothing is restarted for ever.
+
+**Still open** for a rank with writes that are not synced, and for the waits of scripts and children. The machine lives on, and its mount might deliver such a write after the successor has written over it. That would put a wrong file in the place of a halt.
+
+## Cost
+
+In an outage of the server, the ranks of one machine are restarted before the job halts. If no other machine uses the server, the halt comes later, and may say that the rank could not be started.
+The machine stays in the job, and may be given ranks again, which then lose five more minutes. The ledger has one more field.
+
+## Test
+
+`faults::outages::a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good`, which waits for the five minutes, and `ranks_leave_one_machine_whose_mount_fails_and_a_second_halts_the_job` in `crates/control/tests/rules/ranks.rs`.
+The first one's program made other calls on the bad machine than elsewhere, so that no replay could have agreed, and now makes the same. `so_does_one_that_has_a_write_under_way` is expected to fail.
+With the wait cut to 12 s, ten ranks read and wrote through a FUSE mount on each of six machines. With one mount killed, with and without the job directory on it, output and files were right. With all killed, the job halted.
