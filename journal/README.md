@@ -205,6 +205,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
 | [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |
 | [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
+| [A first launcher that was killed as it started failed the batch job](bug-first-launcher-killed.md) | the script requeued a job that it would not start again |
 | [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
 | [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |
 | [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |

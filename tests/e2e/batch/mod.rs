@@ -97,3 +97,41 @@ fn the_script_requeues_a_stopped_job_whose_launcher_is_paused() {
         format!("own=$BASHPID; (until {is_ready}; do sleep 0.1; done; kill -USR1 $$) & kill -STOP $own");
     assert_eq!(asked_of_slurm(&pause), "requeue 7\n");
 }
+
+/// Runs the script twice, as a requeue does. The first `regrow run` does `first` and is killed. Gives what was asked for.
+fn after_a_first_launcher(first: &str) -> String {
+    let job = Job::init("-n 1 --machines 1", &Program::coast(""));
+    fs::rename(job.path("job"), job.path("made")).unwrap();
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let stubs = format!(
+        r#"regrow() {{
+               case $1$SLURM_RESTART_COUNT in
+               run) {first}; kill -KILL $BASHPID ;;
+               run1) [ -e job ] || echo run ;;
+               attach) echo attach ;;
+               *) {} "$@" ;;
+               esac
+           }}
+           scontrol() {{ echo "$@"; }}
+           export -f regrow scontrol
+           bash "$0"
+           (($? != 137)) || SLURM_RESTART_COUNT=1 bash "$0""#,
+        regrow.display()
+    );
+    let mut bash = Command::new("bash");
+    bash.args(["-c", &stubs]).arg(repository().join("examples/coast/coast.sbatch"));
+    let bash = bash.current_dir(job.path("")).env("SLURM_JOB_NAME", "job").env("SLURM_JOB_ID", "7");
+    String::from_utf8(output_of(bash).stdout).unwrap()
+}
+
+#[test]
+fn a_first_leg_whose_launcher_was_killed_before_any_daemon_had_started_is_started_again() {
+    for first in ["true", "mkdir -p job/started", "mv made job"] {
+        assert_eq!(after_a_first_launcher(first), "requeue 7\nrun\n", "{first}");
+    }
+}
+
+#[test]
+fn one_whose_daemons_are_coming_is_left_to_them() {
+    assert_eq!(after_a_first_launcher("mv made job; touch job/started/m0"), "attach\n");
+}
