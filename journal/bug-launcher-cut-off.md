@@ -15,12 +15,16 @@ After a guess from silence alone it leaves the daemons and the store, as if it h
 An independent review found that it still left a farewell which said "halted", as `regrow attach` does. Whenever the live job then had no quorum, as in an election, `regrow status` believed that, and `regrow resume` began a new leg in its place, or
 told a batch script to start afresh. After eight such seconds another console gave up, and a launcher ended the daemons. That farewell is now marked as a guess from silence, and counts only for those whom no daemon answers.
 
+Under Slurm that was not enough. The launcher's exit ended the batch script, and with it the allocation and the healthy job. So rank 0's machine now changes `sign-of-life` also while it has no console,
+and a console that runs in an allocation guesses at no end while that file changes.
+
 ## Cost
 
-Daemons that are paused on other machines stay until they wake. A default store is then left behind. A batch script that exits on code 70 still ends its allocation.
+Daemons that are paused on other machines stay until they wake. A default store is then left behind. A batch script still ends its allocation if its machine is cut off from the job directory too, or if a firewall rejects its calls before the first sign has come.
 
 ## Test
 
-`faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`. An independent review added `ssh::a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins`. It has not been tried under srun.
+`faults::network::a_launcher_that_is_cut_off_leaves_the_job_running`. An independent review added `ssh::a_launcher_that_is_cut_off_leaves_the_daemons_though_it_ends_their_logins`.
+`faults::network::under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life` is for an allocation. Under a real Slurm the launcher was cut off for four times the wait, and once until the end.
 The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_is_electing_a_leader_pass_for_ended` in `crates/cli/tests/command`, and a test in `console/verdict.rs`.
 Another review ran the audit's scenarios in which machines are lost before a resume, or an old run is out of reach or wakes.

@@ -9,7 +9,7 @@
 //!   key                the secret, in hexadecimal
 //!   started/NAME       a daemon has run under this name
 //!   addresses/ADDRESS  a daemon has listened here
-//!   sign-of-life       changes while the job runs, once a machine has been lost
+//!   sign-of-life       changes while the job runs, once a machine has been lost or while it has no console
 //!   farewells/ views/  how each daemon left
 //!   left-output/       output that no console had collected when its rank exited
 //!   output.journal     output that a console has collected

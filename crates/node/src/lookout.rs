@@ -81,8 +81,7 @@ impl Lookout {
             (self.telling, self.told.1) = (None, written.unwrap_or(self.told.1));
         }
         let is_first = view.roster.placement(0).is_some_and(|it| it.machine == state.me);
-        let has_console = state.console.as_ref().is_some_and(|it| it.is_present(clients, state.clock.now()));
-        if !is_first || has_console || !view.has_quorum || self.telling.is_some() {
+        if !is_first || has_console(state, clients) || !view.has_quorum || self.telling.is_some() {
             self.told.0 = Instant::now();
         } else if self.told.0.elapsed() > LOOK_EVERY {
             self.told.0 = Instant::now();
@@ -100,12 +99,14 @@ impl Lookout {
     }
 
     /// A job that is killed leaves no farewell, so a machine that is cut off keeps calling only while these come.
-    pub fn give_sign_of_life(&mut self, state: &DaemonState, view: &View) {
+    /// So does a console that is cut off.
+    pub fn give_sign_of_life(&mut self, state: &DaemonState, view: &View, clients: &Mesh) {
         self.signing.take_if(|signing| signing.poll().is_some());
         let job = state.job.description();
         let period = job.wait_for_machines.max(2 * job.failure_timeout) / SIGNS_IN_A_WAIT;
         let is_first = view.roster.placement(0).is_some_and(|it| it.machine == state.me);
-        let is_wanted = is_first && view.has_quorum && !view.roster.departed.is_empty();
+        let is_wanted =
+            is_first && view.has_quorum && (!view.roster.departed.is_empty() || !has_console(state, clients));
         if is_wanted && self.signing.is_none() && self.signed.elapsed() > period {
             self.signed = Instant::now();
             let (job, sign) = (state.job.clone(), format!("{:?} {:?}\n", state.me, state.clock.now()));
@@ -134,4 +135,8 @@ impl Lookout {
         self.look = None;
         found.ok()?
     }
+}
+
+fn has_console(state: &DaemonState, clients: &Mesh) -> bool {
+    state.console.as_ref().is_some_and(|it| it.is_present(clients, state.clock.now()))
 }

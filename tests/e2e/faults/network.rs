@@ -152,6 +152,20 @@ fn a_launcher_that_is_cut_off_leaves_the_job_running() {
     cluster.end_orphans();
 }
 
+/// Its exit would end the batch script, and Slurm would end the job.
+#[test]
+fn under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 5s");
+    cluster.lose_console().attach_under_slurm().wait_for_progress();
+    cluster.isolate_console();
+    // It would give up after 13 s.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    assert!(!cluster.has_ended(), "the console has given up");
+    cluster
+        .crash(&["m0", "m1", "m2", "m3", "m4"])
+        .wait("the console to give up", |job| job.has_ended().then_some(()));
+}
+
 #[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");

@@ -43,9 +43,21 @@ impl Cluster {
 
     /// Cuts the console off until it gives up, and gives its exit code.
     pub fn outlast_console(&mut self) -> Option<i32> {
-        self.rules.push(("console".into(), "ip saddr 127.0.0.1 drop".into()));
-        self.apply_rules().wait("the console to give up", |job| job.has_ended().then_some(()));
+        self.isolate_console().wait("the console to give up", |job| job.has_ended().then_some(()));
         self.heal("console").job.console.take().unwrap().wait().unwrap().code()
+    }
+
+    /// Until `console` is healed.
+    pub fn isolate_console(&mut self) -> &mut Cluster {
+        self.rules.push(("console".into(), "ip saddr 127.0.0.1 drop".into()));
+        self.apply_rules()
+    }
+
+    /// Attaches a console that takes itself to be part of a batch script.
+    pub fn attach_under_slurm(&mut self) -> &mut Cluster {
+        let mut attach = self.job.workspace.regrow("attach job");
+        self.job.console = Some(self.job.workspace.spawn("console", attach.env("SLURM_JOB_ID", "1")));
+        self
     }
 
     /// The machine keeps its connections, and accepts others, but can open none.

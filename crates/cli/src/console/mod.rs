@@ -78,6 +78,10 @@ pub struct Console {
     pub printer: Printer,
     /// The addresses in the job directory.
     known: Vec<SocketAddr>,
+    /// To give up would end a batch script, and Slurm would then end a job that may be healthy.
+    holds_allocation: bool,
+    /// The last that was read since the job went out of reach.
+    sign_of_life: Option<Vec<u8>>,
 
     /// Time that this process has been awake for. One that was suspended must not think the job silent.
     now: Time,
@@ -116,6 +120,8 @@ impl Console {
             choices: Choices::default(),
             is_terse: false,
             known: Vec::new(),
+            holds_allocation: std::env::var_os("SLURM_JOB_ID").is_some(),
+            sign_of_life: None,
             now: Time::ZERO,
             last_turn: Instant::now(),
             next_chores: Time::ZERO,
@@ -259,6 +265,14 @@ impl Console {
                 self.verdict.read(self.now, farewell);
                 self.sources.note_view();
             }
+            if self.holds_allocation
+                && let Some(sign) = self.job.sign_of_life()
+                && self.sign_of_life.replace(sign.clone()).is_some_and(|last| last != sign)
+            {
+                self.verdict.note_sign_of_life(self.now);
+            }
+        } else {
+            self.sign_of_life = None;
         }
         self.take_over();
     }

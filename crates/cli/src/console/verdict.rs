@@ -40,6 +40,7 @@ pub struct Verdict {
     last_answer: Option<Time>,
     last_quorum: Option<Time>,
     gone_since: Option<Time>,
+    last_sign: Option<Time>,
 }
 
 impl Verdict {
@@ -54,6 +55,7 @@ impl Verdict {
             last_answer: None,
             last_quorum: None,
             gone_since: None,
+            last_sign: None,
         }
     }
 
@@ -64,6 +66,11 @@ impl Verdict {
 
     pub fn note_start(&mut self, now: Time) {
         self.started.get_or_insert(now);
+    }
+
+    /// The job directory shows that the job has a quorum, though this machine cannot reach it.
+    pub fn note_sign_of_life(&mut self, now: Time) {
+        self.last_sign = Some(now);
     }
 
     pub fn has_started(&self) -> bool {
@@ -117,6 +124,10 @@ impl Verdict {
         }
         let started = self.started?;
         self.gone_since = all_gone.then(|| self.gone_since.unwrap_or(now));
+        // Several signs are due in this time, and daemons with no quorum take longer to halt.
+        if self.last_sign.is_some_and(|last| now - last < SEARCH_FOR + self.wait_for_machines / 2) {
+            return None;
+        }
         let silent = now - self.last_answer.unwrap_or(started);
         let leaderless = now - self.last_quorum.unwrap_or(started);
         let patience = SEARCH_FOR + self.wait_for_machines;
