@@ -24,3 +24,4 @@ Until its rack has enough machines, the first to return is a stand-in for nearly
 
 `no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_lost_meanwhile` and the next in `crates/control/tests/rules/placing.rs`.
 A second review added `nor_does_the_first_machine_back_stand_in_for_everyone`, which is expected to fail: that cost is **still open**, since the only cure that was tried left sets short.
+There is no other. Two racks can hold only 2k-2 members of a set that outlasts the loss of either, so every whole set that does needs a machine of the third.

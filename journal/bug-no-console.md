@@ -16,6 +16,7 @@ An archive no longer holds them, so `regrow resume` carries them over with the j
 At first a machine with only a copy of the job directory did that too, so output that used to wait in the log was missing at the console, and lost with the machine. A daemon now makes room
 only if it is alone, or finds another's mark in `started`. A mark holds its own inode number, so one that was copied does not count. With a copy the rank still waits for a console, which is a known issue:
 its output could go on only into the checkpoints, without bound.
+To leave it in the copy was tried, and lost it with the machine. The only other place is the vaults of other machines, which would need a new kind of deposit, and a way for consoles to fetch it. The wait loses nothing, and `regrow attach` ends it.
 
 ## Cost
 
