@@ -28,3 +28,5 @@ Daemons that are paused on other machines stay until they wake. A default store 
 `faults::network::under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life` is for an allocation. Under a real Slurm the launcher was cut off for four times the wait, and once until the end.
 The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_is_electing_a_leader_pass_for_ended` in `crates/cli/tests/command`, and a test in `console/verdict.rs`.
 Another review ran the audit's scenarios in which machines are lost before a resume, or an old run is out of reach or wakes.
+A third found that the console's guess could hide a daemon's own farewell with the same roster, and with it the reason for the halt, by the order in which the directory listed them. The daemon's now comes first
+(`a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more` in `crates/job/tests/directory.rs`). One with an older roster still gives way, since the job had gone on without that daemon.

@@ -114,7 +114,8 @@ impl JobDir {
         let directory = self.leg_path().join(NOTES);
         let mut notes: Vec<Note> =
             files::published(&directory).filter_map(|name| self.own_note(&directory.join(name))).collect();
-        notes.sort_by_key(Note::authority);
+        // Of two that knew the same roster, a daemon's says why the job ended, and a console's guess does not.
+        notes.sort_by_key(|note| (note.authority(), note.machine != Farewell::UNANSWERED));
         let views = self.leg_path().join(VIEWS);
         let (best, view) =
             notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;

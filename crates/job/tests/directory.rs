@@ -137,6 +137,18 @@ fn a_committed_farewell_outranks_a_lone_one_and_views_are_shared() {
     assert_eq!(fs::read_dir(job.path().join("views")).unwrap().count(), 2);
 }
 
+/// Many names are tried, since a directory lists them in no known order.
+#[test]
+fn a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more() {
+    for machine in (0..32).map(|number| format!("m{number}")) {
+        let (_scratch, job) = job();
+        let mut both = [farewell(Farewell::UNANSWERED, 0, 7, 70, false), farewell(&machine, 0, 7, 70, false)];
+        both.rotate_left(machine.len() % 2);
+        both.iter().for_each(|it| job.say_farewell(it).unwrap());
+        assert_eq!(job.last_farewell().unwrap().machine, machine);
+    }
+}
+
 #[test]
 fn left_output_comes_back_in_order_of_position() {
     let (_scratch, job) = job();
