@@ -25,3 +25,4 @@ With a full log, such an acknowledgement leaves at the rank's next call. A send 
 
 `a_file_call_does_not_wait_for_room_and_its_acknowledgement_still_precedes_the_next_send` and the test after it, in `crates/protocol/tests/engine`.
 The review saw `new_ground_is_not_reported_before_such_an_acknowledgement_is_in_the_log` and the test after it fail. It also ran new seeds of the simulator, and jobs with synchronous sends, logs of 1 MiB, file writes and kills. Those met neither fault.
+Another review ran 30,000 new seeds, and killed, stopped and resumed jobs with synchronous sends, wildcards, file calls and logs of 1 MiB that could not spill. It found nothing.

@@ -25,3 +25,4 @@ will drop the signal or skip the script's last lines, and a needless halt is bet
 An independent review ran wrappers with traps, `nohup`, `timeout -s INT` and Ctrl-C on a terminal, and they ended as they did before the fix.
 It added `an_interrupt_that_a_wrapper_has_dropped_halts_nothing`.
 A second review found that a trap for `SIGQUIT` still ended an unfinished job with 0, so that counts too (`loose_ends::so_is_a_sigquit`).
+A third sent `SIGQUIT` to bash and dash, with and without traps, and no unfinished job ended with 0.

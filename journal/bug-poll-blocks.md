@@ -16,7 +16,8 @@ No poll is forecast any more, so a successor breaks new ground at the first that
 [starts on new ground](bug-clock-stands-still.md), where it neither follows forecasts nor keeps others waiting for an answer.
 
 At first only polls that had missed the last time, or had never been made, were left out. Any other still waited until its source's replay had sent the message or ended,
-since nothing else can show that the predecessor's did not succeed. By reading, a wildcard receive or `MPI_Waitany`, which may block anyway, can still be delayed in that way.
+since nothing else can show that the predecessor's did not succeed. A wildcard receive or `MPI_Waitany`, which may block anyway, can still be delayed in that way.
+To take the other message at once would be wrong if the predecessor had got the forecast one and acted on it. The only cure is to forecast neither, and then each of them would hold the next send for a receipt.
 
 ## Cost
 
@@ -29,3 +30,4 @@ and one of `testany` or `testsome` some five times as long. That is to be expect
 An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which now passes.
 So does `nor_does_a_poll_that_succeeded_the_last_time`. That test had restarted the rank from its beginning, where the first poll has to succeed again, and now restores the checkpoint. The tests of polls that hold out went with that code.
 Another review saw the changed test fail without the fix, and killed ranks that looped on `MPI_Iprobe`, `MPI_Test` and a clock.
+`a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete` and the test after it show that delay, and are expected to fail.

@@ -1,10 +1,12 @@
 //! A faithful replay is told what its predecessor was.
 
-use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any};
+use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any, wait_any};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
 use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Report, Stall};
 use regrow_protocol::receipt::Outcome;
+
+const WAITS_FOR_THE_FORECAST: &str = "it waits for the source that was forecast";
 
 #[test]
 fn a_write_that_another_rank_may_know_of_is_not_made_again() {
@@ -254,6 +256,37 @@ fn nor_does_a_poll_that_succeeded_the_last_time() {
     first.receive(from(1));
     let checkpoint = first.checkpoint();
     assert_eq!(first.successor_from(checkpoint).ask(probe(from(1))), Ok(Answer::Missed), "the poll blocks");
+}
+
+/// A known issue. Only the source can say whether a predecessor got the forecast message, and it cannot while it is in replay.
+#[test]
+#[should_panic(expected = "it waits for the source that was forecast")]
+fn a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete() {
+    let mut first = Solo::plain();
+    first.forecast(ORIGIN, Outcomes::Named { count: 100 });
+    first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
+    let [mut told, mut untold] = [first.successor(), first.successor()];
+    told.hear_no_more(1);
+    for (second, complaint) in [(&mut told, "no verdict helps"), (&mut untold, WAITS_FOR_THE_FORECAST)] {
+        let requests = [1, 2].map(|source| second.post(from(source)));
+        second.hear_from([2]);
+        assert_eq!(second.ask(wait_any(&requests)), Ok(Answer::One(1)), "{complaint}");
+    }
+}
+
+/// A known issue, for the same reason.
+#[test]
+#[should_panic(expected = "it waits for the source that was forecast")]
+fn and_its_wildcard_receive_takes_the_message_that_has_come() {
+    let mut first = Solo::plain();
+    first.foresee(1);
+    let [mut told, mut untold] = [first.successor(), first.successor()];
+    told.hear_no_more(1);
+    for (second, complaint) in [(&mut told, "no verdict helps"), (&mut untold, WAITS_FOR_THE_FORECAST)] {
+        let request = second.post(ANY);
+        second.hear_from([2]);
+        assert_eq!(second.wait(request).map(|status| status.source), Ok(2), "{complaint}");
+    }
 }
 
 #[test]
