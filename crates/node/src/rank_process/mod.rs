@@ -31,11 +31,11 @@ use regrow_shm::{Board, DaemonEnd, Setup, Turn};
 use regrow_undo::outage::outlast;
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// How far the program has come, which decides what its death means.
@@ -371,6 +371,7 @@ pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error)
 ///
 /// A recovery does not wait for the job directory. So a successor counts as blind until the marks have been seen.
 fn note_beginning(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<()> {
+    OWED_MARKS.lock().expect("nothing panics with it").insert(mark(job, board, board.incarnation()));
     if board.incarnation() == 0 {
         exchange_marks(job, board, blocking);
         return Ok(());
@@ -387,12 +388,27 @@ fn note_beginning(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Re
     Ok(())
 }
 
+/// Those of incarnations that have begun here, which are not known to be made. A successor may overtake their threads.
+static OWED_MARKS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+fn mark(job: &Job, board: &Board<File>, incarnation: u32) -> PathBuf {
+    job.claims().join(format!("begun/{}.{incarnation}", board.rank()))
+}
+
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
 fn exchange_marks(job: &Job, board: &Board<File>, _: &Blocking) {
-    let marks = job.claims().join("begun");
-    let mark = |incarnation: u32| marks.join(format!("{}.{incarnation}", board.rank()));
-    let _ = [&job.claims(), &marks].map(|directory| rustix::fs::mkdir(directory, Mode::RWXU));
-    let _ = File::create(mark(board.incarnation()));
+    let (marks, owed) = (job.claims().join("begun"), || OWED_MARKS.lock().expect("nothing panics with it"));
+    let mark = |incarnation: u32| mark(job, board, incarnation);
+    for own in (0..=board.incarnation()).map(mark).filter(|it| owed().contains(it)) {
+        let make = || {
+            let _ = [&job.claims(), &marks].map(|directory| rustix::fs::mkdir(directory, Mode::RWXU));
+            File::create(&own)
+        };
+        // The first start waits for this.
+        if if board.incarnation() == 0 { make() } else { outlast(make) }.is_ok() {
+            owed().remove(&own);
+        }
+    }
     if (0..board.incarnation()).all(|earlier| outlast(|| fs::metadata(mark(earlier))).is_ok()) {
         board.set_blind_since(Duration::ZERO);
     }
