@@ -42,3 +42,4 @@ All of `last_lines`, and `scripts::lines_after_the_program_that_have_made_a_dire
 `what_another_job_has_added_to_their_file_is_not_lost` fails if changes are taken back. `they_take_effect_once_if_they_have_changed_a_file` is expected to fail.
 A second review got a wrong file with exit code 0 from a script that had lost an election by `mkdir` and won it the second time, and from one that had read through `exec {fd}<file`.
 Their tests are `nor_do_lines_win_an_election_by_mkdir_that_they_had_lost` and the one before it.
+A third got code 0 from lines that had asked only for the size of such a file, by `wc -c <&3` or through `/dev/fd`. Those are looks too (`nor_do_they_ask_again_for_the_size_of_such_a_file`).

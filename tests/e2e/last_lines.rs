@@ -105,6 +105,13 @@ fn nor_through_a_descriptor_that_they_had_kept_open() {
     failed_after_the_other("held").assert_halts(&["they may have changed files"]);
 }
 
+#[test]
+fn nor_do_they_ask_again_for_the_size_of_such_a_file() {
+    for how in ["held-size", "held-name"] {
+        failed_after_the_other(how).assert_halts(&["they may have changed files"]);
+    }
+}
+
 /// Rank 1's script has the directory `leader`, and removes it once rank 0's has said by another that it has tried.
 #[test]
 fn nor_do_lines_win_an_election_by_mkdir_that_they_had_lost() {

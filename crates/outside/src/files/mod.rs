@@ -69,7 +69,9 @@ pub use mapping::has_file;
 pub use names::Name;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use own_disk::this_host;
-pub use paths::{Place, expect_replay, is_in_system, note_beginning_of_replay, on_path, second_place};
+pub use paths::{
+    Place, descriptor_named, expect_replay, is_in_system, note_beginning_of_replay, on_path, second_place,
+};
 pub use scratch::Kept;
 pub use script_locks::ProcessLocks;
 pub use table::Found;

@@ -6,7 +6,7 @@
 
 use super::changes::{is_a_file, may_change, named_file};
 use super::{board, halt, history, witness};
-use crate::files::{Log, Name, Place, frame, frames, is_in_system, parent, path_of, show};
+use crate::files::{Log, Name, Place, descriptor_named, frame, frames, is_in_system, parent, path_of, show};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::others;
@@ -84,14 +84,18 @@ fn reaches_others(call: Syscall, place: Option<Place>) -> bool {
 /// does that command's way to its directory.
 fn is_a_look(call: Syscall, place: Option<Place>) -> bool {
     let is_users = |path: &[u8]| is_a_file(path) && !is_in_system(path);
+    let shows_users = |fd: i32| {
+        let is_private = || rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it == FdFlags::CLOEXEC);
+        named_file(fd).is_some() && !(fd >= SHELLS_OWN && is_private()) && is_users(&path_of(fd))
+    };
     let looks = match (call.number, place.map(|place| call.path(place.argument))) {
         (SYS_getdents64, _) => is_users(&path_of(call.int(0))),
-        (SYS_read | SYS_pread64 | SYS_readv, _) => {
-            let fd = call.int(0);
-            let is_private = || rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it == FdFlags::CLOEXEC);
-            named_file(fd).is_some() && !(fd >= SHELLS_OWN && is_private()) && is_users(&path_of(fd))
-        }
-        (_, Some(b"" | b".") | None) => false,
+        (SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2, _) => shows_users(call.int(0)),
+        (SYS_fstat | SYS_lseek | SYS_splice, _) => shows_users(call.int(0)),
+        (SYS_sendfile, _) => shows_users(call.int(1)),
+        (SYS_mmap, _) => shows_users(call.int(4)),
+        _ if let Some(fd) = place.and_then(|place| descriptor_named(call, place)) => shows_users(fd),
+        (_, Some(b".") | None) => false,
         (_, Some(path)) => is_users(path) && !path.ends_with(b"/mkdir"),
     };
     looks && !history::is_command(&["mkdir"])
