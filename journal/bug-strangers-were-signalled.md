@@ -14,6 +14,7 @@ whose id stayed on the board unless the rank had ended in order.
 
 A script that is restored puts the former ids of the rank and its ancestors on the board. For `kill`, `pidfd_open`, `getpgid` and `getsid` such an id counts as free,
 unless a process of the script has it now (`is_strangers` in `outside/src/script/ids.rs`).
+Nor is a signal sent to a stranger's child, which `pgrep -P $$` would find.
 The board also says when the first process started, and one that started at another time is not killed (`kill_first_process` in `shm/src/board.rs`).
 
 This does not cover a program that cannot be watched, or an id of another rank's script. Only the 16 innermost processes count.
@@ -25,3 +26,4 @@ This does not cover a program that cannot be watched, or an id of another rank's
 ## Test
 
 `scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id` and `nor_does_a_helper_that_has_outlived_its_incarnation`.
+An independent review got a stranger's child killed, and added `nor_the_children_of_such_a_process`.

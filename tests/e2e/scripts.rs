@@ -831,6 +831,11 @@ fn a_restored_script_does_not_kill_whoever_has_its_programs_id() {
 }
 
 #[test]
+fn nor_the_children_of_such_a_process() {
+    assert_stranger_is_spared("parent");
+}
+
+#[test]
 fn nor_does_a_helper_that_has_outlived_its_incarnation() {
     assert_stranger_is_spared("orphan");
 }

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Usage: strangers.py restored|orphan REGROW PROGRAM...
+"""Usage: strangers.py restored|parent|orphan REGROW PROGRAM...
 
 Kills a rank, gives its id to a stranger, and prints the signal that the stranger dies of: SIGUSR1 if the job sent none.
 It runs in a process namespace of its own, where ids can be chosen and no real stranger can be hit.
 Where the system does not allow that, it prints `skipped`."""
 
+import contextlib
 import ctypes
 import errno
 import os
@@ -17,6 +18,8 @@ from pathlib import Path
 SCRIPTS = {
     # Scripts end what they have started, in case it still runs.
     "restored": '"$@" & echo $! >id; wait $!; kill -KILL $! 2>/dev/null; sh -c "kill -KILL $!" 2>/dev/null; echo done >end',
+    # Here the id is that of the stranger's parent.
+    "parent": '"$@" & echo $! >id; wait $!; kill -KILL $(cat /proc/$!/task/$!/children) 2>/dev/null; echo done >end',
     # The helper outlives its incarnation, and later gets the SIGTERM of a shutdown.
     "orphan": """setsid -f bash -c 'trap : TERM; echo $$ >helper; while :; do :; done' >/dev/null 2>&1
         until [ -s helper ]; do sleep 0.1; done; echo $$ >id; exec "$@" """,
@@ -33,7 +36,9 @@ def start_stranger(pid):
     clone3, wanted = 435, ctypes.c_int(pid)
     args = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
     result = ctypes.CDLL(None, use_errno=True).syscall(clone3, args, ctypes.c_size_t(ctypes.sizeof(args)))
-    if result == 0:
+    if result == 0 and case == "parent":
+        os.execvp("sh", ["sh", "-c", "sleep 1h & echo $! >child; wait $!; kill -$(($? - 128)) $$"])
+    elif result == 0:
         os.execvp("sleep", ["sleep", "1h"])
     elif result < 0 and ctypes.get_errno() != errno.EEXIST:
         sys.exit(print("skipped"))
@@ -62,6 +67,7 @@ wait_until(lambda: Path("ready").exists() and Path("id").exists() and Path("id")
 rank = int(Path("id").read_text())
 os.kill(rank, signal.SIGKILL)
 wait_until(lambda: is_free(rank) and start_stranger(rank))
+wait_until(lambda: case != "parent" or Path("child").exists() and Path("child").read_text())
 Path("stop").touch()
 job.wait()
 if case == "orphan":
@@ -70,5 +76,6 @@ if case == "orphan":
     os.waitpid(helper, 0)
 else:
     assert job.returncode == 0 and Path("end").exists()
-os.kill(rank, signal.SIGUSR1)
+with contextlib.suppress(ProcessLookupError):
+    os.kill(int(Path("child").read_text()) if case == "parent" else rank, signal.SIGUSR1)
 print(signal.Signals(os.WTERMSIG(os.waitpid(rank, 0)[1])).name)

@@ -228,6 +228,10 @@ impl<F: AsFd> Board<F> {
         ids.take_while(|&id| id != 0).any(|id| id == pid)
     }
 
+    pub fn has_former_ids(&self) -> bool {
+        self.word(FORMER_IDS) != 0
+    }
+
     pub fn set_former_ids(&self, ids: &[u32]) {
         (0..MOST_FORMER_IDS).zip(ids).for_each(|(index, &id)| self.set_word(FORMER_IDS + 4 * index, id));
     }

@@ -52,9 +52,12 @@ impl Session<'_> {
 }
 
 /// A restored script still has old ids in `$!` and `$$`. Only a process of its own may answer to those.
-fn is_strangers(board: &Board<BorrowedFd>, pid: u32) -> bool {
+/// Nor may it signal the children of a stranger, which it would find with `pgrep -P $$`.
+fn is_strangers(board: &Board<BorrowedFd>, pid: u32, is_signal: bool) -> bool {
     let mut line = std::iter::successors(Some(pid), |&pid| super::family::parent(pid));
-    board.is_former_id(pid) && !line.any(|pid| Some(pid) == board.first_process())
+    let is_its_child = || super::family::parent(pid).is_some_and(|parent| board.is_former_id(parent));
+    (board.is_former_id(pid) || is_signal && board.has_former_ids() && is_its_child())
+        && !line.any(|pid| Some(pid) == board.first_process())
 }
 
 /// Comes before a call by a script or a child. The result is the call's, if it has been made.
@@ -62,7 +65,8 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
     let (pid, result) = match (call.number, place) {
         (SYS_kill | SYS_pidfd_open | SYS_getpgid | SYS_getsid, _) => {
             let pid = call.int(0).unsigned_abs();
-            (pid, Some(if is_strangers(board, pid) { failure(ESRCH) } else { call.execute() }))
+            let is_signal = call.number == SYS_kill && call.int(1) != 0;
+            (pid, Some(if is_strangers(board, pid, is_signal) { failure(ESRCH) } else { call.execute() }))
         }
         (_, Some(place)) => {
             let digits =
