@@ -20,19 +20,29 @@ every failure with a lock would be certain, and that would end each job under `f
 While it holds that lock, it halts before it writes, empties or replaces a file that was last written in that time, unless a claim explains that. This is the usual lost update.
 A random program showed that nothing explained the writes to a scratch file which was then linked, so the link claims them.
 
-It misses a file that the job had changed too since the lock was taken or last captured, one that the rank only reads, and an outsider that only reads. To halt for each file
-that the rank has read would halt a job whose user edits a namelist.
+The rank's own claims from before the failure explain nothing if the file was written later than its predecessor's log of claims. Both stamps must come from one file system, and on a file server they must be over 2 s apart.
+
+These parts are open:
+
+- **The rank only reads the file, or the outsider only reads.** No check afterwards can be right. The kernel keeps no history of locks, so the run leaves the same traces as one in which a user edits a namelist, or looks at a file,
+  with no lock at all. Ordinary jobs do that while HDF5 holds a lock, and must survive.
+- **Another rank has claimed the file too, or the failure struck within a change to it, or the stamps cannot be compared.** A claim then explains the file's time, whoever caused it. To tell them apart, every claim of every job would have to
+  record the file's new stamp, at a round trip to the server for each change. That was not tried.
+
+The daemon could keep a copy of each locked description, so that the lock outlives the rank. That was not tried either. It helps neither a POSIX lock nor the loss of a machine, where the server frees the lock by itself.
 
 ## Cost
 
 Such a script no longer survives a failure, and its rank is not moved by a drain. `flock FILE ./model` is not affected, since the program inherits
 that lock. A rank that holds a lock across a failure looks at each file before it changes it, which was not measured. It halts needlessly if a user or another rank's script had changed that
-file between the last checkpoint and the recovery, since a successor is not told when its predecessor died.
+file between the last checkpoint and the recovery, since a successor is not told when its predecessor died. That now includes a file which the rank had written before them.
+A rank with a lock makes one more entry among its claims when it syncs writes that it had already published.
 
 ## Test
 
 `locks::a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it` and
 `scripts::a_lock_that_the_script_alone_has_halts_the_job_at_a_failure`.
 
-An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes, and `nor_does_one_that_comes_between_two_of_the_ranks_writes` is expected to fail.
+An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes. So does `nor_does_one_that_comes_between_two_of_the_ranks_writes`, which failed without the comparison of stamps. That has not been tried on a file server.
+`nor_one_that_changes_a_file_which_the_rank_reads_twice` is expected to fail.
 A second review ran scripts that take a lock and prepare a file, which survive a failure unless another rank's script prepares it later. `a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing` shows that halt, and is expected to fail.

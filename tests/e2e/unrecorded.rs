@@ -376,6 +376,11 @@ fn signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay() {
 
 /// The rank fails in the middle of an update under a lock, and another process makes one of its own.
 fn update_during_a_recovery(what: &str, len: usize) {
+    let job = interfere_during_a_recovery(what);
+    assert_halts_or(job, "an update under the lock was lost", |outcome| outcome.read("count").len() == len);
+}
+
+fn interfere_during_a_recovery(what: &str) -> Job {
     let mut job = loose_end(what);
     let pid = job.wait_for_file("ready").status().ranks[0].pid.unwrap();
     let rank = Process::find(pid).unwrap();
@@ -391,7 +396,7 @@ fn update_during_a_recovery(what: &str, len: usize) {
     fs::write(job.path("count"), fs::read_to_string(job.path("count")).unwrap() + "o").unwrap();
     drop(lock);
     daemon.signal(rustix::process::Signal::CONT);
-    assert_halts_or(job, "an update under the lock was lost", |outcome| outcome.read("count").len() == len);
+    job
 }
 
 #[test]
@@ -414,9 +419,23 @@ fn a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing() {
     job.stop();
 }
 
-/// A known issue. The kernel keeps no history of locks, and the rank's own first write explains the file's new time.
+/// The rank's own first write must not pass for the cause of the file's new time.
 #[test]
-#[should_panic(expected = "an update under the lock was lost")]
 fn nor_does_one_that_comes_between_two_of_the_ranks_writes() {
     update_during_a_recovery("counter-twice", 3);
+}
+
+#[test]
+fn but_two_such_writes_with_a_failure_between_them_halt_nothing() {
+    let mut job = loose_end("counter-twice");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().read("count"), "rr");
+}
+
+/// A known issue. The files look just as they would if a user had steered the job, with no lock.
+#[test]
+#[should_panic(expected = "a file changed under the lock")]
+fn nor_one_that_changes_a_file_which_the_rank_reads_twice() {
+    let job = interfere_during_a_recovery("counter-read");
+    assert_halts_or(job, "a file changed under the lock", |outcome| outcome.stdout == "0\n");
 }

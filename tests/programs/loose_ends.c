@@ -298,7 +298,8 @@ int main(int argc, char **argv) {
         put("count", "a", is("counter-twice") ? "r" : "");
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         gate();
-        put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
+        if (is("counter-read")) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
+        else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");
     } else if (is("client")) {
         struct sockaddr_un server = {AF_UNIX, "server"};

@@ -398,6 +398,30 @@ impl Log {
         Ok((found, true))
     }
 
+    /// The first tick after all changes of the rank's earlier incarnations, if they had finished with `what` before
+    /// `time`. The stamp of their log says when that was, by the calendar of its own file system, which must be `device`.
+    pub(super) fn after_predecessors(
+        &self,
+        what: &[Claim],
+        device: u64,
+        time: Duration,
+    ) -> Result<Option<Tick>> {
+        let mut parts = self.parts()?.remove(&self.rank).unwrap_or_default();
+        parts.retain(|&(incarnation, _)| incarnation < self.incarnation);
+        let Some((incarnation, part)) = parts.last() else { return Ok(None) };
+        let name = format!("{}.{incarnation}.{part}", self.rank);
+        let Some((mut bytes, _)) = self.read(name.as_bytes(), FULL.0)? else { return Ok(None) };
+        let file = self.open_despite_umask(name.as_bytes(), OFlags::RDONLY)?;
+        let (entries, status) = (frames::<Entry>(&mut bytes), super::table::examine(file.as_fd(), b"")?);
+        let is_earlier = super::table::inode_of(&status).0 == device
+            && Duration::new(status.stx_mtime.tv_sec as u64, status.stx_mtime.tv_nsec) < time;
+        let has_finished =
+            entries.last().is_some_and(|last| last.overlapping(what, Tick::MAX).next().is_none());
+        // Only these have advanced the clock.
+        let latest = entries.iter().rfind(|entry| entry.stage == Stage::Ended && !entry.claims.is_empty());
+        Ok(latest.filter(|_| is_earlier && has_finished).map(|entry| entry.tick + 1))
+    }
+
     fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
         // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
         let is_exact = |claim: &Claim| claim.key != EVERYTHING;

@@ -367,9 +367,14 @@ impl Session<'_> {
             };
             let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
             let changes = keys.map(|key| Claim::whole(key, Action::Write));
-            if self.is_untouched(&changes, since)
+            // The rank's own changes before the failure cannot explain a later time.
+            let slack = if at.host.is_some() { Duration::ZERO } else { SKEW };
+            let (device, before) = (super::table::inode_of(&status).0, changed.saturating_sub(slack));
+            let own = self.in_job_directory(|log| log.after_predecessors(&changes, device, before));
+            let own = since.max(own.unwrap_or(0));
+            if self.is_untouched(&changes, own)
                 && self.is_left_alone(&changes, since)
-                && !self.is_claimed(&changes, since)
+                && !self.is_claimed(&changes, own)
             {
                 self.recorder.halt(format!(
                     "it failed while holding a lock on {}, and was about to change {}, and a process that is no rank \
