@@ -24,6 +24,14 @@ found missing and makes again, so that its own successors know them too. It comp
 A script, a child or a signal handler whose call returns late leaves a file in `JOB/late`, and removes it when it gets another lease, which a replaced one never does.
 A later incarnation that finds such a file halts the job, in the same leg or a later one. A resume removes them before it puts the files back.
 
+## Old bytes that come back
+
+The lists miss a call whose process is killed as it returns, one that writes what the file already had, and one that lands in a later leg. So the successor also keeps the first 4 KiB of each of
+the last 256 writes that were in doubt, and follows what it writes over them. That knowledge is in its checkpoints and archives. At each capture and at its end it reads those bytes, if it has changed any.
+If old ones have come back, nothing else differs, and no other rank or child has touched the file, the job halts.
+
+It stops looking once it has changed the file in another way, as by emptying it or appending, or has been captured in replay or with a POSIX lock on that file.
+
 ## What no software can cover
 
 Take two runs. In one, a machine loses its power just before its write. In the other it freezes at the same instruction, and wakes at a time T. Until T, no other machine
@@ -38,9 +46,11 @@ and cuts off each other process that has them open, so ordinary jobs would halt.
 
 - On a file server, a late write over newer bytes halts the job, since its clients need not report reads. So does any late call other than a write at a known offset. To mend those
   would be a guess unless every read by every rank were written down.
-- The woken process is killed, by its daemon or by a second failure, before it has written its note. Or the successor exits in that moment.
-- A rank's call lands in a later leg. To halt for it would halt each resume of a job that had been paused just *after* a write, which looks the same.
-- A rank's late write is not noticed if the file already had those very bytes when the successor looked.
+- A call that is missing from the lists is still unnoticed if the search for old bytes does not cover it. That is so for a call other than a write, for bytes that another rank has written over, and for bytes that
+  are read and replaced between two captures. To cover those, each rank would have to compare before each read and write, for the rest of the job. That was not tried.
+- So it is if the successor fails before its first checkpoint. It could write the bytes down in the job directory, but its own successor would have to follow them from a point in its replay that no receipt marks. That was not tried.
+- A rank's call lands after a resume from an archive that is older than the recovery. No rank of the new leg knows those bytes. To halt for the woken process's note would halt each resume of a job that had been paused just *after* a write,
+  which looks the same, and the next resume would refuse.
 
 A successor could kill a predecessor on its own computer. That was not done: it would pass a test on one computer, and help no cluster.
 
@@ -48,7 +58,9 @@ A successor could kill a predecessor on its own computer. That was not done: it 
 
 A restarted rank reads two more small files as it begins, and lists `JOB/late` as it exits, and at each capture if it has a script or has had a child. One that makes a write again
 syncs one note, and keeps up to 1 MiB of its later writes to the same bytes. On its own disk it also reads each process's `maps` and waits 20 ms.
-A script whose call outlasts its lease waits for another. A script that is paused just after a call, and replaced, halts the job needlessly. None of this was measured.
+A script whose call outlasts its lease waits for another. A script that is paused just after a call, and replaced, halts the job needlessly.
+A successor keeps up to 2 MiB for each file that was being written. If it has written over those bytes, it opens and reads the file at each capture, which on a file server empties the client's cache of it.
+A user or a script that puts those very bytes back halts the job needlessly. None of this was measured.
 
 ## Test
 
@@ -58,4 +70,5 @@ that begin with `so_does`, and `one_that_had_landed_before_the_pause_does_not`.
 An independent review found that only the late call's own bytes were looked at, so a header that had waited in the cache was put back unnoticed
 (`nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one`). The rule for file systems that share blocks comes from reading, and was not tried on one.
 
-The three tests after that one are expected to fail, and so are `nor_does_one_of_a_scripts`, `a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing`.
+The three tests after that one failed until old bytes were looked for, and `a_users_change_to_bytes_that_were_in_doubt_halts_nothing` guards that rule. Programs that rewrite headers of netCDF files and flags in place survived kills, a stop and a resume.
+The two tests that follow those three are expected to fail, and so are `nor_does_one_of_a_scripts`, `a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing`.

@@ -142,16 +142,14 @@ fn nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one() {
     assert_halts_or_leaves(job, "2\nline\n");
 }
 
-/// A known issue. To the successor, that looks like a write which had landed before the pause.
+/// To the successor, that looks like a write which had landed before the pause.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
 fn a_late_write_of_what_the_file_had_already_is_noticed() {
     assert_halts_or_leaves(land_late("rewrite", |_| (), |_| ()), "lane\n");
 }
 
-/// A known issue. Only the process that made the call knows of it.
+/// Only the process that made the call knows of it.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
 fn so_is_one_whose_process_is_killed_as_it_returns() {
     let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
     let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
@@ -162,9 +160,8 @@ fn so_is_one_whose_process_is_killed_as_it_returns() {
     assert_halts_or_leaves(job, "lane\n");
 }
 
-/// A known issue. Its note goes among the claims of its own leg, which nobody reads any more.
+/// Its note goes among the claims of its own leg, which nobody reads any more.
 #[test]
-#[should_panic(expected = "the late call went unnoticed")]
 fn so_is_one_that_lands_after_a_resume() {
     // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
     let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
@@ -177,6 +174,51 @@ fn so_is_one_that_lands_after_a_resume() {
     job.wait("the late call", |job| (read_to_string(job.path("log")).ok()? == "line\n").then_some(()));
     daemon.signal(Signal::CONT);
     assert_halts_or_leaves(job, "lane\n");
+}
+
+/// A known issue. No rank of the new leg has replayed that write, so none knows its bytes.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn so_is_one_that_lands_after_a_resume_from_an_older_archive() {
+    let options = "-n 1 --machines 5 --archive-every 1s";
+    let mut job = Job::init(options, &Program::new("paused.c", "overwrite"));
+    job.start_nodes(5).wait_for_file("ready").wait_for_archive();
+    let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
+    let status = job.wait_for_file("frozen").status();
+    let (hosts, others): (Vec<_>, Vec<_>) =
+        status.machines.iter().partition(|it| status.ranks_on(&it.name) == [0]);
+    // Without a quorum the rank gets no successor in this leg.
+    job.kill_machines(&Vec::from_iter(others.iter().map(|it| &*it.name)));
+    let daemon = hosts[0].pid.and_then(Process::find).unwrap();
+    assert!(daemon.signal(Signal::STOP));
+    job.resume("--machines 5 --store other-store").wait_for_file("done");
+    assert!(freeze.wait().unwrap().success());
+    job.wait("the late call", |job| (read_to_string(job.path("log")).ok()? == "line\n").then_some(()));
+    daemon.signal(Signal::CONT);
+    assert_halts_or_leaves(job, "lane\n");
+}
+
+/// A known issue. Nobody writes the call down, and the bytes were known only to the successor that has failed.
+#[test]
+#[should_panic(expected = "the late call went unnoticed")]
+fn so_is_one_that_is_killed_as_it_returns_after_the_successor_has_failed_too() {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
+    let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
+    let daemon = pause_daemon(job.wait_for_file("frozen"));
+    job.wait_for_file("done").kill_rank(0).wait_for_recovery();
+    assert!(freeze.wait().unwrap().success());
+    daemon.signal(Signal::CONT);
+    assert_halts_or_leaves(job, "lane\n");
+}
+
+/// The successor looks for the old bytes, and these are other ones.
+#[test]
+fn a_users_change_to_bytes_that_were_in_doubt_halts_nothing() {
+    let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
+    succeed(&mut freezer(&mut job, "before").1);
+    job.kill_rank(0).wait_for_file("done");
+    std::fs::write(job.path("log"), "lone\n").unwrap();
+    assert_eq!(job.stop().read("log"), "lone\n");
 }
 
 #[test]

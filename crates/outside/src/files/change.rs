@@ -161,6 +161,7 @@ impl Session<'_> {
         claims: &[Claim],
         make: impl FnOnce(&mut Self) -> (T, Vec<Claim>),
     ) -> T {
+        self.outside.files.remade.note_change(claims);
         self.remember(asked.question, |session| {
             // Until then, an earlier incarnation may still be about to make it.
             session.recorder.await_lease();

@@ -9,10 +9,12 @@
 //!
 //! Nearly always such a call was only slow, or the pause came after it. A rank's matters only if it is in both lists.
 //! The successor then goes on if it can prove that no harm is left, and otherwise halts the job.
+//!
+//! Either list may lack the call. So a successor also looks whether bytes that it has written over have come back.
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
-use super::location::{Location, THOROUGH, reopen};
+use super::location::{Location, THOROUGH, refresh, reopen};
 use super::write::Written;
 use super::{flags_of, join, parent, path_of, show, sleep};
 use crate::Session;
@@ -21,14 +23,19 @@ use crate::syscall::{Returned, Syscall, borrow};
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
 use regrow_protocol::machine::MAY_BE_WRONG;
 use regrow_shm::{Board, clock, fd};
+use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// The most bytes that are kept to mend one file.
 const MOST_KEPT: usize = 1 << 20;
+/// How many of a run's latest writes to one file are looked for, and how much of each.
+const MOST_DOUBTED: (usize, usize) = (256, 4096);
+/// How long to search for such a file when it has moved.
+const BRIEF: Duration = Duration::from_millis(200);
 /// Longer than a tick of the clock by which the kernel stamps files.
 const JIFFY: Duration = Duration::from_millis(20);
 /// There once a process of the job has asked to read without moving the time of last access.
@@ -42,6 +49,60 @@ pub struct Remade {
     own: Maker,
     /// The files in which this incarnation has made writes again.
     watched: Vec<Watched>,
+    doubted: Vec<Doubted>,
+}
+
+impl Remade {
+    /// A new leg has new lists, and its clock starts again.
+    pub(super) fn enter_leg(&mut self) {
+        *self = Remade { doubted: std::mem::take(&mut self.doubted), ..Remade::default() };
+        self.doubted.iter_mut().for_each(|it| it.since = 0);
+    }
+
+    /// Live or in replay, for each write at a known offset.
+    pub(super) fn note_write(&mut self, file: FileId, start: u64, bytes: &[u8]) {
+        let doubted = self.doubted.iter_mut().filter(|it| it.at.id == file);
+        doubted.flat_map(|it| &mut it.pieces).for_each(|piece| piece.follow(start, bytes));
+    }
+
+    /// Likewise for any other change, after which it is not known what the file should hold.
+    pub(super) fn note_change(&mut self, claims: &[Claim]) {
+        self.doubted.retain(|it| claims.iter().all(|claim| claim.key != it.at.key()));
+    }
+}
+
+/// The writes to one file that a predecessor may yet make, whether or not the file lacked them.
+struct Doubted {
+    at: Location,
+    /// When the file was last seen without them.
+    since: Tick,
+    pieces: Vec<Piece>,
+}
+
+struct Piece {
+    start: u64,
+    old: Vec<u8>,
+    /// What this rank has there by now.
+    new: Vec<u8>,
+}
+
+impl Piece {
+    fn follow(&mut self, start: u64, bytes: &[u8]) {
+        let first = start.max(self.start);
+        let end = (start + bytes.len() as u64).min(self.start + self.new.len() as u64);
+        if first < end {
+            self.new[(first - self.start) as usize..(end - self.start) as usize]
+                .copy_from_slice(&bytes[(first - start) as usize..(end - start) as usize]);
+        }
+    }
+
+    /// Any other change is no late write's, but a user's or a script's.
+    fn has_come_back(&self, file: &OwnedFd) -> bool {
+        let mut found = vec![0; self.new.len()];
+        rustix::io::pread(file, &mut found[..], self.start) == Ok(found.len())
+            && found != self.new
+            && (0..found.len()).all(|at| [self.old[at], self.new[at]].contains(&found[at]))
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -194,12 +255,60 @@ impl Session<'_> {
         self.outside.files.remade.watched.push(watched);
     }
 
+    /// Replay has ended within a run that began at `since`, and still holds back its writes.
+    pub(super) fn doubt_writes(&mut self, fd: RawFd, since: Tick) {
+        let files = &mut self.outside.files;
+        let (at, written) = (files.table[fd].found.at.clone(), &files.table[fd].written);
+        let pieces = written.iter().flat_map(|it| it.latest(MOST_DOUBTED.0)).map(|(start, bytes)| {
+            let old = bytes[..bytes.len().min(MOST_DOUBTED.1)].to_vec();
+            Piece { start, new: old.clone(), old }
+        });
+        let pieces = Vec::from_iter(pieces);
+        files.remade.doubted.retain(|it| it.at.id != at.id);
+        files.remade.doubted.extend((!pieces.is_empty()).then_some(Doubted { at, since, pieces }));
+    }
+
+    /// Halts if a file has bytes of a predecessor's again, over which this rank has written. One that cannot be compared
+    /// now is given up, since a later leg would not know who else has written it meanwhile.
+    fn require_no_old_bytes(&mut self) {
+        for mut doubted in std::mem::take(&mut self.outside.files.remade.doubted) {
+            let pieces = Vec::from_iter(doubted.pieces.iter().filter(|it| it.old != it.new));
+            if !pieces.is_empty() {
+                let now = self.read_tick();
+                let Some(file) = self.open_to_compare(&mut doubted.at) else { continue };
+                let has_come_back = pieces.iter().any(|piece| piece.has_come_back(&file));
+                // NFS would write back the whole of a page that it has read.
+                let _ = refresh(&file);
+                if has_come_back {
+                    if self.is_left_alone(&[Claim::whole(doubted.at.key(), Action::Write)], doubted.since) {
+                        self.halt_for_late_call(&doubted.at.path);
+                    }
+                    continue;
+                }
+                doubted.since = now;
+            }
+            self.outside.files.remade.doubted.push(doubted);
+        }
+    }
+
+    fn open_to_compare(&mut self, at: &mut Location) -> Option<OwnedFd> {
+        // In replay the file may be ahead of the rank, or behind it. And to close the file would drop such a lock.
+        let is_in_replay = self.outside.files.run.is_in_doubt || self.recorder.is_replaying_receipts();
+        (!is_in_replay && !self.has_process_lock(at)).then_some(())?;
+        // The writes to a copy that a resume has made are not followed.
+        let found = at.follow(BRIEF).filter(|it| FileId::of(it.as_fd()).is_ok_and(|id| id == at.id))?;
+        // A move of the time of last access would keep `mend` from its proof.
+        let open = |flags| reopen(found.as_raw_fd(), flags);
+        open(OFlags::NOATIME).or_else(|_| open(OFlags::RDONLY)).ok().filter(|file| refresh(file).is_ok())
+    }
+
     /// Call as a later incarnation begins.
     pub(super) fn note_late_calls(&mut self, incarnation: u32) {
         let own = Maker { incarnation, known: self.in_job_directory(read_list).len() };
         let notes = self.in_job_directory(|log| log.read(&notes_name(log.rank), u64::MAX));
         let notes = frames(&mut notes.unwrap_or_default().0);
-        self.outside.files.remade = Remade { own, notes, ..Remade::default() };
+        let doubted = std::mem::take(&mut self.outside.files.remade.doubted);
+        self.outside.files.remade = Remade { own, notes, doubted, ..Remade::default() };
     }
 
     /// Call before a capture, and before the program ends.
@@ -208,9 +317,13 @@ impl Session<'_> {
         if self.outside.files.remade.own.incarnation > 0 && (is_ending || self.outside.has_had_helpers) {
             self.require_no_late_helper();
         }
-        if self.outside.files.remade.notes.is_empty() {
-            return;
+        if !self.outside.files.remade.notes.is_empty() {
+            self.settle_late_calls();
         }
+        self.require_no_old_bytes();
+    }
+
+    fn settle_late_calls(&mut self) {
         let list = self.in_job_directory(read_list);
         let (mut settled, mut suspects) = (0, Vec::new());
         let (notes, mut lates) = (&self.outside.files.remade.notes, Vec::new());

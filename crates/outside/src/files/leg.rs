@@ -127,7 +127,7 @@ impl Session<'_> {
         files.run.enter_leg();
         files.table.files().flat_map(|file| &mut file.listing).for_each(|it| it.is_from_archive = true);
         files.table.files().flat_map(|file| &mut file.written).for_each(|written| written.enter_leg());
-        files.remade = Default::default();
+        files.remade.enter_leg();
         files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
             self.take_up_copies();

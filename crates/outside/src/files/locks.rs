@@ -643,6 +643,11 @@ impl Session<'_> {
         self.outside.files.table.select(|file| !file.locks.locks.is_empty())
     }
 
+    pub(super) fn has_process_lock(&self, at: &Location) -> bool {
+        let has = |file: &super::table::File| file.locks.locks.iter().any(|it| it.owner == Owner::Process);
+        !self.outside.files.table.select(|file| file.found.at.id == at.id && has(file)).is_empty()
+    }
+
     /// The descriptions whose locks of this kind are one with those of `fd`.
     fn owners(&self, fd: RawFd, owner: Owner) -> Vec<RawFd> {
         let table = &self.outside.files.table;

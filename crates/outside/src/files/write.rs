@@ -92,6 +92,13 @@ impl Written {
         self.held_back.iter().map(|(&start, (_, bytes))| (start, &bytes[..]))
     }
 
+    /// Those of them that were made last.
+    pub(super) fn latest(&self, count: usize) -> impl Iterator<Item = (u64, &[u8])> {
+        let mut all = Vec::from_iter(&self.held_back);
+        all.sort_by_key(|(_, (position, _))| *position);
+        all.into_iter().rev().take(count).map(|(&start, (_, bytes))| (start, &bytes[..]))
+    }
+
     /// From the first of those to the last.
     fn span(&self) -> Option<Range<u64>> {
         let (last, bytes) = self.held().next_back()?;
@@ -240,6 +247,7 @@ impl Session<'_> {
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
         let files = &mut self.outside.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
+        files.remade.note_write(file.found.at.id, start, &bytes[..len]);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
         if let Some(extension) = written.extension.as_mut().filter(|extension| extension.end == start) {
@@ -492,6 +500,7 @@ impl Session<'_> {
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
         let spans =
             Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
+        written.iter().for_each(|&fd| self.doubt_writes(fd, since));
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
             let file = &self.outside.files.table[*fd];
