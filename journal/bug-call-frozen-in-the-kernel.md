@@ -49,8 +49,9 @@ and cuts off each other process that has them open, so ordinary jobs would halt.
 - A call that is missing from the lists is still unnoticed if the search for old bytes does not cover it. That is so for a call other than a write, for bytes that another rank has written over, and for bytes that
   are read and replaced between two captures. To cover those, each rank would have to compare before each read and write, for the rest of the job. That was not tried.
 - So it is if the successor fails before its first checkpoint. It could write the bytes down in the job directory, but its own successor would have to follow them from a point in its replay that no receipt marks. That was not tried.
-- A rank's call lands after a resume from an archive that is older than the recovery. No rank of the new leg knows those bytes. To halt for the woken process's note would halt each resume of a job that had been paused just *after* a write,
-  which looks the same, and the next resume would refuse.
+- A rank's call lands after a resume from an archive that is older than the recovery. No rank of the new leg knows those bytes. **A note for the later leg was tried, and undone.** The woken rank left one in `JOB/late`
+  if the file held its bytes. That caught the late write. But it also halted a job whose rank had been paused just *after* its write, once the new leg had written the same bytes again, and the next resume
+  refused without `--accept-wrong-files`. A pause by a signal always falls on that side of the call. To tell the two apart, a resume would have to keep a copy of each range that the old leg was writing. That was not tried.
 
 A successor could kill a predecessor on its own computer. That was not done: it would pass a test on one computer, and help no cluster.
 
