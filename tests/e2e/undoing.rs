@@ -86,6 +86,11 @@ fn list_across_resumes(how: &str) {
 }
 
 #[test]
+fn a_directory_that_is_removed_during_its_listing_is_not_listed_on_from_memory() {
+    Job::run("-n 1", &Program::new("removed_directory.c", "")).finish().assert_passed();
+}
+
+#[test]
 fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_watched_is_too() {
     let mut job = rotated(Job::run(FOUR, &rotation()));
     let (finished, saved) = (job.path("out/2/finished"), job.cut_all_power().path("saved"));

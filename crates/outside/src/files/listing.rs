@@ -5,7 +5,7 @@
 
 use super::read::{Asked, Filled};
 use crate::Session;
-use crate::syscall::{Returned, Syscall, buffer};
+use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};
 
 const CHUNK: usize = 32 << 10;
@@ -39,6 +39,12 @@ impl Session<'_> {
         let seek =
             |offset, from| Syscall { number: SYS_lseek, args: [fd as usize, offset, from as usize, 0, 0, 0] };
         let listing = self.outside.files.table[fd].listing.take().and_then(|mut listing| {
+            // The kernel has its own answer for a directory that has been removed since.
+            let is_removed = self.remember(asked.question, |session| {
+                session.require_all(asked);
+                rustix::fs::fstat(borrow(fd)).is_ok_and(|status| status.st_nlink == 0)
+            });
+            (!is_removed).then_some(())?;
             let offset = self.ask(seek(0, SEEK_CUR), asked, Filled::Whole(0, 0)) as u64;
             if offset != listing.offset {
                 // The program has gone back to a place that it had noted.
