@@ -17,13 +17,18 @@ itself is recorded after those handlers have run, and that allocates.
 The other locks were read through. A child only tries those of the library's stack, of its claims and of its undo records, and does without. Only the rank waits for the runtime, a guest's turn or the shared offsets, and
 the relay's processes allocate nothing. The name of an interpreter's script was looked up under a lock at the first `open`, and is now looked up at the start.
 
-A `clone` that copies the memory but gives the child another stack is not covered. Neither is a child that calls MPI.
+Three gaps were found by reading, and closed later.
+
+- A `clone` that copies the memory but gives the child another stack is made without that stack. The child moves to it on its way back to the program.
+- A child that called MPI waited for the runtime, if another thread had it. Now it gets the time and the machine's name with no receipt, and a call that needs the runtime ends the child with a message. A child of a rank with one
+  thread gets no receipt for those two either. It used to write them among the rank's own.
+- Another thread may have had the program's limits lifted at the instant of the fork. A child of `fork`, `clone`, `vfork` or `posix_spawn` now first goes back to the soft limits that the program last had.
 
 ## Cost
 
-Two more system calls for each fork, in parent and child. It has not been measured.
+Two more system calls for each fork in the parent, and four in the child. It has not been measured.
 
 ## Test
 
-`children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`.
+`children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`, and the five tests that follow it.
 An independent review forked, two levels deep, beside threads that wrote, locked and renamed files, with and without archives. No child hung, and each had its signal mask.

@@ -30,6 +30,38 @@ fn a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks() {
     }
 }
 
+fn assert_children_work(options: &str, what: &str) {
+    Job::run(options, &Program::new("copied_children.c", what)).finish().assert_passed();
+}
+
+#[test]
+fn nor_does_one_that_asks_mpi_for_the_time() {
+    assert_children_work("-n 1 --checkpoint-every 1h", "time");
+    assert_children_work("-n 1 --protection off", "time");
+}
+
+#[test]
+fn one_that_calls_mpi_beside_a_thread_that_waits_there_ends_with_an_error() {
+    assert_children_work("-n 2 --machines 3 -k 2 --checkpoint-every 1h", "receive");
+}
+
+#[test]
+fn a_child_with_a_stack_of_its_own_does_not_wait_for_a_thread_that_it_lacks() {
+    assert_children_work("-n 1 --checkpoint-every 1h", "stack");
+}
+
+#[test]
+fn a_child_has_the_programs_limits_whatever_other_threads_are_doing() {
+    assert_children_work("-n 1 --checkpoint-every 1h", "limits");
+}
+
+#[test]
+fn a_childs_readings_of_the_time_are_not_taken_for_the_ranks() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("copied_children.c", "alone"));
+    job.wait_for_line("under way").kill_rank(0);
+    job.stop().assert_passed();
+}
+
 #[test]
 fn a_child_that_was_still_running_halts_the_job() {
     let mut job = Job::run(FROM_THE_START, &Program::new("children.c", "linger"));

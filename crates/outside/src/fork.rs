@@ -2,7 +2,9 @@
 //!
 //! `pthread_atfork` would not do: other libraries' handlers may come first, and `_Fork` and `clone` run none.
 //!
-//! Only the heap needs this. A copy takes no turn with the rank's receipts, and only tries Regrow's other locks.
+//! The heap, the runtime and the limits need this. A copy only tries Regrow's other locks.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::children::without_signals;
 use crate::syscall::{Returned, Syscall};
@@ -16,19 +18,37 @@ pub fn set_fork_handler(handler: fn()) {
     HANDLER.get_or_init(|| handler);
 }
 
-/// Makes the call if it starts a process with memory of its own, which goes on with this stack.
-pub fn fork(call: Syscall) -> Option<Returned> {
-    let is_plain = |flags: usize, stack: usize| flags & CLONE_VM as usize == 0 && stack == 0;
-    let is_fork = call.number == SYS_fork
-        || call.number == SYS_clone && is_plain(call.args[0], call.args[1])
-        || call.number == SYS_clone3 && call.input(0).is_some_and(|it: [usize; 6]| is_plain(it[0], it[5]));
-    is_fork.then(|| {
+/// The kernel's `struct clone_args`, and where that has the stack and its size.
+type Arguments = [usize; 11];
+const STACK: usize = 5;
+const STACK_SIZE: usize = 6;
+
+/// Makes the call if it starts a process with memory of its own. That goes on with this stack for now. The result
+/// includes the stack pointer that the call has asked for, or zero.
+pub fn fork(call: Syscall) -> Option<(Returned, usize)> {
+    let mut arguments = Arguments::default();
+    let (flags, stack, call) = match call.number {
+        SYS_fork => (0, 0, call),
+        SYS_clone => (call.args[0], call.args[1], call.with(1, 0)),
+        SYS_clone3 if call.args[1] <= size_of::<Arguments>() => {
+            for (index, word) in arguments.iter_mut().enumerate().take(call.args[1] / size_of::<usize>()) {
+                *word = call.with(0, call.args[0] + index * size_of::<usize>()).input(0)?;
+            }
+            let [start, size] = [STACK, STACK_SIZE].map(|index| std::mem::take(&mut arguments[index]));
+            // The kernel refuses one without the other.
+            let top = start.checked_add(size).filter(|_| (start == 0) == (size == 0))?;
+            (arguments[0], top, call.with(0, arguments.as_ptr() as usize))
+        }
+        _ => return None,
+    };
+    (flags & CLONE_VM as usize == 0).then(|| {
         without_signals(|| {
             let result = call.execute_for_regrow();
-            if let (0, Some(handler)) = (result, HANDLER.get()) {
-                handler();
+            if result == 0 {
+                HANDLER.get().inspect(|handler| handler());
+                crate::limits::impose_on_child(true);
             }
-            result
+            (result, stack)
         })
     })
 }

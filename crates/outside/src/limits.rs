@@ -17,6 +17,8 @@ struct Limit {
     resource: Resource,
     /// The program's soft limit while the kernel has a higher one, and otherwise infinity.
     soft: AtomicU64,
+    /// The program's soft limit when it was last seen. A child's limits and its memory are copied at different moments.
+    latest: AtomicU64,
     /// The hard limit that the program has set.
     hard: AtomicU64,
 }
@@ -29,7 +31,8 @@ static LIFTER: AtomicUsize = AtomicUsize::new(0);
 
 impl Limit {
     const fn new(resource: Resource) -> Limit {
-        Limit { resource, soft: AtomicU64::new(RLIM_INFINITY), hard: AtomicU64::new(RLIM_INFINITY) }
+        let [soft, latest, hard] = [const { AtomicU64::new(RLIM_INFINITY) }; 3];
+        Limit { resource, soft, latest, hard }
     }
 
     fn in_kernel(&self) -> [u64; 2] {
@@ -43,6 +46,7 @@ impl Limit {
 
     fn lift(&self) {
         let [soft, hard] = self.in_kernel();
+        self.latest.store(soft.min(self.soft.load(SeqCst)), SeqCst);
         if soft < hard {
             self.soft.store(soft, SeqCst);
             let _ = self.set_in_kernel(hard, hard);
@@ -82,6 +86,23 @@ impl Drop for Lifted {
             BOTH.iter().for_each(|limit| _ = limit.impose());
             LIFTER.store(0, SeqCst);
         }
+    }
+}
+
+/// In a new child. Another thread may have had the limits lifted as it was made, and is not there to impose them again.
+pub fn impose_on_child(is_a_copy: bool) {
+    if LIFTER.load(SeqCst) == thread() {
+        return;
+    }
+    for limit in BOTH {
+        let ([soft, hard], latest) = (limit.in_kernel(), limit.latest.load(SeqCst));
+        if soft == hard && latest < hard {
+            let _ = limit.set_in_kernel(latest, hard);
+        }
+    }
+    if is_a_copy {
+        BOTH.iter().for_each(|limit| limit.soft.store(RLIM_INFINITY, SeqCst));
+        LIFTER.store(0, SeqCst);
     }
 }
 
@@ -140,6 +161,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         } else if is_lifted {
             limit.soft.store(new_soft, SeqCst);
         }
+        limit.latest.store(new_soft, SeqCst);
         limit.hard.store(new_hard, SeqCst);
     }
     call.output(3, old);

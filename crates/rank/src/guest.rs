@@ -22,6 +22,11 @@ pub fn is_me() -> bool {
     GUEST.is_mine()
 }
 
+/// For a child of `fork`, in which a thread that was waiting does not exist.
+pub fn forget() {
+    GUEST.force_open();
+}
+
 /// Returns when the guest has finished. One must [be waiting](is_waiting).
 #[cold]
 pub fn lend(runtime: &mut Runtime) {

@@ -69,6 +69,9 @@ pub fn warn(text: String) {
 
 /// The name of the machine, as recorded. A signal handler that has interrupted Regrow gets the host's, with no receipt.
 pub fn machine_name() -> String {
+    if runtime::is_ranks_child() {
+        return link::host_name();
+    }
     let mut recorded = None;
     try_with(Patience::Endless, |runtime| {
         match runtime.call(|engine, link| {
@@ -85,6 +88,9 @@ pub fn machine_name() -> String {
 /// Seconds on a recorded clock that never runs backwards. A signal handler that has interrupted Regrow gets no receipt.
 /// Nor does a thread that `may_be_watchdog` while another is in a call, since that call may never end.
 pub fn seconds(may_be_watchdog: bool) -> f64 {
+    if runtime::is_ranks_child() {
+        return unrecorded_seconds();
+    }
     let mut recorded = None;
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
     try_with(patience, |runtime| recorded = Some(runtime.time()));

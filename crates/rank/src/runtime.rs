@@ -15,6 +15,7 @@ use rustix::io::FdFlags;
 use std::cell::UnsafeCell;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
@@ -77,10 +78,36 @@ unsafe impl Sync for Global {}
 static RUNTIME: Global = Global(UnsafeCell::new(None));
 static OWNER_LOCK: OwnerLock = OwnerLock::new();
 
+/// Whether this is a copy of the process that was made while another thread was using the runtime.
+static IS_TORN: AtomicBool = AtomicBool::new(false);
+/// Whether it is a copy of one that had called `MPI_Init`.
+static IS_RANKS_CHILD: AtomicBool = AtomicBool::new(false);
+
+/// Call in a child of `fork`, before anything else. Its parent's other threads are not there to give up their locks.
+pub extern "C" fn after_fork() {
+    if is_inside() {
+        return;
+    }
+    guest::forget();
+    let Some(_lock) = OWNER_LOCK.try_take() else { return IS_TORN.store(true, Relaxed) };
+    // SAFETY: this thread holds the lock.
+    let runtime = unsafe { &*RUNTIME.0.get() };
+    IS_RANKS_CHILD.store(runtime.as_ref().is_some_and(|runtime| runtime.has_joined), Relaxed);
+}
+
+/// A child must make no receipts, since they would be taken for the rank's.
+pub fn is_ranks_child() -> bool {
+    IS_RANKS_CHILD.load(Relaxed)
+}
+
 /// Runs `action` on the process's runtime, starting that if need be.
 #[inline]
 pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
-    let wait = || if is_inside() { crate::abort::refuse_handler() } else { OWNER_LOCK.take() };
+    let wait = || match () {
+        () if IS_TORN.load(Relaxed) => crate::abort::refuse_child(),
+        () if is_inside() => crate::abort::refuse_handler(),
+        () => OWNER_LOCK.take(),
+    };
     under_lock(OWNER_LOCK.try_take().unwrap_or_else(wait), action)
 }
 
@@ -112,7 +139,7 @@ fn is_inside() -> bool {
 
 /// Like `with`, for a caller that may have interrupted Regrow itself.
 pub fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
-    if is_inside() {
+    if is_inside() || IS_TORN.load(Relaxed) {
         return;
     }
     // A thread that runs one command after another would otherwise keep the lock from one that only looks now and then.
@@ -174,8 +201,12 @@ impl Runtime {
                 }
             });
         }
-        // SAFETY: the handler lives as long as the process, since this library is never unloaded.
-        unsafe { libc::atexit(note_exit) };
+        // SAFETY: the handlers live as long as the process, since this library is never unloaded.
+        unsafe {
+            libc::atexit(note_exit);
+            // With protection off, Regrow does not make the call that copies the process.
+            libc::pthread_atfork(None, None, Some(after_fork));
+        }
         regrow_outside::note_recorded_thread();
         self.join();
         self.link.place()

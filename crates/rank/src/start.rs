@@ -12,7 +12,10 @@ type Words = *const *const c_char;
 #[unsafe(link_section = ".init_array")]
 static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
     extern "C" fn start(_: c_int, arguments: Words, environment: Words) {
-        regrow_outside::set_fork_handler(crate::heap::after_fork);
+        regrow_outside::set_fork_handler(|| {
+            crate::heap::after_fork();
+            crate::runtime::after_fork();
+        });
         let Link::Daemon(daemon) = Link::open() else {
             // A script has started it with every other descriptor closed, or a rank has.
             if regrow_shm::Board::inherited().or_else(regrow_shm::Board::lent).is_some() {

@@ -117,6 +117,15 @@ fn flags_of(call: Syscall) -> i32 {
     }
 }
 
+pub fn suspends_parent(call: Syscall) -> bool {
+    flags_of(call) & CLONE_VFORK != 0
+}
+
+/// The first thing that a child of `vfork` or `posix_spawn` does.
+pub fn begin_in_shared_memory() {
+    crate::limits::impose_on_child(false);
+}
+
 /// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
 pub fn is_unannounced(call: Syscall) -> bool {
     flags_of(call) & CLONE_THREAD == 0 && !crate::undoing::others::is_lending()

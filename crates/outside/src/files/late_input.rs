@@ -350,7 +350,9 @@ fn give_pipe() {
     let _ = rustix::fs::fchmod(&reader, UNFED);
     // The feeder is a grandchild, and the child's end raises no signal, so that the program sees neither.
     let board = board().0.as_raw_fd();
-    let child = crate::fork::fork(Syscall { number: SYS_clone, args: [0; 6] }).expect("it is a plain one");
+    let child = crate::fork::fork(Syscall { number: SYS_clone, args: [0; 6] })
+        .map(|(result, _)| result)
+        .expect("it is a plain one");
     if child == 0 {
         let all = u64::MAX;
         execute(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const all as usize, 0, 8]);

@@ -4,7 +4,7 @@
 use crate::route::{self, Routed, WATCHED};
 use crate::syscall::Syscall;
 use std::arch::naked_asm;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The x87, SSE, AVX and AVX-512 registers, and the room that `xsave` needs for them.
 const VECTOR_STATE: u32 = 0xe7;
@@ -18,12 +18,17 @@ const ABOVE_CALL: usize = size_of::<Syscall>() + 8 + 8 + 128;
 /// What `divert` returns, besides zero for a call that is not ours.
 const ANSWERED: u8 = 1;
 const STARTS_CHILD: u8 = 2;
+const MOVES_STACK: u8 = 3;
 /// Marks what is no call's number, but the result of one that started a child.
 const STARTED: u32 = 40;
 
 /// Where to return to from a call that starts a child. That may get another stack, or use up this one.
 /// Children are started one at a time.
 static RETURN_ADDRESS: AtomicUsize = AtomicUsize::new(0);
+/// Whether that child comes to `divert` first, as its parent does afterwards.
+static IS_CHILD_DIVERTED: AtomicBool = AtomicBool::new(false);
+/// In a copy of the process: the stack pointer that it was to start with.
+static NEW_STACK: AtomicUsize = AtomicUsize::new(0);
 
 /// Sets the zero flag if the caller has to make the system call after all. Otherwise rax is its result.
 ///
@@ -90,8 +95,17 @@ pub unsafe extern "C" fn entry() {
         ".cfi_restore rbp",
         "cmp ecx, {starts_child}",
         "je 4f",
+        "cmp ecx, {moves_stack}",
+        "je 7f",
         "test ecx, ecx",
         "ret",
+        "7:",
+        "pop r11",
+        ".cfi_undefined rip",
+        "mov rcx, [rip + {new_stack}]",
+        "lea rsp, [rcx - 128]",
+        "test rsp, rsp",
+        "jmp r11",
         "4:",
         ".cfi_undefined rip",
         "pop qword ptr [rip + {return_address}]",
@@ -100,7 +114,10 @@ pub unsafe extern "C" fn entry() {
         "lea rsp, [rsp - 128]",
         "push qword ptr [rip + {return_address}]",
         "test rax, rax",
-        "jz 5f",
+        "jnz 8f",
+        "cmp byte ptr [rip + {is_child_diverted}], 0",
+        "je 5f",
+        "8:",
         "mov eax, eax",
         "bts rax, {started}",
         "6:",
@@ -122,6 +139,9 @@ pub unsafe extern "C" fn entry() {
         room = const VECTOR_ROOM,
         state = const VECTOR_STATE,
         starts_child = const STARTS_CHILD,
+        moves_stack = const MOVES_STACK,
+        new_stack = sym NEW_STACK,
+        is_child_diverted = sym IS_CHILD_DIVERTED,
         started = const STARTED,
         return_address = sym RETURN_ADDRESS,
         divert = sym divert,
@@ -132,22 +152,36 @@ pub unsafe extern "C" fn entry() {
 extern "C" fn divert(call: &mut Syscall) -> u8 {
     if call.number >> STARTED != 0 {
         call.number = (call.number as i32).into();
-        crate::children::started(call.number);
+        if call.number == 0 {
+            crate::children::begin_in_shared_memory()
+        } else {
+            crate::children::started(call.number)
+        }
         return ANSWERED;
     }
     match route::route(*call, &raw const *call as usize + ABOVE_CALL) {
-        routed @ (Routed::Unwatched | Routed::StartsChild) if let Some(result) = crate::fork::fork(*call) => {
+        routed @ (Routed::Unwatched | Routed::StartsChild)
+            if let Some((result, stack)) = crate::fork::fork(*call) =>
+        {
             if result != 0 && matches!(routed, Routed::StartsChild) {
                 crate::children::started(result);
             }
             call.number = result;
-            ANSWERED
+            if result != 0 || stack == 0 {
+                return ANSWERED;
+            }
+            NEW_STACK.store(stack, Relaxed);
+            MOVES_STACK
         }
         Routed::Unwatched => 0,
         Routed::Answered(result) => {
             call.number = result;
             ANSWERED
         }
-        Routed::StartsChild => STARTS_CHILD,
+        Routed::StartsChild => {
+            // Any other child that shares the memory runs beside its parent, perhaps on a tiny stack.
+            IS_CHILD_DIVERTED.store(crate::children::suspends_parent(*call), Relaxed);
+            STARTS_CHILD
+        }
     }
 }
