@@ -236,3 +236,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An interrupt that bash had dropped halted the job](bug-dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
 | [A script that tested for its own log could not run again](bug-status-of-an-unfinished-log.md) | the status showed what the first run had written later |
 | [A failure long after a command that was not waited for halted the job](bug-command-not-waited-for.md) | the child's end had no receipt that replay could find |
+| [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bug-vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |

@@ -23,7 +23,7 @@ On an alternate stack the mark is written from a stack of Regrow's.
 A second thread counts its datagrams in its memory, and writes the count to the job directory before each. A successor leaves out those that are counted there. The order of several threads
 is not the same in replay, so a third thread still leaves a mark. A port that the kernel has chosen counts as none.
 
-A handler that runs after a child of `vfork` first has the variables compared. One that runs just before the child is made is still taken for it, which can only halt the job. That is still open. To take the digest again after each handler would never end under a fast timer, and to leave it out would forget a store.
+Signals are [blocked around a program's own `vfork`](bug-vfork-stores.md), so no handler's store is taken for the child's.
 
 ## Cost
 

@@ -19,14 +19,12 @@ also halts when it opens a file of the system that has been modified since the c
 their handler returns, unless it has raised them again as Fortran's does. `/etc` is not checked, because each machine writes its
 own.
 
-Around a program's own call to `vfork`, the rank takes a digest of its variables and its heap (`outside/src/children/variables.rs`), and leaves the mark if they differ. Stores to the
-caller's stack are now replayed after a successful `exec` too. Two cases are still open. Memory that is mapped apart is not read, since a command would wait for gigabytes. And another
-thread's stores cannot be told from the child's, so a rank with threads is compared only if its child has given up, and without its heap, to which even OpenMP's idle threads write.
+Around a program's own call to `vfork`, the rank takes a [digest of its memory](bug-vfork-stores.md), and leaves the mark if that has changed. Stores to the caller's stack are now replayed after a successful `exec` too.
 
 ## Cost
 
 A failure halts the job between such a signal and the next checkpoint. Each `sigaction` is diverted. A restarted rank looks at each file of the system
-before it opens it. A program's own `vfork` reads its variables and its heap twice, up to 256 MiB of each. That was not measured.
+before it opens it. That was not measured.
 
 ## Test
 
@@ -37,7 +35,6 @@ An independent review tried name lookups, `syslog`, OpenMP's start and Python's 
 `a_child_of_vfork_that_could_not_enter_its_directory_is_replayed`.
 For stores: `a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten` and `a_child_of_vfork_that_stores_only_to_the_stack_and_runs_a_command_is_replayed`.
 `a_rank_whose_threads_are_busy_on_the_heap_survives_a_command_that_vfork_could_not_run` guards against a needless halt.
-`a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten` is expected to fail.
 
 For other signals: `a_hangup_that_had_been_handled_is_not_forgotten`, `nor_is_a_warning_of_a_time_limit_or_a_signal_that_was_waited_for` and
 `signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay`.

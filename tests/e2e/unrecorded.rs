@@ -192,6 +192,19 @@ fn what_a_child_of_fork_runs_is_compared_in_replay() {
     }
 }
 
+fn vforks(what: &str) -> Job {
+    Job::run("-n 1 --checkpoint-every 1h", &Program::new("vforks.c", what))
+}
+
+#[test]
+fn so_is_what_a_child_of_vfork_runs_beside_threads_or_for_python() {
+    let python = Job::run("-n 1 --checkpoint-every 1h", &Program::script("unrecorded_command.py"));
+    for mut job in [vforks("command"), python] {
+        job.wait_for_file("ready").kill_rank(0).tell("stop");
+        job.assert_halts(&["gave a child another command"]);
+    }
+}
+
 /// A known issue. The words are put together in the child, which replay does not have.
 #[test]
 #[should_panic(expected = "replay went on with another command")]
@@ -224,13 +237,34 @@ fn a_child_of_vfork_that_stores_only_to_the_stack_and_runs_a_command_is_replayed
     assert_eq!(job.stop().stdout, "1\n");
 }
 
-/// A known issue. Only the variables and the first heap are compared, since to read all memory would make each command wait.
 #[test]
-#[should_panic(expected = "the store was forgotten")]
 fn a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten() {
     let mut job = loose_end("store-in-an-array");
     job.wait_for_file("ready").kill_rank(0);
     assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
+}
+
+#[test]
+fn nor_is_one_beside_other_threads() {
+    for place in ["heap", "array", "variable", "frame"] {
+        let mut job = vforks(place);
+        job.wait_for_file("ready").kill_rank(0);
+        assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
+    }
+}
+
+#[test]
+fn the_stores_of_other_threads_and_words_that_have_moved_halt_no_replay_of_vfork() {
+    let mut job = vforks("nothing");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().stdout, "0\n");
+}
+
+#[test]
+fn a_child_of_vfork_may_wait_for_another_thread() {
+    let mut job = vforks("waits");
+    job.wait_for_file("ready");
+    assert_eq!(job.stop().stdout, "0\n");
 }
 
 #[test]
@@ -240,9 +274,7 @@ fn a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork() {
     job.stop();
 }
 
-/// A known issue. The handler stores after the digest of the variables has been taken, and before the child is made.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn nor_is_that_of_a_handler_which_runs_just_before_the_child() {
     let mut job = loose_end("launch-beside-a-timer");
     job.wait_for_file("ready").kill_rank(0);

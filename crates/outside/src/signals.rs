@@ -96,9 +96,6 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         _ if !DUMPING.contains(&signal) => mark(signal, sender),
         _ => {}
     }
-    if children::is_starting_child() {
-        with_room(children::before_handler);
-    }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
     if signal == SIGCHLD && children::reap_in_place_of(handler) {
         return;

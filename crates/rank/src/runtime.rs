@@ -188,7 +188,9 @@ impl Runtime {
         };
         runtime.begin_incarnation();
         if setup.is_some_and(|setup| setup.protected) {
-            runtime.session(|session| session.intercept(Entrance { enter, is_inside }));
+            let own_memory = || [crate::heap::ADDRESSES, crate::stack::addresses()];
+            let entrance = Entrance { enter, is_inside, holding_heap: crate::heap::holding, own_memory };
+            runtime.session(|session| session.intercept(entrance));
         }
         runtime
     }

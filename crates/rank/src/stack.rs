@@ -23,7 +23,7 @@ const GUARD: usize = 1 << 20;
 /// About as deep as a send or a receive goes in another MPI.
 const WIPED: usize = 2048;
 
-/// Only the thread that has `OWNER_LOCK` uses these, or runs on the stack.
+/// Only the thread that has `OWNER_LOCK` sets these, or runs on the stack.
 static BOTTOM: AtomicPtr<u8> = AtomicPtr::new(null_mut());
 static SIZE: AtomicUsize = AtomicUsize::new(0);
 static OWNER_LOCK: OwnerLock = OwnerLock::new();
@@ -46,6 +46,11 @@ fn map() {
         }
     }
     crate::link::die("this rank has no memory for the library's stack")
+}
+
+pub fn addresses() -> std::ops::Range<usize> {
+    let bottom = BOTTOM.load(Relaxed).addr();
+    bottom..bottom + SIZE.load(Relaxed)
 }
 
 /// Runs `action` on the library's stack, or where it is if this thread or another is there already.

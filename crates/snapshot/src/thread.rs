@@ -146,6 +146,11 @@ impl Rseq {
         })
     }
 
+    pub fn area(self, thread_pointer: usize) -> std::ops::Range<usize> {
+        let start = thread_pointer.wrapping_add_signed(self.offset);
+        start..start + self.len as usize
+    }
+
     pub fn register(self) -> Result<()> {
         self.call(0)
     }
@@ -156,7 +161,7 @@ impl Rseq {
 
     fn call(self, flags: u32) -> Result<()> {
         const SIGNATURE: u32 = 0x5305_3053;
-        let area = sys::thread_pointer().wrapping_add_signed(self.offset);
+        let area = self.area(sys::thread_pointer()).start;
         // SAFETY: glibc sets this area aside for the kernel, for as long as the thread lives.
         unsafe { syscall!(SYS_rseq, area, self.len, flags, SIGNATURE) }.map(drop)
     }

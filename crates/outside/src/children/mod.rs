@@ -10,6 +10,7 @@
 mod commands;
 mod exchange;
 mod inherited;
+mod memory;
 pub mod pipes;
 mod printing;
 mod relay;
@@ -36,7 +37,6 @@ pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use variables::Variables;
 use words::Words;
 
 const START: i64 = SYS_clone;
@@ -58,9 +58,8 @@ pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: (Diverted, Lent),
     before_start: (Offsets, Frames),
-    /// Set while a child of the program's own call to `vfork` is being started.
-    variables: Option<Box<Variables>>,
-    words: Option<Words>,
+    /// Those of the child that is being started, and whether it is one of `vfork`.
+    words: Option<(Words, bool)>,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -124,6 +123,7 @@ pub fn suspends_parent(call: Syscall) -> bool {
 /// The first thing that a child of `vfork` or `posix_spawn` does.
 pub fn begin_in_shared_memory() {
     crate::limits::impose_on_child(false);
+    variables::begin_child();
 }
 
 /// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
@@ -139,14 +139,15 @@ pub fn start(call: Syscall, stack: usize) -> Start {
     }
     // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
     let is_programs = call.number == SYS_vfork && !crate::is_interpreter();
-    let places = is_programs.then(variables::places);
+    let mut unwatched = is_programs.then(variables::unwatched);
     loop {
         let start = |session: &mut Session| {
             (!IS_STARTING.load(Acquire)).then(|| {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
                 let start = session.start_child(flags & CLONE_VFORK == 0, call.number == SYS_vfork, stack);
-                session.outside.children.variables =
-                    places.clone().filter(|_| matches!(start, Start::Live)).map(Variables::watch);
+                if let (Start::Live, Some(unwatched)) = (&start, unwatched.take()) {
+                    variables::watch(unwatched, stack);
+                }
                 start
             })
         };
@@ -163,13 +164,6 @@ pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
 }
 
-/// A handler is about to run while a child is being started. If that has run already, the handler's stores are not its.
-pub fn before_handler() {
-    if (HAS_TRIED_EXEC.load(Acquire) || HAS_GIVEN_UP.load(Acquire)) && threads::is_rank() {
-        variables::compare_now();
-    }
-}
-
 /// Some process is about to exit, or to call `exec` or `chdir`, which may be a child of `vfork`.
 pub fn note_leaving(call: Syscall) {
     if call.number == SYS_execve && crate::undoing::others::is_child() {
@@ -182,23 +176,24 @@ pub fn note_leaving(call: Syscall) {
 }
 
 pub fn started(result: Returned) {
+    // A parked thread may have the turn.
+    let stores = variables::end_watch();
     threads::enter(Patience::Endless, |session| {
         let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
         session.outside.children.loan = None;
         let printed = diverted.end();
         let (offsets, frames) = std::mem::take(&mut session.outside.children.before_start);
         let has_given_up = HAS_GIVEN_UP.swap(false, Acquire);
-        let variables = session.outside.children.variables.take();
-        // Another thread's stores cannot be told from the child's, and must not halt a program whose command has started.
-        let variables = variables.filter(|variables| has_given_up || variables.is_alone);
-        if has_given_up && !HAS_TRIED_EXEC.load(Acquire)
-            || variables.as_ref().is_some_and(|variables| variables.have_changed())
+        if has_given_up && !HAS_TRIED_EXEC.load(Acquire) || stores.as_ref().is_some_and(|it| it.are_elsewhere)
         {
             mark_deed(Deed::Vfork);
         }
-        let changes = if has_given_up || variables.is_some() { frames.changes() } else { Vec::new() };
-        session.remember(Question::about(START, 1), |_| (result, changes));
-        let words = session.outside.children.words.take();
+        let changes = stores.map(|it| it.in_frames).or_else(|| has_given_up.then(|| frames.changes()));
+        let (words, found) = match session.outside.children.words.take() {
+            Some((words, true)) => (None, words.of_vfork(lent.family)),
+            words => (words.map(|it| it.0), Vec::new()),
+        };
+        session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default(), found));
         session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets), words });
     });
     words::end_watch();
@@ -305,7 +300,7 @@ impl Session<'_> {
             }
             let family = self.outside.children.starting.1.family;
             self.outside.children.words =
-                (is_a_copy || is_vfork).then(|| Words::watch(family, is_vfork, stack));
+                (is_a_copy || is_vfork).then(|| (Words::watch(family, stack), is_vfork));
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
             self.outside.children.before_start = (Offsets::share(), frames);
             // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
@@ -316,9 +311,12 @@ impl Session<'_> {
         if unseen.before {
             self.halt_for_unseen_exchange();
         }
-        let (result, changes): (Returned, Vec<_>) =
+        let (result, changes, found): (Returned, Vec<_>, Vec<_>) =
             self.remember(Question::about(START, 1), |session| session.halt_for_child());
-        let words = (is_a_copy || is_vfork).then(|| Words::watch(0, is_vfork, stack));
+        if !found.is_empty() && !Words::watch(0, stack).has_anywhere(found) {
+            self.diverge_in_words();
+        }
+        let words = is_a_copy.then(|| Words::watch(0, stack));
         Frames::change(stack, &changes);
         pipes::hand_over(true, Given::Any);
         Offsets::share();

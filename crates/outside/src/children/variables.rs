@@ -1,89 +1,107 @@
-//! Notices a store by a child of `vfork` in the rank's variables or its heap. Replay has no such child, and would lack it.
+//! Notices a store by a child of `vfork` in the rank's memory. Replay has no such child, and would lack it.
+//!
+//! The rank takes a digest of its memory before the child and after it. Meanwhile its signals are blocked and its other
+//! threads are parked, so that any change is the child's.
 
-use rustix::fs::{Mode, OFlags};
+use super::inherited::Frames;
+use super::memory::{self, Area};
+use crate::syscall::Syscall;
+use crate::threads;
+use regrow_snapshot::Pause;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
-use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+use std::time::Duration;
 
-/// A longer place is not looked at, since every command would wait for that.
-const LONGEST: usize = 256 << 20;
+/// A child that takes longer may be waiting for a parked thread. Those then go on, and their stores are taken for its own.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// What the child may use of a stack whose end is not known, such as a coroutine's.
+const CHILDS_STACK: usize = 128 << 10;
+/// The C library's block for a thread, in which the kernel writes too.
+const THREAD_BLOCK: usize = 2560;
 
-/// What is being watched, and by which thread, for a signal handler that interrupts that thread.
-static WATCHED: AtomicPtr<Variables> = AtomicPtr::new(std::ptr::null_mut());
-static WATCHER: AtomicUsize = AtomicUsize::new(0);
-const UNKNOWN: u64 = u64::MAX;
+/// Only the thread that is starting a child uses it, and that child.
+static WATCH: AtomicPtr<Watch> = AtomicPtr::new(null_mut());
 
-pub struct Variables {
-    places: Vec<Range<usize>>,
-    digest: u32,
-    /// The digest after the child, by whoever has first finished taking it.
-    later: AtomicU64,
-    /// Whether the rank has no other thread.
-    pub is_alone: bool,
+struct Watch {
+    areas: Vec<Area>,
+    digest: Option<u32>,
+    frames: Frames,
+    pause: Option<Pause>,
+    /// The program's signal mask.
+    mask: u64,
 }
 
-impl Variables {
-    pub fn watch(Places { mut variables, heap }: Places) -> Box<Variables> {
-        let is_alone = is_alone();
-        // Even the idle threads of OpenMP write to the heap.
-        variables.extend(heap.filter(|_| is_alone));
-        variables.retain(|place| (1..=LONGEST).contains(&place.len()));
-        let later = AtomicU64::new(UNKNOWN);
-        let watched = Box::new(Variables { digest: digest(&variables), later, places: variables, is_alone });
-        WATCHER.store(crate::threads::thread(), SeqCst);
-        WATCHED.store((&raw const *watched).cast_mut(), SeqCst);
-        watched
-    }
-
-    pub fn have_changed(&self) -> bool {
-        if self.later.load(SeqCst) == UNKNOWN {
-            let _ = self.later.compare_exchange(UNKNOWN, digest(&self.places).into(), SeqCst, SeqCst);
-        }
-        self.later.load(SeqCst) != self.digest.into()
-    }
+pub struct Stores {
+    /// Those to the caller's innermost frames, which replay repeats.
+    pub in_frames: Vec<(usize, u8)>,
+    pub are_elsewhere: bool,
 }
 
-impl Drop for Variables {
-    fn drop(&mut self) {
-        WATCHED.store(std::ptr::null_mut(), SeqCst);
-    }
+/// Call last before the child is made. `unwatched` is from [`unwatched`], and `stack` is the program's stack pointer.
+pub fn watch(mut unwatched: Vec<Range<usize>>, stack: usize) {
+    let mask = swap_mask(u64::MAX);
+    let pause = (!is_alone()).then(|| Pause::begin(threads::holding_heap));
+    let (frames, all) = (Frames::above(stack), memory::areas());
+    let is_own_stack = |area: &&Area| {
+        area.range.contains(&stack) && (area.is_main_stack || area.range.contains(&threads::thread()))
+    };
+    let bottom =
+        all.iter().flatten().find(is_own_stack).map_or(stack - CHILDS_STACK, |area| area.range.start);
+    unwatched.push(bottom..stack + frames.copy().1.len());
+    unwatched.extend(pause.iter().flat_map(|pause| pause.restless.clone()));
+    // A rank that can write to a file through a mapping is not restored anyway.
+    let writable = all.iter().flatten().filter(|area| area.is_writable && !area.is_shared_file);
+    let areas = memory::without(writable.cloned().collect(), unwatched);
+    let digest = all.and_then(|_| digest(&areas));
+    pause.as_ref().inspect(|pause| pause.limit(Some(PATIENCE)));
+    WATCH.store(Box::into_raw(Box::new(Watch { areas, digest, frames, pause, mask })), SeqCst);
 }
 
-/// In a signal handler, before the program's part of it can store anything.
-pub fn compare_now() {
-    if WATCHER.load(SeqCst) == crate::threads::thread() {
-        // SAFETY: the thread that this has interrupted is the one that drops them, and it first clears the pointer.
-        unsafe { WATCHED.load(SeqCst).as_ref() }.map(Variables::have_changed);
-    }
+/// Call first in the child, which has inherited the blocked signals.
+pub fn begin_child() {
+    // SAFETY: the thread that frees it is waiting for this child.
+    unsafe { WATCH.load(SeqCst).as_ref() }.map(|watch| swap_mask(watch.mask));
 }
 
-#[derive(Clone)]
-pub struct Places {
-    variables: Vec<Range<usize>>,
-    heap: Option<Range<usize>>,
+/// Call first in the rank, once the child has let go of its memory. `None` if that was not watched.
+pub fn end_watch() -> Option<Stores> {
+    let watch = std::ptr::NonNull::new(WATCH.swap(null_mut(), SeqCst))?;
+    // SAFETY: it is the box that `watch` made, and the only pointer to it has just been taken.
+    let Watch { areas, digest: before, frames, pause, mask } = *unsafe { Box::from_raw(watch.as_ptr()) };
+    pause.as_ref().inspect(|pause| pause.limit(None));
+    let lifted = crate::lift_limits();
+    let stores =
+        Stores { in_frames: frames.changes(), are_elsewhere: before.is_none() || digest(&areas) != before };
+    drop((lifted, pause));
+    swap_mask(mask);
+    Some(stores)
+}
+
+fn swap_mask(mut mask: u64) -> u64 {
+    let args = [libc::SIG_SETMASK as usize, &raw mut mask as usize, &raw mut mask as usize, 8, 0, 0];
+    Syscall { number: libc::SYS_rt_sigprocmask, args }.execute();
+    mask
 }
 
 pub fn is_alone() -> bool {
     rustix::fs::stat(c"/proc/self/task").is_ok_and(|tasks| tasks.st_nlink == 3)
 }
 
-/// The kernel reads them, since another thread may have unmapped one.
-fn digest(places: &[Range<usize>]) -> u32 {
-    let memory = rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-    let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; 64 << 10]);
-    for (memory, place) in memory.iter().flat_map(|memory| places.iter().map(move |place| (memory, place))) {
-        for at in place.clone().step_by(piece.len()) {
-            let room = piece.len().min(place.end - at);
-            let len = rustix::io::pread(memory, &mut piece[..room], at as u64).unwrap_or(0);
-            hasher.update(&piece[..len]);
-        }
-    }
-    hasher.finalize()
+fn digest(areas: &[Area]) -> Option<u32> {
+    let mut hasher = crc32fast::Hasher::new();
+    memory::read(areas, |address, bytes| {
+        hasher.update(&address.to_ne_bytes());
+        hasher.update(bytes);
+        true
+    })?;
+    Some(hasher.finalize())
 }
 
-/// The heap, and the variables of the program and its libraries. What any call may change is left out: the variables of
-/// the C library, the loader and Regrow, and the tables that the loader fills at a function's first call.
-pub fn places() -> Places {
+/// What any call by this thread may change: the variables of the C library, the loader and Regrow, and the tables that the
+/// loader fills at a function's first call. It takes the loader's lock.
+pub fn unwatched() -> Vec<Range<usize>> {
     const TABLE_SIZE: usize = 2;
     const TABLE: usize = 3;
 
@@ -101,6 +119,10 @@ pub fn places() -> Places {
                 || base == _r_debug[LOADERS_BASE]
                 || CStr::from_ptr((*info).dlpi_name).to_bytes().ends_with(b"/libc.so.6")
             {
+                places.extend(loaded().map(range));
+                let (start, of_thread) =
+                    ((*info).dlpi_tls_data as usize, segments.iter().find(|it| it.p_type == libc::PT_TLS));
+                places.extend(of_thread.filter(|_| start != 0).map(|it| start..start + it.p_memsz as usize));
                 return 0;
             }
             let dynamic = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC).map(|it| range(it).start);
@@ -112,11 +134,7 @@ pub fn places() -> Places {
                     .map_or(0, |[_, value]| value)
             };
             // It has three words, and one for each relocation, of which each takes three.
-            let table = value(TABLE)..value(TABLE) + 24 + value(TABLE_SIZE) / 3;
-            for whole in loaded().filter(|it| it.p_flags & libc::PF_W != 0).map(range) {
-                places
-                    .extend([whole.start..whole.end.min(table.start), whole.start.max(table.end)..whole.end]);
-            }
+            places.push(value(TABLE)..value(TABLE) + 24 + value(TABLE_SIZE) / 3);
         }
         0
     }
@@ -126,14 +144,8 @@ pub fn places() -> Places {
     }
 
     let mut places = Vec::new();
-    // SAFETY: `visit` matches its argument, and this `sbrk` only asks.
-    let end_of_heap = unsafe {
-        libc::dl_iterate_phdr(Some(visit), (&raw mut places).cast());
-        libc::sbrk(0) as usize
-    };
-    let status = crate::script::read(crate::threads::real_pid() as u32, "stat");
-    // The start of the heap is the 47th field, and the second is a name in brackets.
-    let fields = String::from_utf8_lossy(&status);
-    let start = fields.rsplit(')').next().and_then(|rest| rest.split_whitespace().nth(44)?.parse().ok());
-    Places { variables: places, heap: start.map(|start| start..end_of_heap) }
+    // SAFETY: `visit` matches its argument.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut places).cast()) };
+    places.push(threads::thread()..threads::thread() + THREAD_BLOCK);
+    places
 }

@@ -1,9 +1,13 @@
 //! Compares in replay what a child of `fork` or `vfork` ran, though replay has no such child.
 //!
 //! At its `exec` the child notes where each word lies, and its digest. Those that the rank finds in its own memory become
-//! a receipt, and replay must have the same there. A word that the child has put together itself is not compared.
+//! a receipt, and replay must have the same. A word that the child has put together itself is not compared.
+//!
+//! After `vfork` that is done at once, while the caller still has every word. So replay may have them anywhere, as it does
+//! if threads or an interpreter have used the heap otherwise. After `fork` it is done when the child is waited for.
 
 use super::inherited::Frames;
+use super::memory;
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
@@ -16,30 +20,66 @@ static FAMILY: AtomicU64 = AtomicU64::new(0);
 
 /// The child's own frames lie within this much below the rank's.
 const CHILDS_STACK: usize = 64 << 20;
+const VFORKED_STACK: usize = 1 << 20;
 const LONGEST: usize = 128 << 10;
 
 /// A word's address, its length and its digest.
-type Word = (usize, u32, u32);
+pub type Word = (usize, u32, u32);
 
 pub struct Words {
     /// The function that has made the child may have returned by the time that this is waited for.
     frames: Frames,
-    /// Whether they are the same in replay. With threads, what an earlier child of `vfork` stored there was not recorded.
-    are_frames_steady: bool,
     /// Whether the rest of the memory is the same in replay. Threads use the heap in an order that timing decides.
     is_rest_steady: bool,
 }
 
 impl Words {
     /// Call as a child is started, or was the first time. Replay has no family.
-    pub fn watch(family: u64, is_vfork: bool, stack: usize) -> Words {
+    pub fn watch(family: u64, stack: usize) -> Words {
         FAMILY.store(family, Relaxed);
-        let (is_alone, is_interpreter) = (super::variables::is_alone(), crate::is_interpreter());
         Words {
             frames: Frames::above(stack),
-            are_frames_steady: is_alone || is_interpreter || !is_vfork,
-            is_rest_steady: is_alone && !is_interpreter,
+            is_rest_steady: super::variables::is_alone() && !crate::is_interpreter(),
         }
+    }
+
+    /// In the rank, as soon as its child of `vfork` has gone.
+    pub fn of_vfork(&self, family: u64) -> Vec<Word> {
+        let frames = self.frames.copy().0;
+        let is_childs = |start: usize| (frames.saturating_sub(VFORKED_STACK)..frames).contains(&start);
+        noted(family).filter(|word| !is_childs(word.0) && self.has(word)).collect()
+    }
+
+    /// In replay, at the same point.
+    pub fn has_anywhere(&self, mut words: Vec<Word>) -> bool {
+        words.retain(|word| !self.has(word));
+        if words.is_empty() {
+            return true;
+        }
+        let mut areas = memory::areas().unwrap_or_default();
+        areas.sort_by_key(|area| (!area.is_anonymous, area.range.len()));
+        // The bytes since the last zero, and where they end.
+        let (mut text, mut end) = (Vec::new(), 0);
+        let finish = |text: &mut Vec<u8>, words: &mut Vec<Word>| {
+            let last = |len: u32| text.len().checked_sub(len as usize).map(|start| &text[start..]);
+            words.retain(|&(_, len, digest)| last(len).is_none_or(|it| crc32fast::hash(it) != digest));
+            text.clear();
+        };
+        memory::read(&areas, |address, bytes| {
+            let follows_gap = std::mem::replace(&mut end, address + bytes.len()) != address;
+            for (index, piece) in bytes.split(|&byte| byte == 0).enumerate() {
+                if (index > 0 || follows_gap) && !text.is_empty() {
+                    finish(&mut text, &mut words);
+                }
+                text.extend_from_slice(piece);
+            }
+            if text.len() > 2 * LONGEST {
+                text.drain(..LONGEST);
+            }
+            !words.is_empty()
+        });
+        finish(&mut text, &mut words);
+        words.is_empty()
     }
 
     fn has(&self, &(start, len, digest): &Word) -> bool {
@@ -57,9 +97,14 @@ impl Words {
     /// A frame that has been left holds whatever a signal's frame has put there since.
     fn is_steady(&self, &(start, ..): &Word) -> bool {
         let (frames, bytes) = self.frames.copy();
-        self.are_frames_steady && (frames..frames + bytes.len()).contains(&start)
+        (frames..frames + bytes.len()).contains(&start)
             || self.is_rest_steady && start.abs_diff(frames) > CHILDS_STACK
     }
+}
+
+fn noted(family: u64) -> impl Iterator<Item = Word> {
+    let noted = Board(borrow(fd::BOARD)).words(family).into_iter().flatten();
+    noted.map(|[start, rest]| (start as usize, (rest >> 32) as u32, rest as u32)).filter(|word| word.1 > 0)
 }
 
 /// In the rank, once the child has started.
@@ -84,17 +129,19 @@ pub fn note(call: Syscall) {
 }
 
 impl Session<'_> {
-    /// A child has ended.
+    /// A child of `fork` has ended.
     pub(super) fn compare_words(&mut self, question: Question, family: u64, words: &Words) {
         let mut is_replayed = true;
         let found: Vec<Word> = self.remember(question, |_| {
             is_replayed = false;
-            let noted = Board(borrow(fd::BOARD)).words(family).into_iter().flatten();
-            let noted = noted.map(|[start, rest]| (start as usize, (rest >> 32) as u32, rest as u32));
-            noted.filter(|word| word.1 > 0 && words.is_steady(word) && words.has(word)).collect()
+            noted(family).filter(|word| words.is_steady(word) && words.has(word)).collect()
         });
         if is_replayed && !found.iter().all(|word| words.has(word)) {
-            self.diverge("it gave a child another command than it did the first time");
+            self.diverge_in_words();
         }
+    }
+
+    pub(super) fn diverge_in_words(&mut self) -> ! {
+        self.diverge("it gave a child another command than it did the first time")
     }
 }

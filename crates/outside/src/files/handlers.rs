@@ -221,7 +221,7 @@ impl Session<'_> {
             ),
             Deed::Signal => "it had handled a signal from another process, which cannot be replayed. Have the program \
                              look for a file instead".into(),
-            Deed::Vfork => "a child of `vfork` had exited without calling `exec` or had changed the rank's variables, and \
+            Deed::Vfork => "a child of `vfork` had exited without calling `exec` or had changed the rank's memory, and \
                             what it stored cannot be replayed. Use `fork`".into(),
             Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
                            so how far it got cannot be known".into(),
