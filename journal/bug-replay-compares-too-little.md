@@ -19,9 +19,13 @@ and ports of name services are left out.
 
 What a child of `fork` or `vfork` runs is decided in that child, which replay does not have. So the child notes the address and the digest of each word on the board. The words that
 the rank finds in its own memory when it waits become a receipt, and replay must have the same there (`outside/src/children/words.rs`). The caller's frames are compared as they were at the fork.
+After `vfork` that is [done at once](bug-vfork-stores.md), and a word may have moved.
 
-Still open: a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
-To compare those, replay would have to run the child as far as its `exec`, with every call before that made harmless. That has not been tried.
+Still open, after `fork`: a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
+A conservative rule was built and tried: if a word is not found, replay must have the same digest of all the rank's writable memory at the fork. It halted sound replays of a program whose child makes its command with `sprintf`.
+That happened in 4 runs of 4 from the start, where the stack differs. From a checkpoint it happened in 3 of 3 with an OpenMP loop, and in 3 of 3 with a receive pending, whose buffer fills when timing decides. Only without either did such a replay pass.
+Each `fork` would also have waited about half a second for each gigabyte. So it was taken out.
+The other way is for replay to run the child as far as its `exec`, with every call before that made harmless. That has not been tried. It would not cover a child that first asks for its id, the time or a file, since a child's calls are not recorded.
 
 A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
