@@ -46,7 +46,7 @@ Each read or poll of a late stdin makes one more receipt, and twenty a second wh
 
 ## Test
 
-`late_input::` in `tests/e2e`.
+`late_input::` in `tests/e2e`. That for a loop of polls of a lost stdin with protection off is expected to fail.
 An independent review tried unwatched programs, terminals, polls, a kill during the script, and a stop and a resume of a job that had moved.
 A second ran jobs in the background of an interactive shell, with Ctrl-Z, `bg`, `fg` and a hang-up, and found the poll with no timeout.
 A third killed ranks, with and without checkpoints, while they or a second thread waited in a read, a poll or a `select`, with and without a timer's signals, and cancelled such a thread. All held.
