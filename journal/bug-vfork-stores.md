@@ -23,10 +23,10 @@ The words of a command are now taken as soon as `vfork` returns, when the caller
 ## Cost
 
 A program's own `vfork` reads all the memory that the rank has used, twice, with its other threads stopped. With 1 GiB that took 1.0 s on a loaded computer, against 0.012 s before, and with a few megabytes no difference showed. A failure in that time finds the child in doubt, and halts the job.
-`system`, `popen`, `posix_spawn` and Python take no digest.
+`system`, `popen`, `posix_spawn` and Python's `subprocess` take no digest, though a library that Python has loaded does.
 A replay in which a word has moved searches the memory until it has found it. A word so short that it is also there by chance passes even if the command differs. A child's store still halts the job at a failure before the next checkpoint.
 
 ## Test
 
-In `unrecorded`: `a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten`, `nor_is_one_beside_other_threads`, `nor_is_that_of_a_handler_which_runs_just_before_the_child` and
+In `unrecorded`: `a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten`, `nor_is_one_beside_other_threads`, `nor_is_one_in_a_library_that_python_has_loaded`, `nor_is_that_of_a_handler_which_runs_just_before_the_child` and
 `so_is_what_a_child_of_vfork_runs_beside_threads_or_for_python`. `the_stores_of_other_threads_and_words_that_have_moved_halt_no_replay_of_vfork` and `a_child_of_vfork_may_wait_for_another_thread` guard against needless halts and hangs.

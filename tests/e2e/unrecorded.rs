@@ -254,6 +254,15 @@ fn nor_is_one_beside_other_threads() {
 }
 
 #[test]
+fn nor_is_one_in_a_library_that_python_has_loaded() {
+    let mut program = Program::script("launching.py");
+    program.args = regrow_tests::shared_library("libraries/launcher.c").display().to_string();
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &program);
+    job.wait_for_file("ready").kill_rank(0);
+    assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
+}
+
+#[test]
 fn the_stores_of_other_threads_and_words_that_have_moved_halt_no_replay_of_vfork() {
     let mut job = vforks("nothing");
     job.wait_for_file("ready").kill_rank(0);

@@ -138,7 +138,7 @@ pub fn start(call: Syscall, stack: usize) -> Start {
         return Start::Unrecorded;
     }
     // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
-    let is_programs = call.number == SYS_vfork && !crate::is_interpreter();
+    let is_programs = call.number == SYS_vfork && !variables::is_interpreters(call);
     let mut unwatched = is_programs.then(variables::unwatched);
     loop {
         let start = |session: &mut Session| {

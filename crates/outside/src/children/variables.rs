@@ -85,6 +85,29 @@ fn swap_mask(mut mask: u64) -> u64 {
     mask
 }
 
+/// Whether this `vfork` is an interpreter's own, and not that of a library which it has loaded.
+pub fn is_interpreters(call: Syscall) -> bool {
+    let object = |address: usize| {
+        // SAFETY: zeroes are a valid value, and `dladdr` only fills it. The name lasts while the object is loaded.
+        unsafe {
+            let mut info: libc::Dl_info = std::mem::zeroed();
+            (libc::dladdr(address as *const c_void, &mut info) != 0 && !info.dli_fname.is_null())
+                .then(|| (info.dli_fbase, CStr::from_ptr(info.dli_fname).to_bytes()))
+        }
+    };
+    // The C library keeps the address that it will return to where a first argument would be.
+    crate::is_interpreter()
+        && object(call.args[0]).is_some_and(|(base, path)| {
+            let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+            let name = name.strip_prefix(b"lib").unwrap_or(name);
+            // SAFETY: this only asks.
+            let program = object(unsafe { libc::getauxval(libc::AT_ENTRY) } as usize);
+            program.is_some_and(|program| program.0 == base)
+                || name.starts_with(b"_posixsubprocess")
+                || crate::INTERPRETERS.iter().any(|interpreter| name.starts_with(interpreter))
+        })
+}
+
 pub fn is_alone() -> bool {
     rustix::fs::stat(c"/proc/self/task").is_ok_and(|tasks| tasks.st_nlink == 3)
 }
