@@ -263,3 +263,17 @@ The bad run was `lost-with-a-mapping`, which halts, and is a known issue. P30, P
 **The audit's `full-vaults-then-loss` had the same race as `full-vaults`, and has been replaced.** Its job halted once its stores had been full for 20 s, and on a busy computer 14 s had passed when room was made.
 The job now waits for 180 s. The old limit left at most 17 s from making room to durable checkpoints, since the 150 steps before that take 3 s or more. So the scenario now demands 15 s for that, which includes the recovery.
 It took 2.4 to 3.5 s in three runs. The workload, the faults and all other conditions are unchanged.
+
+**`halo-stands-still-after-a-loss`, with 512 ranks and six lost racks, was right ten times running,** in 64 to 93 s each on eight shared cores. **P55 held:** all five `slurm-` cases were right, once each, under a private Slurm on one computer.
+
+**New programs in C++ and Python showed new bugs.** They were written for this check, and are not kept. They had about 90 habits between them: work stealing, probes, cancels, splits, persistent and nonblocking collectives, MPI-IO, HDF5,
+`std::filesystem`, threads, numpy, pandas, SQLite and LAMMPS. Their files and output were compared with a run with protection off, after kills of ranks and machines, stops and power cuts. Some also met pauses, cuts, drains and old or empty stores.
+
+| Bug | Promises |
+|---|---|
+| [A resume changes which file is the newest](bug-times-after-a-resume.md), and the job exits with 0 and a wrong answer | P2, P42, P44, P45 |
+| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | P2, P7, P35 |
+| [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | P44, P45 |
+| A stop was refused, once, as the ranks closed a file with `MPI_MODE_DELETE_ON_CLOSE` | P43 |
+
+The other habits held in 63 random storms, with 1,303 faults and 103 resumes. A progress bar of tqdm, and numba with `parallel=True`, make a named semaphore. That is a writable shared mapping, so one failure halted those jobs.

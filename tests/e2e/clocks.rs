@@ -204,6 +204,27 @@ fn so_it_may_with_a_runtime_like_llvms() {
     replay_team_timers("team_timers_of_llvm.c", "few", "");
 }
 
+/// A known issue. The reading that is sent is taken from another place in the record.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread() {
+    replay_what_is_passed_round("time");
+}
+
+/// A known issue. The call is not recorded.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn the_process_group_is_replayed() {
+    replay_what_is_passed_round("group");
+}
+
+fn replay_what_is_passed_round(what: &str) {
+    let mut job =
+        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("passed_round.c", what));
+    job.wait_for_line("under way").kill_rank(0);
+    job.stop().assert_passed();
+}
+
 fn replay_team_timers(source: &str, readings: &str, slack: &str) {
     let options = format!("-n 2 --machines 3 -k 2 --checkpoint-every 1h {slack}");
     let mut job = Job::run(options.trim_end(), &Program::new(source, readings));

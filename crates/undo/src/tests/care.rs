@@ -365,3 +365,47 @@ fn what_was_private_is_so_at_every_step_of_being_put_back() {
         }
     }
 }
+
+/// A known issue. Setting the new file aside changes the directory once more.
+#[test]
+#[should_panic(expected = "the directory has another time")]
+fn a_directory_in_which_a_file_was_made_gets_its_time_back() {
+    let mut world = World::new(false);
+    fs::create_dir(world.path("d")).unwrap();
+    let long_ago = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1_000_000_000);
+    File::open(world.path("d")).unwrap().set_modified(long_ago).unwrap();
+    world.pass_cut();
+    world.run(&[Write("d/new", 0, 10)]);
+    world.roll_back(1).unwrap();
+    let time = fs::metadata(world.path("d")).unwrap().modified().unwrap();
+    assert!(time == long_ago, "the directory has another time");
+}
+
+/// A known issue. A file that is put back is changed last of all.
+#[test]
+#[should_panic(expected = "the older file has become the newer")]
+fn files_keep_their_order_by_the_time_of_change() {
+    let mut world = World::new(false);
+    for name in ["older", "newer"] {
+        fs::write(world.path(name), name).unwrap();
+        // The times of files move in ticks of up to 10 ms.
+        std::thread::sleep(std::time::Duration::from_millis(30));
+    }
+    world.pass_cut();
+    world.run(&[Remove("older")]);
+    world.roll_back(1).unwrap();
+    let [older, newer] = ["older", "newer"]
+        .map(|name| fs::metadata(world.path(name)).map(|it| (it.ctime(), it.ctime_nsec())).unwrap());
+    assert!(older < newer, "the older file has become the newer");
+}
+
+/// A known issue. The file is taken for an old one, as it is by the loser of a race to rename it.
+#[test]
+#[should_panic(expected = "while it was open")]
+fn a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt() {
+    let (mut world, _) = model(false);
+    world.run(&[Hold("new"), HardLink("new", "other"), Remove("new")]);
+    // Another process does not remember that the file is new.
+    world.run(&[WriteHeld(0, 10), Remove("other")]);
+    world.roll_back(1).unwrap();
+}
