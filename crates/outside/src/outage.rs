@@ -51,12 +51,17 @@ impl Session<'_> {
     }
 
     /// The same for a call of the program's that changes nothing. Programs take any error of such a call to mean that there is no file.
-    pub(crate) fn look_for_program(&mut self, mut call: impl FnMut() -> Returned) -> Returned {
+    /// A mount that is dead for good gives the same errors, so the user is told which `file` it is.
+    pub(crate) fn look_for_program<'a>(
+        &mut self,
+        file: impl FnOnce() -> &'a [u8],
+        mut call: impl FnMut() -> Returned,
+    ) -> Returned {
         let result = call();
         if outage_of(result).is_none() {
             return result;
         }
-        self.wait_out("look at a file", |_| {
+        self.wait_out(&format!("look at {}", String::from_utf8_lossy(file())), |_| {
             let result = call();
             outage_of(result).map_or(Ok(result), Err)
         })

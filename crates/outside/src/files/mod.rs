@@ -22,7 +22,6 @@ mod change;
 mod child_claims;
 mod claims;
 mod copy;
-mod dead_mounts;
 mod deleted;
 mod descriptors;
 pub mod handlers;
@@ -102,7 +101,6 @@ pub struct Files {
     remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
-    mounts: dead_mounts::Mounts,
     turns: turns::Turns,
 }
 
@@ -121,7 +119,6 @@ impl Files {
             remade: late::Remade::default(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
-            mounts: dead_mounts::Mounts::default(),
             turns: turns::Turns::default(),
         }
     }

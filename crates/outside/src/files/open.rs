@@ -126,14 +126,13 @@ impl Session<'_> {
                 break self.remember(asked.question, |session| {
                     session.require_all(asked);
                     session.refuse_if_left_behind(call, place, flags);
-                    let result = session.look_by_path(call, place, || call.execute());
+                    let result = session.look_for_program(|| call.path(place.argument), || call.execute());
                     session.opened(result, &mut inode)
                 });
             } else if let Some(opened) = self.open_changing(call, place, asked, &mut inode) {
                 break opened;
             }
         };
-        self.note_look(call, place, result);
         if result < 0 {
             return result;
         }

@@ -72,8 +72,10 @@ impl Session<'_> {
                 result
             };
             let result = match place {
-                Some(place) => session.look_by_path(call, place, make),
-                None if matches!(call.number, SYS_fstat | SYS_getdents64) => session.look_for_program(make),
+                Some(place) => session.look_for_program(|| call.path(place.argument), make),
+                None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
+                    session.look_for_program(|| b"an open file", make)
+                }
                 None => make(),
             };
             let len = match filled {
@@ -84,7 +86,6 @@ impl Session<'_> {
             session.disguise_inode(call.number, &mut answer[..len]);
             ((result, len), len)
         });
-        place.into_iter().for_each(|place| self.note_look(call, place, result));
         // SAFETY: the kernel would have filled this much of the buffer.
         let given = unsafe { buffer(call.args[argument], len) };
         given.copy_from_slice(&answer[..given.len()]);
