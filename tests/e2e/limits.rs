@@ -99,11 +99,32 @@ fn so_does_one_that_an_unwatched_program_was_told_to_make() {
     }
 }
 
+#[test]
+fn a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job() {
+    let mut job = moved_while_doing("unwatched");
+    job.tell("stop");
+    job.assert_halts(&["own disk of a lost machine"]);
+}
+
+#[test]
+fn so_does_one_below_its_directory_or_one_that_it_was_given() {
+    for how in ["unwatched-below", "unwatched-directory", "unwatched-changed", "unwatched-output"] {
+        let mut job = moved_while_doing(how);
+        job.tell("stop");
+        job.assert_halts(&["/left to the own disk of a lost machine"]);
+    }
+}
+
+#[test]
+fn one_that_it_has_only_read_does_not() {
+    moved_while_doing("unwatched-reader").stop();
+}
+
 /// A known issue. Nothing shows which other files such a program makes.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 0")]
-fn a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job() {
-    let mut job = moved_while_doing("unwatched");
+fn a_file_that_an_unwatched_program_has_left_anywhere_else_on_that_disk_halts_the_job() {
+    let mut job = moved_while_doing("unwatched-elsewhere");
     job.tell("stop");
     job.assert_halts(&["own disk of a lost machine"]);
 }

@@ -8,6 +8,15 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stddef.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+static volatile sig_atomic_t syncs;
+static void count_sync(int signal) { syncs += signal == SIGSYS; }
 
 static uint64_t digest;
 static int held = -1;
@@ -50,12 +59,20 @@ static void begin(const char *what) {
         REQUIRE(system("echo result >left") == 0, "the command has failed");
         return;
     }
+/* Runs a program that cannot be watched in another directory. */
+#define AWAY "export HERE=$PWD; cd /proc; env -u LD_PRELOAD "
     static const char *const commands[][3] = {
         {"delegate-move", "mkdir d; echo result >d/draft; mv d left", "true"},
         {"delegate-clear", "echo result >draft; gzip draft", "mv draft.gz left; rm left"},
-        {"unwatched-named", "env -u LD_PRELOAD touch left", "true"},
-        {"unwatched-option", "env -u LD_PRELOAD dd if=/dev/zero of=left count=1", "true"},
+        {"unwatched-named", AWAY "touch $HERE/left", "true"},
+        {"unwatched-option", AWAY "dd if=/dev/zero of=$HERE/left count=1", "true"},
         {"unwatched", "env -u LD_PRELOAD sh -c 'touch left'", "true"},
+        {"unwatched-below", AWAY "sh -c 'mkdir -p $HERE/d/out'", "cd d; env -u LD_PRELOAD sh -c 'touch out/left'"},
+        {"unwatched-directory", "mkdir d", AWAY "sh -c 'touch $0/left' $HERE/d"},
+        {"unwatched-changed", AWAY "sh -c 'touch $HERE/left'", AWAY "truncate -s 1 $HERE/left"},
+        {"unwatched-output", AWAY "sh -c 'touch $HERE/left'", AWAY "echo result >>$HERE/left"},
+        {"unwatched-reader", AWAY "sh -c 'mkdir $HERE/d; touch $HERE/d/input; sleep 0.1'", "cd d; env -u LD_PRELOAD cat input"},
+        {"unwatched-elsewhere", AWAY "sh -c 'touch $HERE/left'", "true"},
         {"unwatched-clear", "touch left", "env -u LD_PRELOAD rm left"},
         {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},
     };
@@ -66,8 +83,22 @@ static void begin(const char *what) {
     }
     if (!strcmp(what, "delegate-append") || !strcmp(what, "adopt")) {
         /* This stands for another process of the job, whose files the rank does not know. */
-        REQUIRE(system("env -u LD_PRELOAD sh -c 'touch left draft'") == 0, "the command has failed");
+        REQUIRE(system(AWAY "sh -c 'cd $HERE; touch left draft'") == 0, "the command has failed");
         REQUIRE((*what == 'a' ? rename("draft", "left") : system("echo result >>left")) == 0, "it cannot be changed");
+        return;
+    }
+    if (!strcmp(what, "unwatched-synced")) {
+        struct sock_filter rules[] = {
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_sync, 0, 1),
+            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
+            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+        };
+        signal(SIGSYS, count_sync);
+        REQUIRE(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}), "no filter");
+        REQUIRE(system("true") == 0 && syncs == 0, "everything is synced for a command that can be watched");
+        REQUIRE(system(AWAY "true") == 0 && syncs == 1, "its file system is not synced");
+        REQUIRE(system("true") == 0 && syncs == 1, "everything is synced again");
         return;
     }
     if (!strcmp(what, "commands")) {

@@ -53,6 +53,7 @@ const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
 const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
 const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
+const HAS_UNSEEN_WRITES: u64 = IS_SCRIPT_SIGNALLED - 4;
 const IS_SCRIPT_SIGNALLED: u64 = FIRST_PROCESS_START - 4;
 const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
 const FORMER_IDS: u64 = KEY_DIGEST - 4 * MOST_FORMER_IDS;
@@ -378,6 +379,15 @@ impl<F: AsFd> Board<F> {
         let mut marks = [0; 256];
         let _ = rustix::io::pread(&self.0, &mut marks, SYSTEMS);
         move |device| marks[class_of(device)] != 0
+    }
+
+    /// Whether a program that cannot be watched may have written, to any file system, what has yet to be synced.
+    pub fn has_unseen_writes(&self) -> bool {
+        self.word(HAS_UNSEEN_WRITES) != 0
+    }
+
+    pub fn set_unseen_writes(&self, may_have_any: bool) {
+        self.set_word(HAS_UNSEEN_WRITES, may_have_any.into());
     }
 
     /// The latest cut that the job has passed. Zero if none.

@@ -92,6 +92,16 @@ fn so_does_one_that_has_a_write_under_way() {
     assert!(!stderr.contains("log could not be stored"), "one machine's mount has halted the job");
 }
 
+/// The program counts its own calls to `sync`. With these addresses, the machines count as different computers.
+#[test]
+fn every_file_system_is_synced_after_an_unwatched_program() {
+    let program = Program::new("limits.c", "unwatched-synced");
+    let mut cluster = Cluster::init("-n 2 -k 1 --host-list 10.9.0.1,10.9.0.2", &program);
+    cluster.shell("ip address add 10.9.0.1/24 dev lo && ip address add 10.9.0.2/24 dev lo");
+    cluster.boot_all().tell("stop");
+    cluster.finish();
+}
+
 #[test]
 fn a_failed_write_to_a_scratch_file_halts_the_job() {
     let stderr = with_outage_in("write-scratch").finish_with(70).stderr;

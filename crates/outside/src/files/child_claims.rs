@@ -13,6 +13,7 @@ use super::change::Edit;
 use super::claims::{Action, Claim, EVERYTHING, Log, frame};
 use super::location::{Location, path_of};
 use super::names::Name;
+use super::own_disk::Listed;
 use super::table::Inode;
 use super::{Place, bytes_written_by, flags_of, parts, second_place};
 use crate::patch::program_bypasses_library;
@@ -30,6 +31,8 @@ const MOST_EXACT: usize = 32;
 /// What is appended is not known, so any bytes there may be the child's.
 const ANY_APPEND: Action = Action::Append { len: u64::MAX, digest: 0 };
 const LONGEST_DIGESTED: usize = 16 << 10;
+/// The descriptors that a shell can redirect.
+const INHERITED: RawFd = 10;
 
 /// A thread's open claims on bytes.
 type Held = BTreeMap<Inode, Vec<Claim>>;
@@ -111,16 +114,30 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
 
 /// Tells the rank of a name that is about to be made or removed, if it is on the machine's own disk.
 fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
-    name.directory.host.map_or(Ok(()), |_| list_for_rank(&name.path(), is_made))
+    name.directory.host.map_or(Ok(()), |_| {
+        list_for_rank(&name.path(), if is_made { Listed::Written } else { Listed::Deleted })
+    })
 }
 
-fn list_for_rank(path: &[u8], is_written: bool) -> Result<()> {
+/// Tells the rank to look for changes in a file or a directory, if that is on the machine's own disk.
+fn note_place(path: &[u8]) -> Result<()> {
+    let flags = rustix::fs::OFlags::PATH | rustix::fs::OFlags::CLOEXEC;
+    let Ok(place) = rustix::fs::open(path, flags, rustix::fs::Mode::empty()) else { return Ok(()) };
+    let at = Location::of(std::os::fd::AsFd::as_fd(&place))?;
+    // Files get their times from this clock.
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
+    at.host.map_or(Ok(()), |_| {
+        list_for_rank(&at.path, Listed::Place { since: (now.tv_sec, now.tv_nsec as u32) })
+    })
+}
+
+fn list_for_rank(path: &[u8], listed: Listed) -> Result<()> {
     let board = Board(borrow(fd::LENT_BOARD));
     let log = Log::of_children(board.claims());
     let list = log.open(&super::own_disk::changed_by_child(board.rank()), rustix::fs::OFlags::APPEND)?;
     // Whatever follows the bound is not read, and the rank counts that as a file of its own.
     let has_room = rustix::fs::fstat(&list)?.st_size as usize <= super::own_disk::MOST_LISTED;
-    if has_room { log.write(list, &frame(&(path, is_written))) } else { Ok(()) }
+    if has_room { log.write(list, &frame(&(path, listed))) } else { Ok(()) }
 }
 
 fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
@@ -204,7 +221,7 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     let held = held.flatten().unwrap_or_default();
     let locate = || {
         let at = Location::of(borrow(fd))?;
-        at.host.map_or(Ok(()), |_| list_for_rank(&at.path, true)).map(|()| at.key())
+        at.host.map_or(Ok(()), |_| list_for_rank(&at.path, Listed::Written)).map(|()| at.key())
     };
     let key = held.first().map_or_else(locate, |it| Ok(it.key))?;
     if call.number == SYS_mmap {
@@ -245,8 +262,12 @@ fn appended(call: Syscall) -> Option<Action> {
 
 pub fn claim_everything() -> Result<()> {
     super::trail::end("run a program that cannot be watched")?;
-    let log = Log::of_children(Board(borrow(fd::LENT_BOARD)).claims());
-    log.open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
+    let board = Board(borrow(fd::LENT_BOARD));
+    board.set_unseen_writes(true);
+    Log::of_children(board.claims())
+        .open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
+    let inherited = (0..INHERITED).filter(|&fd| is_writable(fd) && crate::script::named_file(fd).is_some());
+    inherited.chain([AT_FDCWD]).try_for_each(|fd| note_place(&path_of(fd)))?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }
 
@@ -261,13 +282,17 @@ pub fn claim_before_exec(call: Syscall) -> Result<()> {
     }
 }
 
-/// A program that cannot be watched is mostly told what to make, as in `-o new` or `--out=new`. The rank counts what appears.
+/// A program that cannot be watched is mostly told what to make, as in `-o new` or `--out=new`. The rank counts what appears or changes.
 fn note_new_names(call: Syscall) -> Result<()> {
     for word in crate::code::words(call, 1).iter().skip(1) {
         let value = word.iter().position(|&byte| byte == b'=').map(|at| &word[at + 1..]);
         for path in [Some(&word[..]), value].into_iter().flatten() {
             let name = super::names::unless_absent(Name::of(AT_FDCWD, path))?;
-            name.filter(|name| name.file.is_none()).map_or(Ok(()), |name| note_own_disk(&name, true))?;
+            match name {
+                Some(name) if name.file.is_none() => note_own_disk(&name, true)?,
+                Some(_) => note_place(path)?,
+                None => {}
+            }
         }
     }
     Ok(())

@@ -68,6 +68,12 @@ pub fn sync_for_others() {
     let working = open(b".");
     let device = working.iter().find_map(|it| rustix::fs::fstat(it).ok()).map(|it| it.st_dev);
     let board = regrow_shm::Board::inherited();
+    if let Some(board) = board.as_ref().filter(|board| board.has_unseen_writes() && board.spans_hosts()) {
+        // Whatever is still running may write more.
+        board.set_unseen_writes(crate::undoing::others::has_descendants() || crate::script::has_detached());
+        // To open each mount would hang on one that is dead. This waits only for those that have something to write.
+        rustix::fs::sync();
+    }
     let others = board.map_or(Vec::new(), |board| super::writing_through::changed_mounts(&board, device));
     let others = others.iter().map(|mount| {
         // The top of a file system may be closed to the user.

@@ -3,14 +3,14 @@
 use super::claims::frames;
 use super::names::unless_absent;
 use super::paths::Place;
-use super::table::{Found, Kind, State, Version, examine, version};
-use super::{Files, moved, show};
+use super::table::{Found, Kind, State, Version, examine, inode_of, version};
+use super::{Files, join, moved, parent, show};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::Syscall;
 use regrow_undo::identity::FileId;
-use rustix::fs::{CWD, Mode, OFlags};
-use std::collections::{BTreeMap, BTreeSet};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -25,6 +25,21 @@ const UNLISTED: &[u8] = b"more files than can be listed";
 
 /// A path on the own disk of this host that a child has written, or `None` if it has deleted it.
 pub(super) type Change = (Vec<u8>, Option<u32>);
+
+/// Bound the search of a directory for what a program that cannot be watched has written.
+const MOST_SEARCHED: usize = 10_000;
+const DEEPEST_SEARCH: u32 = 4;
+
+/// What a child says of a path on its machine's own disk.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) enum Listed {
+    Deleted,
+    Written,
+    /// A program that cannot be watched may have written to it, or within it, since that time.
+    Place {
+        since: (i64, u32),
+    },
+}
 
 /// A digest of this kernel's boot id, or zero if that has to be read again.
 static HOST: AtomicU32 = AtomicU32::new(0);
@@ -143,6 +158,41 @@ pub(super) fn changed_by_child(rank: u32) -> Vec<u8> {
     format!("changed-{rank}").into()
 }
 
+/// The user's files in `place` that have changed `since` then, other than those in the directory `job`.
+fn changed_within(place: Vec<u8>, since: (i64, u32), job: &[u8]) -> Vec<Vec<u8>> {
+    let (job, user) = (examine(CWD, job).ok().map(|it| inode_of(&it)), rustix::process::getuid().as_raw());
+    let (mut queue, mut changed, mut room) = (VecDeque::from([(place, 0)]), Vec::new(), MOST_SEARCHED);
+    while let Some((path, depth)) = queue.pop_front() {
+        // A file system that is mounted within may hang.
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+        let Ok(status) = rustix::fs::statx(CWD, &path[..], flags, StatxFlags::BASIC_STATS) else { continue };
+        if depth > 0 && status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) {
+            continue;
+        }
+        match u32::from(status.stx_mode) & libc::S_IFMT {
+            libc::S_IFREG
+                if status.stx_uid == user && (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec) >= since =>
+            {
+                changed.push(path)
+            }
+            libc::S_IFDIR if depth < DEEPEST_SEARCH && Some(inode_of(&status)) != job => {
+                let opened = rustix::fs::open(&path[..], OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+                for entry in opened.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten().take(room)
+                {
+                    let name = entry.file_name().to_bytes();
+                    room -= 1;
+                    // A job's store has such a name, unless the user has chosen one.
+                    if !matches!(name, b"." | b"..") && !name.starts_with(b"regrow-") {
+                        queue.push_back((join(&path, name), depth + 1));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    changed
+}
+
 impl Session<'_> {
     /// Live, after a child: the files that it has left, and those that it has deleted or moved. It is not enough that one
     /// has gone, since anybody may have renamed it. If a child could not be watched, it may live on under another name.
@@ -155,8 +205,17 @@ impl Session<'_> {
         let mut changes =
             Vec::from_iter((list.len() > MOST_LISTED).then(|| (UNLISTED.into(), Some(this_host()))));
         let mut listed = BTreeMap::<Vec<u8>, [bool; 2]>::new();
-        for (path, is_written) in frames::<(Vec<u8>, bool)>(&mut list) {
-            listed.entry(path).or_default()[usize::from(is_written)] = true;
+        let mut places = BTreeMap::new();
+        for (path, what) in frames::<(Vec<u8>, Listed)>(&mut list) {
+            match what {
+                Listed::Deleted => listed.entry(path).or_default()[0] = true,
+                Listed::Written => listed.entry(path).or_default()[1] = true,
+                Listed::Place { since } => _ = places.entry(path).or_insert(since),
+            }
+        }
+        let job = parent(&self.outside.files.claims.directory);
+        for path in places.into_iter().flat_map(|(place, since)| changed_within(place, since, job)) {
+            listed.entry(path).or_default()[1] = true;
         }
         for (path, [is_deleted, is_written]) in listed {
             let is_known = self.outside.files.own_disk.written.get(&path) == Some(&this_host());

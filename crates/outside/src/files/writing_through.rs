@@ -16,6 +16,9 @@ fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
 
 /// Comes before each call, and tells the rank which file system it has to sync.
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
+    if call.number == SYS_execveat || call.number == SYS_execve && crate::script::cannot_be_watched(call) {
+        board.set_unseen_writes(true);
+    }
     let status = match crate::route::place_of(call) {
         Some(place) if crate::script::may_change(call, Some(place)) => {
             let (directory, path) = (super::change::at(place.directory), call.path(place.argument));
@@ -91,21 +94,5 @@ mod tests {
         let device = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| status.st_dev);
         assert!(open(O_WRONLY | O_CREAT).iter().any(|mount| device(mount) == device(b"/dev/shm")));
         assert_eq!(unescape(br"/a\040b\134"), br"/a b\");
-    }
-
-    /// A known issue. Nothing shows where it writes, and to sync every mount would wait for those that hang.
-    #[test]
-    #[should_panic(expected = "its file system is not synced")]
-    fn so_is_that_in_which_an_unwatched_program_makes_one() {
-        let file = tempfile::tempfile().unwrap();
-        let board = Board(file.as_fd());
-        let words =
-            [c"/bin/sh".as_ptr(), c"-c".as_ptr(), c"echo >/dev/shm/absent".as_ptr(), std::ptr::null()];
-        // With no environment, it does not load this library.
-        let args = [words[0] as usize, words.as_ptr() as usize, 0, 0, 0, 0];
-        note_system(&board, Syscall { number: SYS_execve, args });
-        let device = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| status.st_dev);
-        let is_synced = changed_mounts(&board, None).iter().any(|mount| device(mount) == device(b"/dev/shm"));
-        assert!(is_synced, "its file system is not synced");
     }
 }

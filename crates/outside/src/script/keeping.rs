@@ -24,6 +24,10 @@ static HAS_SCRIPT: AtomicBool = AtomicBool::new(false);
 static IS_LOST: AtomicBool = AtomicBool::new(false);
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 
+pub fn has_script() -> bool {
+    HAS_SCRIPT.load(Relaxed)
+}
+
 pub fn note_running() {
     HAS_SCRIPT.store(true, Relaxed);
 }

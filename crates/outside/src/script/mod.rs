@@ -61,6 +61,11 @@ pub fn watch() {
     }
 }
 
+/// In the rank: whether its script has left a process running beside it.
+pub fn has_detached() -> bool {
+    keeping::has_script() && family::detached(crate::threads::real_pid() as u32).is_some()
+}
+
 pub fn is_watched() -> bool {
     IS_WATCHED.load(Relaxed)
 }
