@@ -17,13 +17,18 @@ unless a process of the script has it now (`is_strangers` in `outside/src/script
 Nor is a signal sent to a stranger's child, which `pgrep -P $$` would find.
 The board also says when the first process started, and one that started at another time is not killed (`kill_first_process` in `shm/src/board.rs`).
 
-This does not cover a program that cannot be watched, or an id of another rank's script. Only the 16 innermost processes count.
+Another rank's script, which had read the id from a file, still killed the stranger. So the daemon puts the ids of each rank that it stops, and of its first process, on the boards of all its ranks.
+Such an id counts as free unless the process that has it now has a board. Only the 16 innermost processes of a script count, and the 16 latest ids of a machine.
+
+**Still open:** a program that cannot be watched makes its calls straight to the kernel. To keep the id from being given out again would need a zombie for each, which only the parent of a process can keep, and the parent of a wrapped rank dies with it.
+The daemon would have to adopt orphans, and that would not help a script that has moved to another computer. It was not built.
 
 ## Cost
 
-72 more bytes on the board, and one read in `/proc` as a rank starts. It was not measured.
+136 more bytes on the board, one read in `/proc` as a rank starts, and up to 32 reads of the board for each signal. It was not measured.
 
 ## Test
 
-`scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id` and `nor_does_a_helper_that_has_outlived_its_incarnation`.
+`scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id`, `nor_does_the_script_of_another_rank` and `nor_does_a_helper_that_has_outlived_its_incarnation`.
 An independent review got a stranger's child killed, and added `nor_the_children_of_such_a_process`.
+`nor_does_a_program_that_cannot_be_watched_kill_a_stranger` is expected to fail.

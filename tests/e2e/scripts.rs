@@ -814,15 +814,17 @@ fn a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_h
     job.assert_halts(&["asks after process"]);
 }
 
-/// The stranger has been given the id of a rank that failed.
-fn assert_stranger_is_spared(case: &str) {
+/// The stranger has been given the id of a rank that failed. False if that cannot be done here.
+fn assert_stranger_is_spared(case: &str) -> bool {
     let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("loose_ends.c", "plain"));
     let mut command = Command::new(Program::script("strangers.py").path);
     command.arg(case).arg(staged_build().join("bin/regrow")).arg(program.path).arg(program.args);
-    match succeed(command.current_dir(&directory)).trim() {
+    let signal = succeed(command.current_dir(&directory));
+    match signal.trim() {
         "skipped" => eprintln!("skipped: this system does not let a test choose process ids"),
-        signal => assert_eq!(signal, "SIGUSR1"),
+        signal => assert_eq!(signal, "SIGUSR1", "the stranger has been killed"),
     }
+    signal.trim() != "skipped"
 }
 
 #[test]
@@ -833,6 +835,19 @@ fn a_restored_script_does_not_kill_whoever_has_its_programs_id() {
 #[test]
 fn nor_the_children_of_such_a_process() {
     assert_stranger_is_spared("parent");
+}
+
+#[test]
+fn nor_does_the_script_of_another_rank() {
+    assert_stranger_is_spared("neighbour");
+}
+
+/// A known issue. Nothing sees the calls of such a program.
+#[test]
+#[should_panic(expected = "the stranger has been killed")]
+fn nor_does_a_program_that_cannot_be_watched_kill_a_stranger() {
+    let was_run = assert_stranger_is_spared("unwatched");
+    assert!(was_run, "skipped, or else the stranger has been killed");
 }
 
 #[test]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Usage: strangers.py restored|parent|orphan REGROW PROGRAM...
+"""Usage: strangers.py restored|parent|neighbour|unwatched|orphan REGROW PROGRAM...
 
 Kills a rank, gives its id to a stranger, and prints the signal that the stranger dies of: SIGUSR1 if the job sent none.
 It runs in a process namespace of its own, where ids can be chosen and no real stranger can be hit.
@@ -20,6 +20,9 @@ SCRIPTS = {
     "restored": '"$@" & echo $! >id; wait $!; kill -KILL $! 2>/dev/null; sh -c "kill -KILL $!" 2>/dev/null; echo done >end',
     # Here the id is that of the stranger's parent.
     "parent": '"$@" & echo $! >id; wait $!; kill -KILL $(cat /proc/$!/task/$!/children) 2>/dev/null; echo done >end',
+    # Two ranks run this, and both signal the one that has failed.
+    "neighbour": '"$@" & echo $! >>id; wait $!; read first <id; kill -KILL $first 2>/dev/null; echo done >end',
+    "unwatched": '"$@" & echo $! >id; wait $!; env -u LD_PRELOAD sh -c "kill -KILL $!" 2>/dev/null; echo done >end',
     # The helper outlives its incarnation, and later gets the SIGTERM of a shutdown.
     "orphan": """setsid -f bash -c 'trap : TERM; echo $$ >helper; while :; do :; done' >/dev/null 2>&1
         until [ -s helper ]; do sleep 0.1; done; echo $$ >id; exec "$@" """,
@@ -61,10 +64,10 @@ if os.getpid() != 1:
     os.execvp("unshare", [*unshare, *sys.argv])
 
 case, regrow, *program = sys.argv[1:]
-options = "--job job -n 1 --machines 1 --checkpoint-every 1h".split()
+options = f"--job job -n {2 if case == 'neighbour' else 1} --machines 1 --checkpoint-every 1h".split()
 job = subprocess.Popen([regrow, "run", *options, "--", "bash", "-c", SCRIPTS[case], "-", *program], stdout=sys.stderr)
 wait_until(lambda: Path("ready").exists() and Path("id").exists() and Path("id").read_text())
-rank = int(Path("id").read_text())
+rank = int(Path("id").read_text().split()[0])
 os.kill(rank, signal.SIGKILL)
 wait_until(lambda: is_free(rank) and start_stranger(rank))
 wait_until(lambda: case != "parent" or Path("child").exists() and Path("child").read_text())

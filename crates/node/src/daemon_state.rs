@@ -27,7 +27,7 @@ use regrow_protocol::roster::{Proposal, Roster};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_transport::{DataNetwork, Frame, Haste, Mesh};
 use regrow_vault::{Place, Vault};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -60,6 +60,8 @@ pub struct DaemonState {
     pub fetched: BTreeMap<Rank, Fetched>,
     /// What ranks that have stopped left on their boards, for a successor on this machine.
     pub writes_made: BTreeMap<Rank, [u64; 2]>,
+    /// The process ids of the ranks that have been stopped here, the latest first.
+    pub failed_ids: Vec<u32>,
     pub console: Option<Console>,
     /// When output was last transmitted to a console.
     pub last_output: Time,
@@ -279,6 +281,7 @@ impl RankProcesses for DaemonIo<'_> {
             Ok(rank_process) => {
                 tracing::debug!("starts {incarnation_id:?} from {checkpoint:?}");
                 rank_process.link.set_spin(state.cores.rank_spin());
+                rank_process.board.set_failed_ids(&state.failed_ids);
                 state.rank_processes.insert(incarnation_id.rank, rank_process);
                 true
             }
@@ -294,6 +297,14 @@ impl RankProcesses for DaemonIo<'_> {
         self.state.fetched.remove(&rank);
         if let Some(mut rank_process) = self.state.rank_processes.remove(&rank) {
             rank_process.evict();
+            // Another rank's script may have kept these ids, and signal whoever is given them next.
+            let (board, ids) = (&rank_process.board, &mut self.state.failed_ids);
+            ids.splice(
+                ..0,
+                BTreeSet::from_iter(board.rank_process().into_iter().chain(board.first_process())),
+            );
+            ids.truncate(regrow_shm::MOST_FORMER_IDS as usize);
+            self.state.rank_processes.values().for_each(|other| other.board.set_failed_ids(ids));
             self.state.writes_made.insert(rank, rank_process.writes_made());
             drop_elsewhere(rank_process);
         }

@@ -177,6 +177,7 @@ pub fn start(
             rank_processes: BTreeMap::new(),
             fetched: BTreeMap::new(),
             writes_made: BTreeMap::new(),
+            failed_ids: Vec::new(),
             console: None,
             last_output: Default::default(),
             totals: Default::default(),

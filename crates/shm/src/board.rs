@@ -57,7 +57,7 @@ const HAS_UNSEEN_WRITES: u64 = IS_SCRIPT_SIGNALLED - 4;
 const IS_SCRIPT_SIGNALLED: u64 = FIRST_PROCESS_START - 4;
 const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
 const FORMER_IDS: u64 = KEY_DIGEST - 4 * MOST_FORMER_IDS;
-const MOST_FORMER_IDS: u64 = 16;
+pub const MOST_FORMER_IDS: u64 = 16;
 /// Each of the latest families has room here for the words of its command.
 const WORDS: u64 = HAS_LATE_INPUT + 1024;
 const FAMILIES: u64 = 16;
@@ -65,6 +65,7 @@ pub const MOST_WORDS: usize = 63;
 const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
 const JOB_ID: u64 = KEY_DIGEST + 8;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
+const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
 /// One byte for each class of device numbers.
 const SYSTEMS: u64 = HAS_LATE_INPUT + 768;
 const LONGEST_PATH: usize = 4096;
@@ -225,8 +226,7 @@ impl<F: AsFd> Board<F> {
 
     /// Whether the rank or its script had this id when the script, which has now been restored, was captured.
     pub fn is_former_id(&self, pid: u32) -> bool {
-        let ids = (0..MOST_FORMER_IDS).map(|index| self.word(FORMER_IDS + 4 * index));
-        ids.take_while(|&id| id != 0).any(|id| id == pid)
+        self.has_id(FORMER_IDS, pid)
     }
 
     pub fn has_former_ids(&self) -> bool {
@@ -234,7 +234,26 @@ impl<F: AsFd> Board<F> {
     }
 
     pub fn set_former_ids(&self, ids: &[u32]) {
-        (0..MOST_FORMER_IDS).zip(ids).for_each(|(index, &id)| self.set_word(FORMER_IDS + 4 * index, id));
+        self.set_ids(FORMER_IDS, ids);
+    }
+
+    /// Whether any rank that has lately failed on this machine had this id, or its first process had.
+    pub fn is_failed_id(&self, pid: u32) -> bool {
+        self.has_id(FAILED_IDS, pid)
+    }
+
+    /// There is room for only the first few.
+    pub fn set_failed_ids(&self, ids: &[u32]) {
+        self.set_ids(FAILED_IDS, ids);
+    }
+
+    fn has_id(&self, at: u64, pid: u32) -> bool {
+        let ids = (0..MOST_FORMER_IDS).map(|index| self.word(at + 4 * index));
+        ids.take_while(|&id| id != 0).any(|id| id == pid)
+    }
+
+    fn set_ids(&self, at: u64, ids: &[u32]) {
+        (0..MOST_FORMER_IDS).zip(ids).for_each(|(index, &id)| self.set_word(at + 4 * index, id));
     }
 
     /// What the rank has left running is no longer part of the job. It keeps no records for archives, and must not

@@ -9,7 +9,7 @@ use crate::files::{Log, Place, this_host};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, failure};
 use libc::*;
-use regrow_shm::Board;
+use regrow_shm::{Board, fd};
 use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
@@ -53,10 +53,13 @@ impl Session<'_> {
 
 /// A restored script still has old ids in `$!` and `$$`. Only a process of its own may answer to those.
 /// Nor may it signal the children of a stranger, which it would find with `pgrep -P $$`.
+/// Others may have kept the ids of a rank that has failed. Only a process of a job may answer to those.
 fn is_strangers(board: &Board<BorrowedFd>, pid: u32, is_signal: bool) -> bool {
     let mut line = std::iter::successors(Some(pid), |&pid| super::family::parent(pid));
     let is_its_child = || super::family::parent(pid).is_some_and(|parent| board.is_former_id(parent));
-    (board.is_former_id(pid) || is_signal && board.has_former_ids() && is_its_child())
+    let has_board = |fd| super::family::link(pid, &format!("fd/{fd}")).starts_with(b"/memfd:regrow-board");
+    let is_unheld = || board.is_failed_id(pid) && !has_board(fd::BOARD) && !has_board(fd::LENT_BOARD);
+    (board.is_former_id(pid) || is_unheld() || is_signal && board.has_former_ids() && is_its_child())
         && !line.any(|pid| Some(pid) == board.first_process())
 }
 
