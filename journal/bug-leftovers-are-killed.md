@@ -65,6 +65,9 @@ The guesses at which filters have nothing left to write are gone. Anything may h
 If the wait runs out beside anything else, each orphaned `sleep` and `tail -f` is killed, since it may be all that keeps a filter's input open. The filter then writes what it has and ends, and the code is 0. If anything that may have work stays, the code is 1.
 A `sleep` whose parent lives is left alone, since its end would set a watchdog off.
 
+A process whose descriptors the kernel hides, such as one whose program may not be read, was waited for but not found, and so counted as having no work. Now every process in the rank's group counts, as long as the wait lasts
+(`a_process_whose_descriptors_cannot_be_seen_may_have_work` in `crates/node`). One that has a session of its own as well, as `ssh-agent` has, is still taken for a server, and is given `--wait-for-machines`.
+
 The paused `tee` did die of the kernel's `SIGHUP`. The first process now sends `SIGCONT` to its group as it exits (`wake_group`), so that the kernel finds nobody paused.
 
 **The cost** is that a monitor under `setsid` which is never ended now keeps the job for `--wait-for-machines` and gives 1, as any other does. So does a shell in a `tmux` that the job has started, or a `cat` that waits for a FIFO.

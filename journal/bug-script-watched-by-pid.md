@@ -20,6 +20,7 @@ script, and otherwise goes to the present one.
 
 This does not cover a watcher that is static, that reads a whole listing of processes, or that has moved to another computer. Only the kernel answers the
 first two, and no process can be given a chosen id without privilege. Halting whenever such a program runs beside a restored script would halt for any static tool.
+A zombie in the script's place would answer a static `kill -0`, but not after the loss of its machine, and the daemon would have to adopt orphans and keep them until a rank elsewhere had ended. That was considered and not built.
 Believing the ids of every computer would make a script wait for a stranger whenever its own helper had the same number.
 
 ## Cost

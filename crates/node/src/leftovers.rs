@@ -128,19 +128,27 @@ impl Traces<&File> {
         let inode = |file: &File| file.metadata().map_or(0, |status| status.ino());
         let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
         let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-        // `getsid` cannot give a session that is zero.
-        let own = read("/proc/self/stat".as_ref(), blocking);
-        let own_session = own.rsplit(')').next().and_then(|it| it.split_whitespace().nth(3)?.parse().ok());
+        // These follow the name, which may contain anything. `getsid` cannot give a session that is zero.
+        let field = |process: &Path, at| {
+            let stat = read(&process.join("stat"), blocking);
+            stat.rsplit(')').next()?.split_whitespace().nth(at).map(str::to_owned)
+        };
+        let own_session = field("/proc/self".as_ref(), 3);
+        let group = regrow_shm::Board(self.board).first_process().map(|pid| pid.to_string());
         let examine = |process: PathBuf| {
             let pid = process.file_name()?.to_str()?.parse().ok().filter(|&pid| pid != std::process::id())?;
             let held = Vec::from_iter(
                 list(&process.join("fd")).filter_map(|link| Some((fs::read_link(&link).ok()?, link))),
             );
-            held.iter().find(|(target, link)| {
+            let is_trace = |(target, link): &(PathBuf, PathBuf)| {
                 pipes.contains(target)
                     || target.to_string_lossy().starts_with("/memfd:regrow-board")
                         && fs::metadata(link).is_ok_and(|it| it.ino() == inode(self.board))
-            })?;
+            };
+            // The kernel hides the descriptors of a program that is set-group-ID, or that may not be read.
+            let is_in_group =
+                || field(&process, 2) == group && field(&process, 0).is_some_and(|it| it != "Z");
+            (held.iter().any(is_trace) || is_in_group()).then_some(())?;
             // What is read below is of this process, or else a signal through this reaches nobody.
             let pidfd = rustix::process::pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
             let read = |name| read(&process.join(name), blocking);
@@ -150,7 +158,7 @@ impl Traces<&File> {
                 let numbers = text.split_whitespace().skip(skipped).take(count);
                 numbers.filter_map(|it| it.parse::<u64>().ok()).sum()
             };
-            let has_own_session = Some(sum(stat, 3, 1)) != own_session;
+            let has_own_session = field(&process, 3) != own_session;
             let kind = match &*name {
                 _ if stat.starts_with(['T', 't']) => Kind::Worker,
                 "sleep" => Kind::Waiter,
@@ -226,6 +234,25 @@ fn listens(process: &Path, held: &[(PathBuf, PathBuf)], blocking: &Blocking) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// This process holds the pipe in its place. Root could see the descriptors of any process, so it has none.
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "a test may wait")]
+    fn a_process_whose_descriptors_cannot_be_seen_may_have_work() {
+        use std::os::unix::process::CommandExt;
+        let (pipe, _entrance) = io::pipe().unwrap();
+        let mut command = std::process::Command::new("sh");
+        let script = "exec <&- >&- 2>&-; kill -STOP $$";
+        let mut unseen = command.args(["-c", script]).process_group(0).spawn().unwrap();
+        let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
+        regrow_shm::Board(&board).set_first_process(unseen.id());
+        let traces = Traces { pipes: [&pipe; 2], board: &board };
+        let (awaited, _kept) = mpsc::channel();
+        let report = traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, &Blocking::outside_the_loop());
+        let _ = unseen.kill();
+        unseen.wait().unwrap();
+        assert!(matches!(report, Report::Unfinished(_)));
+    }
 
     #[test]
     #[expect(clippy::disallowed_methods, reason = "a test may wait")]
