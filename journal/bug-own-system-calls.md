@@ -1,6 +1,4 @@
-# A program's own system calls are made twice
-
-**This bug is open.**
+# A program's own system calls were made twice
 
 ## How it showed
 
@@ -8,18 +6,34 @@ A program appended a line with a `syscall` instruction of its own. After a failu
 
 ## Cause
 
-Only the C library's instructions are diverted.
+Only the C library's instructions were diverted.
 
-## What was tried
+## Fix
 
-A fix exists, and is not merged. It diverts the file calls of the program, of its libraries and of those that `dlopen` loads, where the bytes are proved to be code.
-Other calls, such as libgomp's futexes, go on where they were. It makes both cases right. To halt at the mere sight of such an instruction would halt programs that never reach it.
+A rank diverts the file calls of its program, of its libraries and of those that `dlopen` loads (`outside/src/patch/own.rs`). Code may hold data, so an instruction is changed only
+if it lies in a function with unwinding rules, on a path of direct jumps from its start, and has room beside it. Any other call, such as libgomp's futexes, goes on where it was.
 
-It cannot hold together with a recorder that uses such instructions to write down what each incarnation really did, as the audits' do, and copies of them that
-are kept outside this project. The recorder opens a file named after its real process id and appends to it. That is the very call that the fix must record, so replay finds another
-name in it, and halts the job as diverged. Nothing in the instruction tells a recorder from a model. The project's own recorders can move their instruction out of
-every function, which the fix does for them. Any other copy has to do the same first.
+A call on a descriptor that the C library has opened is recorded like any other. The rest are not, but are watched (`outside/src/files/own_calls.rs`), as are the C library's calls on the descriptors that they open.
+A restarted or resumed rank halts the job before it appends to a file that may be *ahead* of its checkpoint, removes or renames that, or writes over it after reading it.
+
+Each capture notes the length and the time of the files that the rank has changed so. Such a file is ahead if it differs from that. Any other is ahead if it is not empty, and has changed since a minute before the checkpoint,
+unless it was made over a minute after the restart. The file is its own witness, so this needs no job directory, and holds across legs.
+
+Two other ways were considered. To record and replay all such calls was built, and worked. But a tracer that appends to a file named after its real process id, as the audits' do, then halts the job as diverged.
+To refuse every second change to a file would halt a program that only writes its progress over a file's old contents.
+
+## Still open
+
+- A write over a file that the rank has not read, and a call that makes a name or changes an attribute by path, are made again. That is wrong if anything else has changed or reads the file meanwhile, and a resume does not take them back.
+- Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
+- These calls are made without a lease, and are not synced. So a paused machine can make one late, and a lost one can lose it.
+- The job halts where it could survive.
+
+## Cost
+
+A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. Neither was measured.
 
 ## Test
 
-`files/own-system-call` and `files/own-system-call-after-an-archive`, which are [expected to fail](../tests/README.md#known-issues).
+`own_calls::`, of which three are expected to fail, and `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).

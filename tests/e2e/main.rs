@@ -31,6 +31,7 @@ mod loose_ends;
 mod models;
 mod mpi;
 mod output;
+mod own_calls;
 mod patterns;
 mod promises;
 mod random_files;

@@ -22,7 +22,7 @@ static int holds(const char *name, const char *expected) {
 /* Stands for a signal handler or a child, whose writes Regrow does not see either. */
 static void write_unseen(int fd, const char *text) {
     long result = SYS_write;
-    __asm__ volatile("syscall" : "+a"(result) : "D"((long)fd), "S"(text), "d"(strlen(text)) : "rcx", "r11", "memory");
+    __asm__ volatile(UNSEEN : "+a"(result) : "D"((long)fd), "S"(text), "d"(strlen(text)) : "rcx", "r11", "memory");
 }
 
 static void places(void) {

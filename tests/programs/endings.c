@@ -14,7 +14,7 @@
 
 /* A bare system call, which Regrow neither records nor replays, as it would not the kernel's own doing. */
 static long bare(long number, long first, long second, long third) {
-    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+    __asm__ volatile(UNSEEN : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
     return number;
 }
 

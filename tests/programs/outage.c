@@ -43,7 +43,7 @@ static void *play_kernel(void *unused) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
             long number = SYS_ftruncate;
-            if (drops) __asm__ volatile("syscall" : "+a"(number) : "D"(FILE_NUMBER), "S"(0) : "rcx", "r11", "memory");
+            if (drops) __asm__ volatile(UNSEEN : "+a"(number) : "D"(FILE_NUMBER), "S"(0) : "rcx", "r11", "memory");
         }
         ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
     }

@@ -26,7 +26,7 @@ static void say(const char *line) { puts(line), fflush(stdout); }
 
 /* A call that Regrow does not see, so that nothing is saved or synced for it. */
 static long unseen(long number, long first, long second, long third) {
-    __asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+    __asm__ volatile(UNSEEN : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
     return number;
 }
 

@@ -6,6 +6,9 @@
 #include <string.h>
 #include <unistd.h>
 
+/* A `syscall` instruction that lies in no function, where Regrow does not divert it. */
+#define UNSEEN "jmp 8f; .pushsection .text.unseen, \"ax\"; 8: syscall; jmp 9f; .popsection; 9:"
+
 static int rank, size;
 
 /* Ends the job with code 1 unless `condition` holds. The rest is a message, as for printf. */

@@ -47,6 +47,7 @@ pub use files::handlers::has_news as has_handler_news;
 pub use fork::set_fork_handler;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
+pub use patch::own::install as divert_own_calls;
 pub use script::{die_with_parent, halt_by, note_finalized, require_same_changes, take_over_from_tee};
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
@@ -226,6 +227,7 @@ impl Session<'_> {
     pub fn before_capture(&mut self) {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
         files::note_beginning_of_replay(now.try_into().unwrap_or_default());
+        files::own_calls::note_versions();
         self.keep_script();
         self.prepare_files_for_capture();
         self.outside.alarm = None;

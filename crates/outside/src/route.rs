@@ -159,6 +159,17 @@ const fn kind(number: i64) -> Option<Kind> {
     })
 }
 
+/// A file call by an instruction outside the C library. It is recorded if its descriptor is.
+pub fn route_own(call: Syscall, stack: usize) -> Routed {
+    if regrow_snapshot::is_copying() || !threads::is_rank() {
+        Routed::Unwatched
+    } else if takes_descriptor(call) && files::concerns_us(call) {
+        route(call, stack)
+    } else {
+        files::own_calls::make(call).map_or(Routed::Unwatched, Routed::Answered)
+    }
+}
+
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(call: Syscall, stack: usize) -> Routed {
     // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
@@ -198,6 +209,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     files::late_input::before_call(call);
     files::note_unseen_reads(call);
+    if matches!(kind, Kind::Descriptor) {
+        files::own_calls::before_library_call(call);
+    }
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         Kind::Sleep

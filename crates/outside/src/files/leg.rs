@@ -83,6 +83,7 @@ impl Session<'_> {
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());
         if board.incarnation() > 0 {
+            super::own_calls::note_restart(super::paths::beginning_of_replay());
             self.require_no_mark();
             self.note_late_calls(board.incarnation());
         }

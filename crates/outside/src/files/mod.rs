@@ -37,6 +37,7 @@ mod mapped_pages;
 mod mapping;
 mod names;
 mod open;
+pub mod own_calls;
 mod own_disk;
 mod paths;
 pub mod pinned;

@@ -73,6 +73,7 @@ pub unsafe extern "C" fn entry() {
         ".endr",
         "mov eax, {state}",
         "xsave64 [rsp]",
+        "mov rsi, rcx",
         "call {divert}",
         ".cfi_def_cfa rbp, 16",
         ".cfi_offset rbp, -16",
@@ -148,8 +149,8 @@ pub unsafe extern "C" fn entry() {
     )
 }
 
-/// If the call has been dealt with, its result replaces its number.
-extern "C" fn divert(call: &mut Syscall) -> u8 {
+/// If the call has been dealt with, its result replaces its number. `site` is the address after its instruction, or zero.
+extern "C" fn divert(call: &mut Syscall, site: usize) -> u8 {
     if call.number >> STARTED != 0 {
         call.number = (call.number as i32).into();
         if call.number == 0 {
@@ -159,7 +160,9 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
         }
         return ANSWERED;
     }
-    match route::route(*call, &raw const *call as usize + ABOVE_CALL) {
+    let stack = &raw const *call as usize + ABOVE_CALL;
+    let is_own = site != 0 && super::C_LIBRARY.get().is_some_and(|text| !text.contains(&site));
+    match if is_own { route::route_own(*call, stack) } else { route::route(*call, stack) } {
         routed @ (Routed::Unwatched | Routed::StartsChild)
             if let Some((result, stack)) = crate::fork::fork(*call) =>
         {

@@ -49,8 +49,9 @@ impl Library {
         Library::of(segments.as_ptr() as usize - headers.p_vaddr as usize, segments)
     }
 
-    fn of(base: usize, segments: &[libc::Elf64_Phdr]) -> Option<Library> {
+    pub fn of(base: usize, segments: &[libc::Elf64_Phdr]) -> Option<Library> {
         let code = segments.iter().find(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_X != 0)?;
+        (code.p_flags == libc::PF_R | libc::PF_X).then_some(())?;
         let start = base + code.p_vaddr as usize;
         let text = start / PAGE * PAGE..(start + code.p_memsz as usize).next_multiple_of(PAGE);
         let unwind_table =
@@ -70,14 +71,37 @@ impl Library {
         let starts = self.function_table().iter();
         let starts = starts.map(|&[offset, _]| self.unwind_table.wrapping_add_signed(offset as isize));
         let ends = starts.clone().skip(1).chain([self.text.end]);
-        let has_syscall = |code: &[u8]| {
-            // No early exit, so that the compiler can compare many bytes at once.
-            code.iter().zip(code.iter().skip(1)).fold(false, |any, (&a, &b)| any | (a == 0x0f) & (b == 0x05))
-        };
         starts
             .zip(ends)
             .map(|(start, end)| start..end)
             .filter(move |range| has_syscall(self.code(range.clone())))
+    }
+
+    /// The same, each as far as its unwinding rules reach. What lies between two functions may be data.
+    pub fn whole_functions_with_syscalls(&self) -> impl Iterator<Item = Range<usize>> {
+        let at = |offset: i32| self.unwind_table.wrapping_add_signed(offset as isize);
+        let function = move |&[start, rules]: &[i32; 2]| {
+            // SAFETY: the rules begin with their length and a link, and then give the function's start and its length.
+            let [_, _, from, len] = unsafe { (at(rules) as *const [i32; 4]).read_unaligned() };
+            let range = at(start)..at(start) + len.max(0) as usize;
+            // Only the usual encoding gives the same start.
+            let is_usual = (at(rules) + 8).wrapping_add_signed(from as isize) == range.start;
+            (is_usual && self.text.start <= range.start && range.end <= self.text.end).then_some(range)
+        };
+        self.function_table()
+            .iter()
+            .filter_map(function)
+            .filter(|range| has_syscall(self.code(range.clone())))
+    }
+
+    /// Whether the loader writes to its code, which it may do after that has been changed.
+    pub fn has_relocated_code(&self, segments: &[libc::Elf64_Phdr]) -> bool {
+        const TEXT_RELOCATIONS: usize = 22;
+        let Some(dynamic) = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC) else { return false };
+        let first = (self.base + dynamic.p_vaddr as usize) as *const [usize; 2];
+        // SAFETY: a dynamic section is a list of tags and values that ends with a zero tag.
+        let tags = (0..).map(|index| unsafe { *first.add(index) }[0]);
+        tags.take_while(|&tag| tag != 0).any(|tag| tag == TEXT_RELOCATIONS)
     }
 
     /// Each function's offset from the table, and that of its unwinding rules.
@@ -91,4 +115,9 @@ impl Library {
             std::slice::from_raw_parts((self.unwind_table + 12) as *const [i32; 2], count)
         }
     }
+}
+
+fn has_syscall(code: &[u8]) -> bool {
+    // No early exit, so that the compiler can compare many bytes at once.
+    code.iter().zip(code.iter().skip(1)).fold(false, |any, (&a, &b)| any | (a == 0x0f) & (b == 0x05))
 }

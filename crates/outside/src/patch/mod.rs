@@ -13,6 +13,7 @@
 
 mod entry;
 mod library;
+pub mod own;
 mod sites;
 
 pub use entry::entry;
@@ -62,9 +63,13 @@ unsafe extern "C" {
     static mut regrow_stubs: [u8; OWN_ROOM * STUB_LEN];
 }
 
+/// Where its code is.
+static C_LIBRARY: std::sync::OnceLock<Range<usize>> = std::sync::OnceLock::new();
+
 /// The process must have one thread. The error completes a sentence that ends in "because".
 pub fn install() -> Result<(), String> {
     let library = Library::find().ok_or("the GNU C library was not found in it")?;
+    C_LIBRARY.get_or_init(|| library.text.clone());
     let mut sites = Vec::new();
     for function in library.functions_with_syscalls() {
         sites::find(library.code(function.clone()), function.start, &mut sites).map_err(|address| {
@@ -76,35 +81,50 @@ pub fn install() -> Result<(), String> {
     }
 
     let len = (sites.len() + 1) * STUB_LEN;
-    let access = ProtFlags::READ | ProtFlags::WRITE;
-    let is_near = |stubs: *mut std::ffi::c_void| (stubs as usize).abs_diff(library.base) <= 1 << 30;
-    let stubs = match (&raw mut regrow_stubs).cast() {
-        own if is_near(own) && sites.len() < OWN_ROOM => own,
-        // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
-        _ => unsafe { mmap_anonymous(library.base as *mut _, len, access, MapFlags::PRIVATE) }
-            .map_err(|errno| format!("there is no memory for it ({errno})"))?,
-    };
-    if !is_near(stubs) {
-        return Err("there is no free memory near its C library".into());
-    }
+    let own = &raw mut regrow_stubs as usize;
+    let fits = own.abs_diff(library.base) <= NEAR && sites.len() < OWN_ROOM;
+    let origin = if fits { own } else { map_near(library.base, len)? };
 
-    let mut code = Assembler { bytes: Vec::with_capacity(len), origin: stubs as usize };
+    let mut code = Assembler { bytes: Vec::with_capacity(len), origin };
     let mut jumps: Vec<(Range<usize>, usize)> = Vec::new();
     for site in &sites {
-        jumps.push((site.displaced.clone(), code.stub(site, &library)));
+        jumps.push((site.displaced.clone(), code.stub(site, &library, false)));
     }
     // This one answers without a system call, and the library calls it for itself too.
     jumps.push((library.clock_gettime..library.clock_gettime + JUMP_LEN, code.here()));
     code.far(FAR_JUMP, crate::time::clock_gettime as *const () as usize);
+    rewrite(&code, jumps)
+}
 
+const NEAR: usize = 1 << 30;
+
+fn map_near(code: usize, len: usize) -> Result<usize, String> {
+    // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten. What is unmapped was just mapped.
+    let map = |hint: usize| unsafe {
+        let stubs = mmap_anonymous(hint as *mut _, len, ProtFlags::READ, MapFlags::PRIVATE).ok()?;
+        if (stubs as usize).abs_diff(code) > NEAR {
+            let _ = rustix::mm::munmap(stubs, len);
+            return None;
+        }
+        Some(stubs as usize)
+    };
+    // A program lies far from its libraries, and its heap grows above it.
+    let mut hints = (0..64).map(|step| code.saturating_sub(step << 20) & !0xfff);
+    hints.find_map(map).ok_or("there is no free memory near its C library".into())
+}
+
+/// Puts the stubs in place, and a jump to each over the instructions that it has displaced.
+fn rewrite(code: &Assembler, jumps: Vec<(Range<usize>, usize)>) -> Result<(), String> {
     let forbidden = |errno| format!("this system forbids changing code in memory ({errno})");
     let runnable = MprotectFlags::READ | MprotectFlags::EXEC;
-    let (text, text_len) = (library.text.start as *mut _, library.text.len());
+    let (stubs, len) = (code.origin as *mut std::ffi::c_void, code.bytes.len());
+    let first = jumps.iter().map(|jump| jump.0.start & !0xfff).min().unwrap_or(0);
+    let (text, text_len) = (first as *mut _, jumps.iter().map(|jump| jump.0.end - first).max().unwrap_or(0));
     // SAFETY: the stubs fit in their mapping. Each jump replaces whole instructions that its stub
-    // repeats, and no other thread exists that could be running them.
+    // repeats, and no other thread can be running them yet.
     unsafe {
         mprotect(stubs, len, runnable | MprotectFlags::WRITE).map_err(forbidden)?;
-        stubs.cast::<u8>().copy_from_nonoverlapping(code.bytes.as_ptr(), code.bytes.len());
+        stubs.cast::<u8>().copy_from_nonoverlapping(code.bytes.as_ptr(), len);
         mprotect(stubs, len, runnable).map_err(forbidden)?;
         mprotect(text, text_len, runnable | MprotectFlags::WRITE).map_err(forbidden)?;
         for (displaced, stub) in jumps {
@@ -115,6 +135,13 @@ pub fn install() -> Result<(), String> {
         }
         mprotect(text, text_len, runnable).map_err(forbidden)
     }
+}
+
+/// `movzx ecx, ax`, `mov r11, TABLE`, `movzx ecx, byte ptr [r11 + rcx]`, and `jrcxz` to where the call is made after all.
+fn filter() -> Vec<u8> {
+    let table = (own::IS_FOR_FILES.as_ptr() as usize).to_le_bytes();
+    let past = (UNSKIPPED_AT + 2 - SKIPS_AT) as u8;
+    [&[0x0f, 0xb7, 0xc8, 0x49, 0xbb][..], &table, &[0x41, 0x0f, 0xb6, 0x0c, 0x0b, 0xe3, past]].concat()
 }
 
 const TRAP: u8 = 0xcc;
@@ -137,12 +164,14 @@ impl Assembler {
     }
 
     /// Returns the address at which it is entered.
-    fn stub(&mut self, site: &Site, library: &Library) -> usize {
+    fn stub(&mut self, site: &Site, library: &Library, only_files: bool) -> usize {
         let Site { syscall, displaced, keeps_frame } = site;
         let start = self.bytes.len();
-        self.bytes.resize(start + SKIPS_AT - (syscall - displaced.start), TRAP);
+        let filter = if only_files { filter() } else { Vec::new() };
+        self.bytes.resize(start + SKIPS_AT - filter.len() - (syscall - displaced.start), TRAP);
         let entrance = self.here();
         self.bytes.extend(library.code(displaced.start..*syscall));
+        self.bytes.extend(filter);
         self.bytes.extend(SKIP_RED_ZONE);
         self.bytes.extend(LOAD_RCX);
         self.bytes.extend((syscall + SYSCALL_LEN).to_le_bytes());
@@ -179,7 +208,7 @@ impl Assembler {
     }
 }
 
-/// Whether the program has instructions of its own that may change a file through a descriptor. Only the C library's are diverted.
+/// Whether the program has instructions of its own that may change a file through a descriptor. Only a rank's are diverted.
 #[allow(non_upper_case_globals, reason = "the kernel's names")]
 pub fn program_bypasses_library() -> bool {
     use libc::*;

@@ -43,6 +43,69 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
     Ok(())
 }
 
+/// The same for code that may hold data. A call that is in doubt, or has no room, is left as it is.
+pub fn find_proved(code: &[u8], address: usize, sites: &mut Vec<Site>) {
+    /// What a stub has room for, besides its filter.
+    const LONGEST: usize = 20;
+    let (all, has_table) = reached(code, address);
+    if all.windows(2).any(|pair| pair[0].next_ip() > pair[1].ip()) {
+        return;
+    }
+    let targets: Vec<u64> = all.iter().map(Instruction::near_branch_target).collect();
+    let function = Function { all: &all, targets: &targets };
+    for index in (0..all.len()).filter(|&index| all[index].code() == Code::Syscall) {
+        let free_from = sites.last().map_or(0, |last| last.displaced.end.max(last.syscall + SYSCALL_LEN));
+        let is_wanted = function.number_at(index).is_none_or(crate::files::own_calls::concerns);
+        let Some(displaced) = function.room_at(index, free_from).filter(|_| is_wanted) else { continue };
+        let syscall = all[index].ip() as usize;
+        let whole = displaced.start..displaced.end.max(syscall + SYSCALL_LEN);
+        let run = Vec::from_iter(all.iter().filter(|it| whole.contains(&(it.ip() as usize))));
+        let is_straight = run
+            .windows(2)
+            .all(|pair| pair[0].next_ip() == pair[1].ip() && pair[0].flow_control() != FlowControl::Return);
+        // A table of jumps may lead to any instruction, so only one that is long enough by itself can make way.
+        let is_closed = !has_table || run.len() == 2 && displaced.end == syscall;
+        if is_straight && is_closed && syscall - displaced.start <= LONGEST {
+            sites.push(Site { syscall, displaced, keeps_frame: false });
+        }
+    }
+}
+
+/// The instructions on the paths from a function's start, in order, and whether one of them jumps to where it computes.
+fn reached(code: &[u8], address: usize) -> (Vec<Instruction>, bool) {
+    let (mut found, mut starts, mut has_table) = (std::collections::BTreeMap::new(), vec![address], false);
+    while let Some(start) = starts.pop() {
+        let Some(rest) = start.checked_sub(address).and_then(|offset| code.get(offset..)) else { continue };
+        for instruction in Decoder::with_ip(64, rest, start as u64, DecoderOptions::NONE) {
+            if instruction.is_invalid() || found.insert(instruction.ip(), instruction).is_some() {
+                break;
+            }
+            let target = instruction.near_branch_target() as usize;
+            starts.push(target);
+            has_table |= instruction.flow_control() == FlowControl::IndirectBranch;
+            match instruction.flow_control() {
+                // That is a way to take the address of the data that follows.
+                FlowControl::Call if (address + 1..address + code.len()).contains(&target) => break,
+                FlowControl::Next
+                | FlowControl::ConditionalBranch
+                | FlowControl::Call
+                | FlowControl::IndirectCall => {}
+                _ => break,
+            }
+        }
+    }
+    (found.into_values().collect(), has_table)
+}
+
+/// Whether it only returns, and has room for a jump.
+pub fn is_empty_function(code: &[u8]) -> bool {
+    let all = Decoder::new(64, code, DecoderOptions::NONE).into_iter();
+    let mut first =
+        all.take_while(|it| it.ip() < JUMP_LEN as u64).skip_while(|it| it.code() == Code::Endbr64);
+    first.next().is_some_and(|it| it.code() == Code::Retnq)
+        && first.all(|it| matches!(it.mnemonic(), iced_x86::Mnemonic::Nop | iced_x86::Mnemonic::Int3))
+}
+
 /// Whether the function makes a system call whose number is not plain, or is one that `concerns` picks.
 pub fn may_call(code: &[u8], concerns: impl Fn(i64) -> bool) -> bool {
     let all: Vec<Instruction> = Decoder::with_ip(64, code, 1, DecoderOptions::NONE).into_iter().collect();
@@ -131,6 +194,19 @@ mod tests {
     #[test]
     fn the_same_bytes_inside_another_instruction_are_no_call() {
         assert_eq!(sites(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3]), Ok(vec![]));
+    }
+
+    #[test]
+    fn only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program() {
+        let write = [0xb8, 1, 0, 0, 0, 0x0f, 0x05];
+        let count = |before: &[u8]| {
+            let mut sites = Vec::new();
+            find_proved(&[before, &write, &[0xc3]].concat(), 100, &mut sites);
+            sites.len()
+        };
+        assert_eq!(count(&[]), 1);
+        // After a return, a jump over it, and a call that takes its address.
+        assert_eq!([count(&[0xc3]), count(&[0xeb, 7]), count(&[0xe8, 7, 0, 0, 0])], [0; 3]);
     }
 
     #[test]

@@ -1,0 +1,222 @@
+//! File calls that a rank makes by `syscall` instructions of its own, on a path or on a descriptor that it opened so.
+//!
+//! These are not recorded: programs use them to get past the C library, often with arguments that differ in each
+//! incarnation. So a successor makes them again. To write over a file again, without looking at it, gives the same file.
+//! Any other change halts the job if the file may be *ahead*, which is to have been changed since the checkpoint.
+//!
+//! Nothing here enters a session, so that no checkpoint comes between two such calls that did not before.
+
+use super::location::path_of;
+use super::{flags_of, second_place, show};
+use crate::script::is_a_file;
+use crate::syscall::{Returned, Syscall, borrow};
+use crate::undoing::calls::changed_through_descriptor;
+use crate::{route, threads};
+use libc::*;
+use regrow_shm::{Board, fd};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
+use std::collections::BTreeMap;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+/// By how many seconds the calendars of a machine and a file server may differ.
+const SKEW: i64 = 60;
+
+/// Its length, and when it was last written.
+type Version = (u64, i64, u32);
+
+#[derive(Default)]
+struct File {
+    /// At the latest capture before which the rank had changed it.
+    version: Option<Version>,
+    /// This incarnation has found that it is not ahead, or has emptied it.
+    is_level: bool,
+    is_changed_since_capture: bool,
+    was_read_ahead: bool,
+}
+
+struct Files {
+    by_path: BTreeMap<Vec<u8>, File>,
+    /// From the first checkpoint that was gone back to until the latest restart, in seconds since 1970.
+    lost: Option<(i64, i64)>,
+}
+
+static FILES: Mutex<Files> = Mutex::new(Files { by_path: BTreeMap::new(), lost: None });
+static IS_RESTARTED: AtomicBool = AtomicBool::new(false);
+/// One bit for each descriptor that such a call has opened. The C library's calls on it are not recorded either.
+static OPENED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Look,
+    Overwrite,
+    /// It has just been emptied.
+    Empty,
+    /// To do it twice is not the same as to do it once.
+    Other,
+}
+
+/// Whether the call has to be diverted.
+pub fn concerns(number: i64) -> bool {
+    route::takes_descriptor(Syscall { number, args: [0; 6] })
+        || matches!(number, SYS_open | SYS_openat | SYS_creat | SYS_truncate | SYS_unlink | SYS_unlinkat)
+        || matches!(number, SYS_rename | SYS_renameat | SYS_renameat2)
+}
+
+/// The call's result, if it has been made.
+pub fn make(call: Syscall) -> Option<Returned> {
+    let Some(place) = route::place_of(call) else {
+        before_descriptor(call, |_| true);
+        return None;
+    };
+    let at = |place: super::Place, follows: bool, how: Use| {
+        let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
+        let flags = OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
+        if let Ok(file) = rustix::fs::openat(directory, call.path(place.argument), flags, Mode::empty()) {
+            note(file.as_raw_fd(), how);
+        }
+    };
+    let Some(flags) = flags_of(call, place) else {
+        let is_truncation = call.number == SYS_truncate;
+        at(place, is_truncation, if is_truncation { Use::Overwrite } else { Use::Other });
+        let exchanges = call.number == SYS_renameat2 && call.args[4] as u32 & RENAME_EXCHANGE != 0;
+        if let Some(to) = second_place(call) {
+            at(to, false, if exchanges { Use::Other } else { Use::Overwrite });
+        }
+        return None;
+    };
+    let empties = flags & (O_TRUNC | O_PATH) == O_TRUNC;
+    if empties {
+        at(place, true, Use::Overwrite);
+    }
+    let opened = call.execute();
+    if let Some((word, bit)) = bit_of(opened as RawFd) {
+        word.fetch_or(bit, Relaxed);
+        if empties {
+            note(opened as RawFd, Use::Empty);
+        }
+    }
+    Some(opened)
+}
+
+/// Comes before each of the C library's calls that take a descriptor.
+pub fn before_library_call(call: Syscall) {
+    let is_opened = |fd| bit_of(fd).is_some_and(|(word, bit)| word.load(Relaxed) & bit != 0);
+    let is_own =
+        |fd| is_opened(fd) && super::is_unrecorded(fd) && threads::is_rank() && !threads::is_inside();
+    if [0, 1, 2, 4].into_iter().any(|index| is_opened(call.int(index))) {
+        before_descriptor(call, is_own);
+    }
+}
+
+fn bit_of(fd: RawFd) -> Option<(&'static AtomicU64, u64)> {
+    Some((OPENED.get(usize::try_from(fd).ok()? / 64)?, 1 << (fd % 64)))
+}
+
+fn before_descriptor(call: Syscall, is_own: impl Fn(RawFd) -> bool) {
+    let read = match call.number {
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_fstat => Some(0),
+        SYS_copy_file_range | SYS_splice => Some(0),
+        SYS_lseek if call.int(2) > SEEK_CUR => Some(0),
+        SYS_sendfile => Some(1),
+        SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => Some(4),
+        _ => None,
+    };
+    if let Some(fd) = read.map(|index| call.int(index)).filter(|&fd| IS_RESTARTED.load(Relaxed) && is_own(fd))
+    {
+        note(fd, Use::Look);
+    }
+    if let Some((fd, range)) = changed_through_descriptor(call).filter(|&(fd, _)| is_own(fd)) {
+        note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite });
+    }
+    if call.number == SYS_close
+        && let Some((word, bit)) = bit_of(call.int(0)).filter(|_| is_own(call.int(0)))
+    {
+        word.fetch_and(!bit, Relaxed);
+    }
+}
+
+fn status_of(directory: BorrowedFd, path: &[u8]) -> Option<Statx> {
+    let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+    let status = rustix::fs::statx(directory, path, AtFlags::EMPTY_PATH, wanted).ok()?;
+    (u32::from(status.stx_mode) & S_IFMT == S_IFREG && status.stx_nlink > 0).then_some(status)
+}
+
+fn version_of(status: &Statx) -> Version {
+    (status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec)
+}
+
+/// Signals are blocked meanwhile, since a handler may make such a call too, and a capture parks threads by one.
+fn with_files<T>(action: impl FnOnce(&mut Files) -> T) -> T {
+    let set_mask = |mask: u64| {
+        let mut old = 0u64;
+        let args = [SIG_SETMASK as usize, &raw const mask as usize, &raw mut old as usize, 8, 0, 0];
+        Syscall { number: SYS_rt_sigprocmask, args }.execute_for_regrow();
+        old
+    };
+    let old = set_mask(u64::MAX);
+    let result = action(&mut FILES.lock().unwrap());
+    set_mask(old);
+    result
+}
+
+fn note(fd: RawFd, how: Use) {
+    let Some(status) = (fd >= 0).then(|| status_of(borrow(fd), b"")).flatten() else { return };
+    let path = path_of(fd);
+    if is_a_file(&path) && !with_files(|files| files.allows(&path, &status, how)) {
+        let reason = format!(
+            "it was about to change {} by a `syscall` instruction of its own, which is not recorded, and may have \
+             made that change before it was restarted. Use the C library",
+            show(&path)
+        );
+        crate::script::halt_by(&Board(borrow(fd::BOARD)), &reason);
+    }
+}
+
+impl Files {
+    fn is_ahead(&self, path: &[u8], status: &Statx) -> bool {
+        let Some((since, until)) = self.lost else { return false };
+        let is_new = status.stx_mask & STATX_BTIME != 0 && status.stx_btime.tv_sec > until + SKEW;
+        match self.by_path.get(path) {
+            _ if is_new => false,
+            Some(File { is_level: true, .. }) => false,
+            Some(File { version: Some(version), .. }) => *version != version_of(status),
+            _ => status.stx_size > 0 && status.stx_ctime.tv_sec >= since - SKEW,
+        }
+    }
+
+    fn allows(&mut self, path: &[u8], status: &Statx, how: Use) -> bool {
+        let is_ahead = how != Use::Empty && self.is_ahead(path, status);
+        if how == Use::Look && !is_ahead {
+            return true;
+        }
+        let file = self.by_path.entry(path.to_vec()).or_default();
+        file.was_read_ahead |= how == Use::Look;
+        file.is_level = !is_ahead;
+        file.is_changed_since_capture |= !is_ahead;
+        !is_ahead || how == Use::Look || how == Use::Overwrite && !file.was_read_ahead
+    }
+}
+
+/// Call before a capture. A change that another thread makes after this can only make the file seem ahead.
+pub fn note_versions() {
+    with_files(|files| {
+        files.by_path.retain(|path, file| {
+            !std::mem::take(&mut file.is_changed_since_capture) || {
+                file.version = status_of(CWD, path).as_ref().map(version_of);
+                file.version.is_some()
+            }
+        });
+    });
+}
+
+/// Call as a later incarnation begins. Its checkpoint is from `since`, in seconds since 1970.
+pub fn note_restart(since: i64) {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse).tv_sec;
+    IS_RESTARTED.store(true, Relaxed);
+    with_files(|files| {
+        files.lost = Some((files.lost.map_or(since, |lost| lost.0.min(since)), now));
+        files.by_path.values_mut().for_each(|file| file.is_level = false);
+    });
+}

@@ -1,0 +1,95 @@
+//! File calls that a program makes by `syscall` instructions of its own.
+
+use regrow_tests::{Job, Program};
+use std::process::Command;
+
+const HALT: &[&str] = &["/log by a `syscall` instruction of its own"];
+/// Each of these gives another file if it is done twice.
+const WAYS: [&str; 6] = ["append", "plugin", "own-open", "seek", "count", "rotate"];
+
+fn changed_once(way: &str) -> Job {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("own_calls.c", way));
+    if way == "plugin" {
+        let mut compiler = Command::new("gcc");
+        compiler.args(["-O2", "-shared", "-fPIC", "-DPLUGIN", "-o"]).arg(job.path("plugin.so"));
+        compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/programs/own_calls.c"));
+        assert!(compiler.status().unwrap().success());
+    }
+    job.tell("go").wait_for_line("first");
+    job
+}
+
+#[test]
+fn a_change_is_not_made_twice_after_a_failure() {
+    for way in WAYS {
+        let mut job = changed_once(way);
+        job.kill_rank(0).tell("stop");
+        job.assert_halts(HALT);
+    }
+}
+
+#[test]
+fn nor_after_a_resume() {
+    for way in ["append", "own-open"] {
+        let mut job = changed_once(way);
+        job.stop_with_archive();
+        job.resume("").tell("again").wait_for_line("second").cut_all_power().resume("").tell("stop");
+        assert_eq!(job.assert_halts(HALT).read("log"), "xx");
+    }
+}
+
+#[test]
+fn a_job_goes_on_if_the_file_is_as_it_was_at_the_checkpoint() {
+    for (way, log) in WAYS.into_iter().zip(["xx", "xx", "xx", "xx", "z", "x"]) {
+        let mut job = changed_once(way);
+        job.stop_with_archive();
+        job.resume("").tell("again").wait_for_line("second");
+        assert_eq!(job.stop().read("log"), log, "{way}");
+    }
+}
+
+#[test]
+fn so_does_one_that_writes_a_file_for_each_incarnation_or_only_writes_over_one() {
+    let mut job = changed_once("trace");
+    job.kill_rank(0).tell("again").wait_for_line("second");
+    assert_eq!(job.stop().read("log"), "x");
+}
+
+#[test]
+fn a_write_to_a_file_that_the_c_library_has_opened_is_recorded() {
+    let mut job = changed_once("own-write");
+    job.stop_with_archive();
+    job.resume("").tell("again").wait_for_line("second").cut_all_power().resume("");
+    assert_eq!(job.stop().read("log"), "xx");
+}
+
+fn assert_halts_or_leaves(way: &str, log: &str) {
+    let mut job = changed_once(way);
+    job.kill_rank(0).tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(status.state == "halted" || job.finish_with(0).read("log") == log, "it was written twice");
+}
+
+/// A known issue. Nothing tells this from a program that only shows its progress there.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn an_own_write_in_replay_does_not_undo_a_later_one() {
+    assert_halts_or_leaves("superseded", "y");
+}
+
+/// A known issue. Nothing proves that such bytes are code.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn an_instruction_that_lies_in_no_function_appends_once() {
+    assert_halts_or_leaves("unseen", "x");
+}
+
+/// A known issue. Only a record of each call could tell a successor what to leave out.
+#[test]
+#[should_panic(expected = "it has halted")]
+fn a_job_survives_a_failure_after_its_own_append() {
+    let mut job = changed_once("append");
+    job.kill_rank(0).tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(status.state == "finished", "it has halted");
+}

@@ -1,0 +1,73 @@
+/* Changes `log` by instructions of its own, or by those of a library that it loads. It is that library too. */
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+__attribute__((noinline)) static long raw(long number, long a, long b, long c) {
+    __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c) : "rcx", "r11", "memory");
+    return number;
+}
+
+static void put(const char *path, int flags, char letter) {
+    long file = raw(SYS_open, (long)path, O_CREAT | O_WRONLY | flags, 0644);
+    raw(SYS_write, file, (long)&letter, 1), raw(SYS_close, file, 0, 0);
+}
+
+#ifdef PLUGIN
+__attribute__((constructor)) static void loaded(void) { put("log", O_APPEND, 'x'); }
+#else
+#include "testing.h"
+#include <dlfcn.h>
+#include <time.h>
+
+/* Its data looks like a `write`. */
+const unsigned char *data_in_a_function(void);
+__asm__(".text; data_in_a_function: .cfi_startproc; lea 1f(%rip), %rax; ret; 1: .byte 0xb8, 1, 0, 0, 0, 0x0f, 0x05, 0xc3; .cfi_endproc");
+
+static const char *way;
+static int is(const char *name) { return !strcmp(way, name); }
+
+static void change(void) {
+    static long file;
+    char letter = 'x', name[64];
+    if (is("append")) put("log", O_APPEND, 'x');
+    if (is("plugin")) REQUIRE(dlclose(dlopen("./plugin.so", RTLD_NOW)) == 0, "the library cannot be loaded");
+    if (is("own-open")) write(file = file ?: raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644), "x", 1);
+    if (is("own-write")) raw(SYS_write, file = file ?: open("log", O_CREAT | O_WRONLY | O_APPEND, 0644), (long)"x", 1);
+    if (is("seek")) {
+        file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY, 0644);
+        raw(SYS_lseek, file, 0, SEEK_END), raw(SYS_write, file, (long)"x", 1), close(file);
+    }
+    if (is("count")) {
+        file = raw(SYS_open, (long)"log", O_CREAT | O_RDONLY, 0644);
+        raw(SYS_read, file, (long)&letter, 1), close(file);
+        put("log", O_TRUNC, letter + 1);
+    }
+    if (is("rotate")) raw(SYS_rename, (long)"log", (long)"old", 0), put("log", O_TRUNC, 'x');
+    if (is("trace")) {
+        struct timespec now;
+        raw(SYS_clock_gettime, CLOCK_MONOTONIC, (long)&now, 0);
+        snprintf(name, sizeof name, "trace.%ld.%ld", now.tv_sec, now.tv_nsec);
+        put(name, O_APPEND, 'x'), put(name, O_APPEND, 'x'), put("log", 0, 'x'), put("other", O_TRUNC, 'x');
+    }
+    if (is("superseded")) put("log", 0, 'x'), pwrite(open("log", O_WRONLY), "y", 1, 0);
+    if (is("unseen")) {
+        long opened = SYS_open, written = SYS_write;
+        __asm__ volatile(UNSEEN : "+a"(opened) : "D"("log"), "S"(O_CREAT | O_WRONLY | O_APPEND), "d"(0644) : "rcx", "r11", "memory");
+        __asm__ volatile(UNSEEN : "+a"(written) : "D"(opened), "S"("x"), "d"(1) : "rcx", "r11", "memory");
+    }
+}
+
+/* Changes it at once, and again when it is told to. */
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "WAY");
+    way = argv[1];
+    REQUIRE(!memcmp(data_in_a_function(), "\xb8\1\0\0\0\x0f\x05", 7), "its data has been changed");
+    REQUIRE(raw(SYS_sched_yield, 0, 0, 0) == 0, "another call has failed");
+    while (!is_told("go")) usleep(2000);
+    change(), puts("first"), fflush(stdout);
+    while (!is_told("again") && !is_told("stop")) usleep(2000);
+    if (is_told("again")) change(), puts("second"), fflush(stdout);
+    while (!is_told("stop")) usleep(2000);
+    return MPI_Finalize();
+}
+#endif
