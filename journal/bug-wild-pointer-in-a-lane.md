@@ -27,6 +27,4 @@ An independent review overwrote each word of the outlets and inlets, with and wi
 
 ## Still open
 
-A sender can overwrite its own outlets, and its own log. A receiver that is restarted afterwards is then given other bytes than its predecessor
-(`a_wild_store_into_a_log_does_not_change_a_message_in_replay`, which is expected to fail). The sender's daemon knows the digest at the predecessor's last acknowledgement, and could
-check its log against that and halt. That means reading the whole log, spill included, without holding up the daemon, and would miss what came after that acknowledgement. It was not built.
+A sender can overwrite its own outlets. A store into its own log [is noticed](bug-wild-store-into-a-log.md).

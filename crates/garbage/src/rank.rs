@@ -2,6 +2,7 @@
 
 use crate::{decode_all, encode};
 use regrow_protocol::forecast::{Forecast, Outcomes};
+use regrow_protocol::rank::envelope::{Envelope, Header};
 use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall, Timing};
 use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::{Mark, ORIGIN, Rank};
@@ -38,6 +39,14 @@ enum Step {
         apart: u16,
     },
     StopHoldingOut,
+    /// Arbitrary bytes hardly ever make an envelope that is sealed.
+    ArriveSealed {
+        source: u8,
+        tag: i32,
+        len: u64,
+        synchronous: bool,
+        payload: Vec<u8>,
+    },
     Forget,
 }
 
@@ -87,6 +96,10 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
         }
         match step {
             Step::Arrive { source, bytes } => link.inbox.push_back((rank(source), bytes)),
+            Step::ArriveSealed { source, tag, len, synchronous, payload } => {
+                let header = Header::Message(Envelope { context: 0, tag, len, synchronous }).encode(&payload);
+                link.inbox.push_back((rank(source), [&header, &payload[..]].concat()));
+            }
             Step::Receive { source, tag } => {
                 requests.push(engine.receive(
                     link,
@@ -95,7 +108,7 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
                 ));
             }
             Step::SendSynchronously { to } => {
-                let mut sending = engine.start_send(Address { to: rank(to), context: 0, tag: 0 }, 0, true);
+                let mut sending = engine.start_send(Address { to: rank(to), context: 0, tag: 0 }, &[], true);
                 engine.poll_send(link, &mut sending, &[])?;
                 requests.extend(sending.request);
             }
@@ -122,9 +135,14 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
     Ok(())
 }
 
+fn message(synchronous: bool, payload: &[u8]) -> Vec<u8> {
+    let envelope = Envelope { context: 0, tag: 0, len: payload.len() as u64, synchronous };
+    [&Header::Message(envelope).encode(payload), payload].concat()
+}
+
 pub fn samples() -> Vec<Vec<u8>> {
-    let envelope = |kind: &[u8; 4], len: u64| [&kind[..], &[0; 12], &len.to_le_bytes()].concat();
-    let bytes = [envelope(b"sync", 2), vec![7, 7], envelope(b"send", 0), envelope(b"ackd", ORIGIN)].concat();
+    let acknowledgement = Header::Acknowledgement(ORIGIN).encode(&[]).to_vec();
+    let bytes = [message(true, &[7, 7]), message(false, &[]), acknowledgement].concat();
     let receipts = encode(&[
         Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN },
         Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Several(vec![0]) },
@@ -144,7 +162,7 @@ pub fn samples() -> Vec<Vec<u8>> {
         Step::Capture,
     ]);
     let samples = [receipts, Vec::new()].map(|receipts| [encode(&receipts), steps.clone()].concat());
-    let forecasts = [100_000, u64::MAX].map(|time| forecast_sample(time, envelope(b"send", 0).repeat(6)));
+    let forecasts = [100_000, u64::MAX].map(|time| forecast_sample(time, message(false, &[]).repeat(6)));
     [samples, forecasts].concat()
 }
 

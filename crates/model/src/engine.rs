@@ -87,7 +87,8 @@ impl Driver {
             }
             Step::SendTo(to) | Step::SendTagged(to) => {
                 let tag = i32::from(step == Step::SendTagged(to));
-                let mut sending = self.engine.start_send(Address { to, context: 0, tag }, 1, false);
+                let mut sending =
+                    self.engine.start_send(Address { to, context: 0, tag }, &[self.state], false);
                 self.engine.poll_send(link, &mut sending, &[self.state])?;
                 // So no two of its messages are alike.
                 self.notice(0);

@@ -164,6 +164,7 @@ impl Process {
                 Ok(()) => *next += 1,
                 Err(Stall::Pending) => break,
                 Err(Stall::Diverged(how)) => return vec![RankEvent::Halt(how.into())],
+                Err(stall) => return vec![RankEvent::Halt(stall.reason())],
             }
             // Nothing can tell a step that the daemon does not hear of from the start of the next.
             if !link.events.is_empty() {

@@ -2,7 +2,6 @@
 
 use crate::link::Link;
 use crate::runtime::ProgramBuffer;
-use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Engine, Recalled, Stall};
 use regrow_protocol::receipt::{Call, Outcome};
 use regrow_shm::{Legacy, Record};
@@ -22,8 +21,8 @@ impl Recorder<'_> {
         loop {
             match self.engine.poll_recall(self.link) {
                 Ok(recalled) => return recalled,
-                Err(Stall::Diverged(how)) => self.link.halt(diverged(how)),
                 Err(Stall::Pending) => self.link.wait(Duration::MAX, || false),
+                Err(stall) => self.link.halt(stall.reason()),
             }
         }
     }

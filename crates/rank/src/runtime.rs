@@ -266,7 +266,7 @@ impl Runtime {
 
     pub fn send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Option<Request> {
         self.prepare_to_communicate();
-        let mut sending = self.engine.start_send(address, payload.len(), synchronous);
+        let mut sending = self.engine.start_send(address, payload, synchronous);
         self.drive(|engine, link| engine.poll_send(link, &mut sending, payload));
         sending.request
     }
@@ -374,7 +374,7 @@ impl Runtime {
             self.checkpoint_if_due();
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
-                Err(Stall::Diverged(how)) => self.diverge(how),
+                Err(stall @ (Stall::Diverged(_) | Stall::Damaged(_))) => self.stalled(stall),
                 Err(Stall::Pending) if self.engine.is_holding_out() => self.hold_out(),
                 Err(Stall::Pending) if guest::is_waiting() => self.host_guest(),
                 Err(Stall::Pending) => {
@@ -491,8 +491,7 @@ impl Runtime {
     }
 
     fn stalled(&mut self, stall: Stall) -> ! {
-        let Stall::Diverged(how) = stall else { unreachable!("this call waits for nothing") };
-        self.diverge(how)
+        self.link.halt(stall.reason())
     }
 }
 

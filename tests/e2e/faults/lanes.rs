@@ -315,13 +315,12 @@ fn nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent() {
     cluster.finish().assert_passed();
 }
 
-/// A known issue. Nothing compares what a log gives a restarted receiver with what it gave the predecessor.
 #[test]
-#[should_panic(expected = "replay has changed a message")]
 fn a_wild_store_into_a_log_does_not_change_a_message_in_replay() {
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("wild_log.c", ""));
-    job.wait_for_line("scribbled").kill_rank(0).wait_for_recovery();
-    assert!(!job.stop().stdout.contains("changed"), "replay has changed a message");
+    job.wait_for_line("scribbled").kill_rank(0).tell("stop");
+    let outcome = job.assert_halts(&["a message from rank 1 does not fit its checksum"]);
+    assert!(!outcome.stdout.contains("changed"), "replay has changed a message");
 }
 
 #[test]

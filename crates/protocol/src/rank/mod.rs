@@ -5,7 +5,7 @@
 //! a checkpoint before making the same call again.
 
 mod engine;
-mod envelope;
+pub mod envelope;
 mod mailbox;
 mod predictor;
 mod replay_log;
@@ -99,6 +99,22 @@ pub enum Stall {
     Pending,
     /// The program is not doing what it did the first time. The job must halt.
     Diverged(&'static str),
+    /// A message from this rank does not fit its checksum. The job must halt.
+    Damaged(Rank),
+}
+
+impl Stall {
+    /// Why the job halts. It must not be `Pending`.
+    pub fn reason(self) -> String {
+        match self {
+            Stall::Pending => unreachable!("this call waits for nothing"),
+            Stall::Diverged(how) => crate::machine::diverged(how),
+            Stall::Damaged(source) => format!(
+                "a message from rank {source} does not fit its checksum. That rank has overwritten it, by a wild \
+                 pointer or during the send, or else its replay has diverged. Check the program's bounds"
+            ),
+        }
+    }
 }
 
 /// What a rank tells its daemon, in order with what it appends to the sender log.

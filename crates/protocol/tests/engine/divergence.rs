@@ -1,6 +1,8 @@
 //! A replay that does something else halts. It neither goes on to a wrong answer nor waits for ever.
 
-use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any, wait_any};
+use crate::solo::{
+    ANY, Solo, acknowledgement, from, message, probe, synchronous_message, test_any, wait_any,
+};
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
 use regrow_protocol::rank::{Answer, Report, Stall};
@@ -9,6 +11,21 @@ use std::fmt::Debug;
 #[track_caller]
 fn assert_diverged(result: Result<impl Debug, Stall>) {
     assert!(matches!(result, Err(Stall::Diverged(_))), "{result:?}");
+}
+
+#[test]
+fn no_byte_of_a_message_can_change_unnoticed() {
+    for whole in [message(0), message(200), synchronous_message(), acknowledgement()] {
+        for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+            let (mut receiver, mut bytes) = (Solo::plain(), whole.clone());
+            bytes[at] ^= 1 << bit;
+            let request = receiver.post(from(1));
+            for piece in bytes.chunks(50) {
+                receiver.hear(1, piece);
+            }
+            assert_eq!(receiver.wait(request), Err(Stall::Damaged(1)), "bit {bit} of byte {at}");
+        }
+    }
 }
 
 #[test]

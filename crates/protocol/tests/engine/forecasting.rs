@@ -196,7 +196,7 @@ fn a_message_that_overtakes_very_many_gets_a_receipt() {
     for (overtaken, receipts) in [(100, 0), (200, 1)] {
         let mut rank = Solo::new(Timing::Ahead);
         let mut sender = Solo::plain();
-        let mut last = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        let mut last = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, &[], false);
         sender.engine.poll_send(&mut sender.link, &mut last, &[]).unwrap();
         rank.hear_from(std::iter::repeat_n(1, overtaken));
         rank.hear(1, &sender.link.appended);
@@ -244,7 +244,7 @@ fn a_match_that_a_receipt_proves_is_repeated_before_it_is_within_reach() {
     const BETWEEN: usize = 200;
     let mut sender = Solo::plain();
     for _ in 0..2 {
-        let mut sending = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        let mut sending = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, &[], false);
         sender.engine.poll_send(&mut sender.link, &mut sending, &[]).unwrap();
     }
     let run = |rank: &mut Solo| {

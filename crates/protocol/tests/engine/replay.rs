@@ -164,7 +164,7 @@ fn a_receive_that_is_never_waited_for_is_filled_as_early_as_it_was_the_first_tim
         rank.engine.forget(data);
         rank.hear_from([1]);
         let mut source = Solo::plain();
-        let mut sending = source.engine.start_send(Address { to: 0, context: 0, tag: 1 }, 0, false);
+        let mut sending = source.engine.start_send(Address { to: 0, context: 0, tag: 1 }, &[], false);
         source.engine.poll_send(&mut source.link, &mut sending, &[]).unwrap();
         rank.hear(1, &if later == Later::Acknowledgement { acknowledgement() } else { source.link.appended });
         rank.wait(flag).unwrap();

@@ -172,7 +172,8 @@ impl Solo {
     }
 
     pub fn try_send(&mut self, to: Rank, len: usize, synchronous: bool) -> Result<Option<Request>, Stall> {
-        let mut sending = self.engine.start_send(Address { to, context: 0, tag: 0 }, len, synchronous);
+        let mut sending =
+            self.engine.start_send(Address { to, context: 0, tag: 0 }, &vec![0; len], synchronous);
         self.engine.poll_send(&mut self.link, &mut sending, &vec![0; len]).map(|()| sending.request)
     }
 

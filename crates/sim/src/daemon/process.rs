@@ -13,7 +13,7 @@ use crate::env::{self, Env, trace};
 use crate::network::Node;
 use crate::workload::{Program, Step};
 use crate::{Bug, Moment, consensus};
-use regrow_protocol::machine::{RankEvent, diverged};
+use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::{Circumstance, Proposal};
 use regrow_protocol::{IncarnationId, Time};
@@ -170,7 +170,9 @@ impl Process {
                 self.next_turn(State::Asleep, deadline.saturating_sub(env.now), env);
             }
             Err(Stall::Pending) => {}
-            Err(Stall::Diverged(how)) => self.stop(State::Dead, RankEvent::Halt(diverged(how))),
+            Err(stall @ (Stall::Diverged(_) | Stall::Damaged(_))) => {
+                self.stop(State::Dead, RankEvent::Halt(stall.reason()))
+            }
         }
         trace!(
             env,

@@ -31,7 +31,7 @@ pub fn failure_free(workload: &Workload) -> Vec<Record> {
                 Ok(Step::Exit(_) | Step::Linger | Step::Crash) => break,
                 Ok(Step::Missed) | Err(Stall::Pending) => break running.push_back(rank),
                 Ok(_) => idle = 0,
-                Err(Stall::Diverged(how)) => unreachable!("nothing was replayed, yet {how}"),
+                Err(stall) => unreachable!("nothing was replayed, yet {}", stall.reason()),
             }
         }
     }

@@ -253,7 +253,7 @@ impl Program {
             let letter = Letter { peer: to, context, tag, payload: Mark::START.after(&payload) };
             self.record.sent.push(letter);
             system.note(Entry::Sent(ORIGIN + count - 1, letter));
-            self.call = Call::Sending(self.engine.start_send(address, len, synchronous), payload);
+            self.call = Call::Sending(self.engine.start_send(address, &payload, synchronous), payload);
         }
         let Call::Sending(sending, payload) = &mut self.call else { unreachable!("one call at a time") };
         self.engine.poll_send(system, sending, payload)?;

@@ -140,12 +140,12 @@ impl<B: Buffer> Engine<B> {
         })
     }
 
-    pub fn start_send(&mut self, address: Address, len: usize, synchronous: bool) -> Sending {
-        let Address { to, context, tag } = address;
+    pub fn start_send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Sending {
+        let (Address { to, context, tag }, len) = (address, payload.len());
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
         (self.has_sent, self.has_only_passed) = (true, false);
         self.choices.note_send();
-        let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode();
+        let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode(payload);
         Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
     }
 
@@ -269,7 +269,7 @@ impl<B: Buffer> Engine<B> {
     fn queue_acknowledgements(&mut self) {
         self.acknowledgements.extend(self.mailbox.owed.drain(..).map(|(to, sequence)| Sending {
             to,
-            header: Header::Acknowledgement(sequence).encode(),
+            header: Header::Acknowledgement(sequence).encode(&[]),
             appended: 0,
             request: None,
         }));

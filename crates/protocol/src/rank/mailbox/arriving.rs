@@ -1,7 +1,7 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
 use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
-use crate::rank::envelope::{self, Header};
+use crate::rank::envelope::{self, Checksum, Header};
 use crate::rank::requests::State;
 use crate::rank::{Buffer, Request, Stall, Status};
 use crate::{Mark, Rank};
@@ -22,6 +22,7 @@ pub(super) enum Cursor {
         receive: Option<Request>,
         filled: u64,
         len: u64,
+        checksum: Checksum,
     },
 }
 
@@ -50,8 +51,9 @@ impl<B: Buffer> Mailbox<B> {
                         self.arrive(source, header)?;
                     }
                 }
-                Cursor::Payload { receive, filled, len } => {
+                Cursor::Payload { receive, filled, len, checksum } => {
                     let part = split_off(&mut bytes, *len - *filled);
+                    checksum.add(part);
                     match receive.map(|request| self.requests.get_mut(request)) {
                         Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
                         Some(_) => unreachable!("a payload's receive is filling"),
@@ -62,22 +64,22 @@ impl<B: Buffer> Mailbox<B> {
                         }
                     }
                     *filled += part.len() as u64;
-                    self.finish_payload(source);
+                    self.finish_payload(source)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
+    fn arrive(&mut self, source: Rank, header: Option<(Header, Checksum)>) -> Result<(), Stall> {
         let peer = peer(&mut self.peers, source);
+        let (header, checksum) = header.ok_or(Stall::Damaged(source))?;
         let envelope = match header {
-            Some(Header::Message(envelope)) => envelope,
-            Some(Header::Acknowledgement(sequence)) => {
+            Header::Message(envelope) => envelope,
+            Header::Acknowledgement(sequence) => {
                 self.acknowledged(source, sequence);
                 return Ok(());
             }
-            None => return Err(Stall::Diverged("a sender's replay did not continue its messages")),
         };
         let sequence = peer.next_arriving;
         peer.next_arriving += 1;
@@ -89,8 +91,8 @@ impl<B: Buffer> Mailbox<B> {
         };
         let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
         let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
-        peer.cursor =
-            Cursor::Payload { receive: chosen.map(|(_, request, _)| request), filled: 0, len: envelope.len };
+        let receive = chosen.map(|(_, request, _)| request);
+        peer.cursor = Cursor::Payload { receive, filled: 0, len: envelope.len, checksum };
         if let Some((_, request, pattern)) = chosen {
             self.unqueue(request, pattern);
             self.bind(request, source, sequence, envelope, &[]);
@@ -105,8 +107,7 @@ impl<B: Buffer> Mailbox<B> {
             self.unexpected_bytes += OVERHEAD;
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
         }
-        self.finish_payload(source);
-        Ok(())
+        self.finish_payload(source)
     }
 
     fn acknowledged(&mut self, source: Rank, sequence: u64) {
@@ -123,16 +124,20 @@ impl<B: Buffer> Mailbox<B> {
     }
 
     /// Moves on to the next header, if the current payload is whole.
-    fn finish_payload(&mut self, source: Rank) {
+    fn finish_payload(&mut self, source: Rank) -> Result<(), Stall> {
         let peer = peer(&mut self.peers, source);
-        if let Cursor::Payload { receive, filled, len } = peer.cursor
+        if let Cursor::Payload { receive, filled, len, checksum } = peer.cursor
             && filled == len
         {
+            if !checksum.is_right() {
+                return Err(Stall::Damaged(source));
+            }
             peer.cursor = AT_HEADER;
             if let Some(request) = receive {
                 self.finish_receive(request);
             }
         }
+        Ok(())
     }
 }
 

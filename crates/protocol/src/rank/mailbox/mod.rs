@@ -198,7 +198,7 @@ impl<B: Buffer> Mailbox<B> {
     pub fn arriving(&self, request: Request) -> Option<(Rank, u64)> {
         let source = self.requests.peer(request)?;
         let peer = self.peers[source as usize].as_ref()?;
-        let Cursor::Payload { receive, filled, len } = peer.cursor else { return None };
+        let Cursor::Payload { receive, filled, len, .. } = peer.cursor else { return None };
         (receive == Some(request)).then(|| (source, peer.taken.position.saturating_add(len - filled)))
     }
 
