@@ -241,3 +241,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume changes which file is the newest](bug-times-after-a-resume.md) | still open: the times of directories and the order of times of change are not put back |
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | still open: replay reads the clock more or less often |
 | [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
+| [A writable shared mapping halted a replay](bug-writable-mapping.md) | stores pass no call, so nothing recorded or fenced them |

@@ -19,12 +19,12 @@ An independent review had these from reading the code.
 
 ## A writable shared mapping
 
-One failure still halts a job whose rank has one. Two designs were worked through, and neither was built.
+One failure halted a job whose rank had one. Two designs were worked through. The first has [since been built](bug-writable-mapping.md), with a timer against late stores.
 
 - **Replay on a copy, and write that back.** Checkpoints can hold a small mapping already. But a store passes no call, so it checks no lease. A paused machine that wakes
   goes on storing into the file until its next call, which may be minutes away, and nothing records that it did. A lost machine looks the same, so this would turn a halt into a wrong answer.
 - **Map privately, and write the changed pages under the lease** whenever the rank communicates. That is safe. But processes that share memory through a file, as SQLite's do,
   would no longer see each other's stores, even with no failure. Nothing tells such a file from an output when it is mapped, since the others come later.
 
-What is left to try is to write-protect the mapping when the lease ends, and to renew it at the next fault. That needs a handler of `SIGSEGV` in every thread, and
+To write-protect the mapping when the lease ends would need a handler of `SIGSEGV` in every thread, and
 system calls that write into the mapping would fail with `EFAULT`.

@@ -41,6 +41,7 @@ mod sender_log;
 mod shared_files;
 mod side_effects;
 mod ssh;
+mod stores;
 mod toolchains;
 mod tuning;
 mod undoing;

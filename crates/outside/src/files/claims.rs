@@ -312,6 +312,11 @@ impl Log {
         Ok(parts)
     }
 
+    /// Whether a rank has mapped the file for writing.
+    pub fn is_claimed_for_good(&self, file: Key) -> Result<bool> {
+        Ok(self.read(format!("mapped-{file:x}").as_bytes(), 0)?.is_some())
+    }
+
     /// Whether a rank has not been seen to start.
     pub fn lacks_a_rank(&self) -> Result<bool> {
         Ok(self.parts()?.range(..CHILDREN).count() < self.ranks as usize)
@@ -515,13 +520,24 @@ impl Session<'_> {
 
     /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
     pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
-        let touches =
-            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
+        self.has_no_claim(what, since, |_, entry| entry.stage == Stage::Ended)
+    }
+
+    /// The same, where a change that has only begun counts too. This rank's own do not, from `until` on.
+    pub(super) fn is_untouched_but_later(&mut self, what: &[Claim], since: Tick, until: Tick) -> bool {
+        let own = self.outside.files.claims.rank;
+        let is_earlier = |entry: &Entry| entry.stage == Stage::Ended && entry.tick < until;
+        self.has_no_claim(what, since, |rank, entry| rank != own || until == Tick::MAX || is_earlier(entry))
+    }
+
+    fn has_no_claim(&mut self, what: &[Claim], since: Tick, counts: impl Fn(u32, &Entry) -> bool) -> bool {
         self.in_job_directory(|log| {
             if !log.open_rivals(what)?.is_empty() {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()? {
+                let touches =
+                    |entry: &Entry| counts(rank, entry) && entry.overlapping(what, since).next().is_some();
                 if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
                     return Ok(false);
                 }
@@ -535,7 +551,7 @@ impl Session<'_> {
         let touches = |entry: &Entry| entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
             for claim in what {
-                if log.read(format!("mapped-{:x}", claim.key).as_bytes(), 0)?.is_some() {
+                if log.is_claimed_for_good(claim.key)? {
                     return Ok(false);
                 }
             }

@@ -53,6 +53,7 @@ impl Pages {
         call: Syscall,
         inode: Inode,
         path: &[u8],
+        is_stored_into: impl FnOnce() -> rustix::io::Result<bool>,
     ) -> rustix::io::Result<Vec<(usize, Vec<u8>)>> {
         if !self.is_changing {
             let now = stamp(path).filter(|now| now.0 == inode);
@@ -61,7 +62,10 @@ impl Pages {
                 return Ok(Vec::new());
             }
             let old = clock_gettime(ClockId::RealtimeCoarse).tv_sec - YOUNG_SECONDS;
-            self.is_old = now.is_some_and(|(_, _, (seconds, _))| seconds < old);
+            let is_old = now.is_some_and(|(_, _, (seconds, _))| seconds < old);
+            // A store sets the time only if its page was clean, as those of a later mapping are.
+            self.is_changing |= is_old && is_stored_into()?;
+            self.is_old = is_old;
         }
         // Here a page beyond the end of the file gives an error, and not a signal.
         let memory = rustix::fs::open(c"/proc/self/mem", OFlags::CLOEXEC, Mode::empty())?;

@@ -7,10 +7,13 @@
 //!
 //! Any other mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
+//!
+//! A small one that is shared and writable may be the rank's own (`stores`).
 
 use super::claims::{Action, Claim, Tick};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
+use super::stores::Own;
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
@@ -27,7 +30,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-const MOST_COPIED: usize = 8 << 20;
+pub const MOST_COPIED: usize = 8 << 20;
 /// How long to search for a file that seemed deleted, and may only have lost one of its names.
 const FOR_ORPHAN: Duration = Duration::from_secs(1);
 /// Away from the numbers that the program would be given.
@@ -45,38 +48,45 @@ pub type Mappings = BTreeMap<usize, Mapping>;
 
 pub struct Mapping {
     /// The call that made it, with the address that it got.
-    call: Syscall,
-    file: Found,
+    pub call: Syscall,
+    pub file: Found,
     /// The description that it was made through. The kernel keeps that, and its locks, for as long as the mapping lasts.
     description: u64,
     /// A descriptor of our own for that, once the program has closed its last.
     holder: Option<RawFd>,
     /// The file when it was mapped, or at the latest capture.
-    seen: Option<Version>,
+    pub seen: Option<Version>,
     /// When that was.
     pub since: Tick,
     /// Of what was recorded of it, unless it is followed.
     digest: Option<u64>,
-    is_recorded: bool,
+    pub is_recorded: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
-    is_orphaned: bool,
+    pub is_orphaned: bool,
     /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
     is_lost: bool,
     /// Its file is a scratch file, which replay really writes and checkpoints contain. So it is never a copy of that.
     is_scratch: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
-    is_replayed: bool,
+    pub is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so. A lost file is checked for good.
     is_retraced: bool,
     /// What this machine calls the file.
     inode: Inode,
     /// `None` unless it is followed.
     pages: Option<Pages>,
+    pub own: Option<Own>,
+    /// It is shared, and may show another rank's stores as they are made.
+    pub is_watching: bool,
 }
 
 impl Mapping {
-    fn addresses(&self) -> Range<usize> {
+    pub fn addresses(&self) -> Range<usize> {
         addresses(self.call)
+    }
+
+    pub fn offsets(&self) -> Range<u64> {
+        offsets(self.call)
     }
 
     /// How many of its bytes the file had.
@@ -92,7 +102,7 @@ impl Mapping {
     }
 
     /// Live. `None` if the file has been deleted.
-    fn file_now(&mut self) -> Option<OwnedFd> {
+    pub fn file_now(&mut self) -> Option<OwnedFd> {
         let Range { start, end } = self.addresses();
         let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
         let is_deleted = path.as_ref().is_ok_and(|path| path.as_bytes().ends_with(b" (deleted)"));
@@ -112,6 +122,12 @@ fn addresses(call: Syscall) -> Range<usize> {
     call.args[0]..call.args[0].saturating_add(call.args[1]).saturating_add(PAGE - 1) / PAGE * PAGE
 }
 
+/// The part of its file that a call maps.
+fn offsets(mmap: Syscall) -> Range<u64> {
+    let start = mmap.args[5] as u64;
+    start..start.saturating_add(addresses(mmap.with(0, 0)).len() as u64)
+}
+
 fn slots_in(range: Range<usize>) -> impl Iterator<Item = usize> {
     (0..END.load(Relaxed)).filter(move |&slot| {
         let [start, end] = &ADDRESSES[slot];
@@ -124,14 +140,16 @@ pub fn has_file(range: Range<usize>) -> bool {
     slots_in(range).next().is_some()
 }
 
-/// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
+/// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, `msync`, or a fixed `mmap`.
 pub fn before_remapping(call: Syscall) {
     let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
     if is_advice || is_lock || !has_file(addresses(call)) {
         return;
     }
-    if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
+    if call.number == SYS_msync {
+        super::stores::before_msync();
+    } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         others::insist_on(super::child_claims::claim_everything);
         others::keep_for(&regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD)), call);
@@ -206,21 +224,43 @@ impl Session<'_> {
             return call.execute();
         }
         self.settle();
+        let file = self.outside.files.table[fd].found.clone();
+        let (range, is_shared) = (offsets(call), call.int(3) & MAP_SHARED != 0 && file.kind == Kind::Regular);
+        // Two copies of the same bytes would not show each other's changes.
+        let is_alias = |it: &Mapping| {
+            it.is_of(file.shown) && it.offsets().start < range.end && range.start < it.offsets().end
+        };
+        let aliases =
+            self.outside.files.mappings.iter().filter(|(_, it)| is_alias(it)).map(|(&slot, _)| slot);
+        let aliases = Vec::from_iter(aliases);
+        aliases.iter().for_each(|&slot| self.give_up(slot, "it has mapped those bytes twice"));
+        let is_writable = call.int(2) & PROT_WRITE != 0;
+        let may_own = is_shared
+            && is_writable
+            && aliases.is_empty()
+            && self.has_room_to_own(call.args[1])
+            && !self.outside.files.table[fd].is_copy;
         let (question, mut is_replayed) = (Question::about(call.number, call.args[1]), true);
-        let (result, seen, since, is_protected) = self.remember(question, |session| {
+        let (result, seen, since, is_protected, is_own) = self.remember(question, |session| {
             session.require(fd);
             is_replayed = false;
             let (since, seen) = (session.read_tick(), version(borrow(fd)));
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
-            (call.execute(), seen, since, is_protected)
+            let (result, at) = (call.execute(), &session.outside.files.table[fd].found.at);
+            let (key, end) = (at.key(), range.start.saturating_add(call.args[1] as u64));
+            let is_within = seen.is_some_and(|seen| seen.0 >= end);
+            if result >= 0 && is_shared && !is_writable && !is_protected {
+                session.mark_mapped(key, range.clone(), false);
+            }
+            let is_own = result >= 0 && may_own && is_within && session.can_own(key, range.start..end);
+            (result, seen, since, is_protected, is_own)
         });
         if result < 0 {
             return result;
         }
-        let file = self.outside.files.table[fd].found.clone();
         let mut mapping = Mapping {
             call: call.with(0, result as usize),
-            file,
+            file: self.outside.files.table[fd].found.clone(),
             seen,
             since,
             description: self.outside.files.table.description(fd),
@@ -234,10 +274,17 @@ impl Session<'_> {
             is_retraced: false,
             inode: self.outside.files.table[fd].inode,
             pages: None,
+            own: None,
+            is_watching: is_shared && !is_writable && !is_protected,
         };
         let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
         mapping.is_recorded = len <= MOST_COPIED && mapping.file.kind == Kind::Regular;
-        self.note_if_writable(&mut mapping, call.int(2));
+        if is_own {
+            mapping.own = Some(Own::new(len));
+            self.take_as_own(&mapping);
+        } else {
+            self.note_if_writable(&mut mapping, call.int(2));
+        }
         let is_read_only = call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ;
         let is_followed = mapping.is_recorded && is_read_only && !is_protected && call.args[1] <= MOST_COPIED;
         mapping.pages = is_followed.then(|| Pages::new(false));
@@ -264,7 +311,7 @@ impl Session<'_> {
             hasher.update(&piece);
             mapping.pages.iter_mut().for_each(|pages| pages.extend(&piece));
         }
-        mapping.digest = (mapping.is_recorded && !is_followed).then(|| hasher.digest());
+        mapping.digest = (mapping.is_recorded && !is_followed && !is_own).then(|| hasher.digest());
         if is_replayed {
             let source = match copy {
                 Some(copy) => (
@@ -291,7 +338,7 @@ impl Session<'_> {
         range.start as i64
     }
 
-    fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
+    pub(super) fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
         let is_shared = mapping.call.int(3) & MAP_SHARED != 0 && mapping.file.flags & O_ACCMODE == O_RDWR;
         if !is_shared || protection & PROT_WRITE == 0 {
             return;
@@ -314,6 +361,8 @@ impl Session<'_> {
         });
         (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
         self.claim_for_good(mapping.file.at.key());
+        // It may be made longer.
+        self.mark_mapped(mapping.file.at.key(), mapping.offsets().start..u64::MAX, true);
         let file = mapping.file.at.find(THOROUGH);
         let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
         file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
@@ -328,7 +377,11 @@ impl Session<'_> {
             && own.end <= changed.end;
         if is_ended && self.outside.files.mappings[&slot].pages.is_some() {
             return self.end_mapping(slot);
+        } else if is_ended && self.outside.files.mappings[&slot].own.is_some() {
+            self.end_own(slot);
+            return self.end_mapping(slot);
         }
+        self.give_up(slot, "it has changed the mapping");
         let was_unchanged = self.was_unchanged(slot, call.number);
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         if mapping.is_replayed && !was_unchanged {
@@ -374,6 +427,7 @@ impl Session<'_> {
     /// The file at `fd` is about to become a scratch file, so this is the last chance to compare it with its copies.
     pub(super) fn check_mappings_of(&mut self, fd: RawFd) {
         for slot in self.slots_of(fd) {
+            self.give_up(slot, "it has deleted the file");
             let was_unchanged = self.was_unchanged(slot, SYS_unlink);
             let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
             if mapping.is_replayed && mapping.pages.is_none() && !was_unchanged {
@@ -442,8 +496,9 @@ impl Session<'_> {
         }
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         let pages = mapping.pages.as_mut().expect("it is followed");
-        let changes = self.persist("read a file that it has mapped", |_| {
-            pages.changes(mapping.call, mapping.inode, &mapping.file.at.path)
+        let changes = self.persist("read a file that it has mapped", |log| {
+            let is_stored_into = || log.is_claimed_for_good(mapping.file.at.key());
+            pages.changes(mapping.call, mapping.inode, &mapping.file.at.path, is_stored_into)
         });
         self.outside.files.mappings.insert(slot, mapping);
         changes
@@ -610,6 +665,7 @@ impl Session<'_> {
             self.attach_mappings();
             self.check_retraced_mappings();
         }
+        self.permit_stores();
     }
 
     /// Another rank may change a file in answer to a message that this incarnation has yet to send again.
@@ -628,8 +684,8 @@ impl Session<'_> {
     /// Replay has ended.
     pub(super) fn attach_mappings(&mut self) {
         let mut mappings = std::mem::take(&mut self.outside.files.mappings);
-        for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
-        {
+        let is_due = |it: &&mut Mapping| it.is_replayed && it.pages.is_none() && it.own.is_none();
+        for mapping in mappings.values_mut().filter(is_due) {
             self.map_real_file(mapping);
             (mapping.is_replayed, mapping.is_retraced) =
                 (false, mapping.is_lost || self.recorder.is_in_replay());
@@ -637,7 +693,7 @@ impl Session<'_> {
         self.outside.files.mappings = mappings;
     }
 
-    fn halt_for_address(&mut self, mapping: &Mapping) -> ! {
+    pub(super) fn halt_for_address(&mut self, mapping: &Mapping) -> ! {
         self.recorder.halt(format!("{} cannot be mapped into its memory again", show(&mapping.file.at.path)))
     }
 

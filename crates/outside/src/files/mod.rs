@@ -44,6 +44,7 @@ pub mod pinned;
 mod read;
 mod scratch;
 mod script_locks;
+pub mod stores;
 mod sync;
 mod table;
 pub mod threshold;
@@ -94,6 +95,7 @@ pub struct Files {
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
     unannounced: Vec<table::Inode>,
     mappings: mapping::Mappings,
+    stores: stores::Stores,
     /// Whether the rank has learnt anything from outside since it last looked at its mappings.
     pub has_learnt: bool,
     put_off: sync::PutOff,
@@ -113,6 +115,7 @@ impl Files {
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
+            stores: stores::Stores::default(),
             has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
@@ -126,7 +129,7 @@ impl Files {
 
     #[inline]
     pub fn needs_attention(&self) -> bool {
-        self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
+        self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty() | self.stores.is_due
     }
 
     pub fn comes_from_archive(&self) -> bool {

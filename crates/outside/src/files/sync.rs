@@ -145,7 +145,7 @@ impl Session<'_> {
         self.halt_unstored_at(&self.outside.files.table[fd].found.at.path.clone(), errno)
     }
 
-    fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {
+    pub(super) fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {
         self.recorder.halt(format!("what it wrote to {} could not be stored: {errno}", show(path)))
     }
 }
