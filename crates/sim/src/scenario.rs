@@ -79,6 +79,9 @@ pub enum Layout {
     SpareRack,
 }
 
+// Each of these switches makes one kind of run the rule, and so meets its bugs in fewer seeds. A hang was found in 4 of 60,000 runs
+// with `--diverging`, and a storm in 1 of 200 with `--real-control --marathon`. The gain over plain seeds was not measured.
+// They are off so that plain seeds cover every kind. Turn one on after changing the code that it aims at. See journal/simulator.md.
 /// What every run must have, where a seed would leave it to chance.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Focus {

@@ -30,6 +30,8 @@ pub enum Command {
     /// Print a job's output from its start, and exit with the job's code
     Attach {
         job: PathBuf,
+        // Shows which rank printed what (no gain was measured). Off, so that the output is the program's own, byte for
+        // byte. Turn it on to debug one rank. journal/output.md describes the output, but not this switch.
         /// Start each line with its rank
         #[arg(long)]
         tag_output: bool,
@@ -45,6 +47,8 @@ pub enum Command {
     /// Watch a job: its machines by rack, its traffic, its waits and its recoveries
     Top {
         job: PathBuf,
+        // Gives one frame that can be pasted (no gain was measured). Off, since a terminal can be kept up to date. Turn
+        // it on for a report or under `watch`. journal/seeing.md describes `top`, but not this switch.
         /// Print one plain frame, as it does when stdout is no terminal
         #[arg(long)]
         once: bool,
@@ -92,6 +96,9 @@ pub struct DrainArgs {
     /// Every machine of this rack
     #[arg(long = "rack", value_name = "RACK", value_delimiter = ',')]
     pub racks: Vec<String>,
+    // Lets the last machine of a third rack be drained (no gain was measured). Off, since the job then no longer
+    // survives the loss of a rack, which broke that promise in 9 of 30,000 simulated runs. Turn it on if the rack must
+    // go and that risk is accepted. See journal/draining.md.
     /// Go ahead even if fewer than three racks are left, so that the loss of a whole one would halt the job
     #[arg(long)]
     pub force: bool,
@@ -112,9 +119,14 @@ pub struct KillArgs {
     /// Crash every machine of this rack at once
     #[arg(long = "rack", value_name = "RACK", value_delimiter = ',', group = "victims")]
     pub racks: Vec<String>,
+    // Rehearses detection by the failure timeout too (no gain was measured). Off, since the job then stalls for that
+    // timeout as well. Turn it on to see what a power cut costs. journal/draining.md describes rehearsals, but not this
+    // switch.
     /// Close no connection, as in a power cut, so that only the failure timeout gives it away
     #[arg(long)]
     pub silent: bool,
+    // Lets a halt be rehearsed (no gain was measured). Off, so that a rehearsal does not end a real job. Turn it on
+    // only for a job that you can afford to lose. journal/draining.md describes rehearsals, but not this switch.
     /// Do it even if the job may halt
     #[arg(long)]
     pub force: bool,
@@ -123,6 +135,8 @@ pub struct KillArgs {
 #[derive(Debug, Args)]
 pub struct Question {
     pub job: PathBuf,
+    // Gives every field in a form that programs can read (no gain was measured). Off, since people read the tables.
+    // Turn it on in scripts. See journal/seeing.md.
     /// Answer in JSON
     #[arg(long)]
     pub json: bool,
@@ -147,6 +161,9 @@ pub struct NodeArgs {
     /// Where to keep checkpoints and spilled log [default: the job's store]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
+    // Lets a launcher end a daemon on another machine (no gain was measured). Off, since the stdin of a daemon that is
+    // started by hand is not the launcher's. Only the launcher turns it on. journal/slurm.md describes launching, but
+    // not this switch.
     /// Let `regrow run` end this daemon through stdin, since ssh and srun pass on no signals
     #[arg(long, hide = true)]
     pub signals_on_stdin: bool,
@@ -157,6 +174,7 @@ pub struct RunOptions {
     /// The job directory [default: a new one, whose name is printed]
     #[arg(long)]
     pub job: Option<PathBuf>,
+    // The same switch as `attach --tag-output`, where it is explained. See journal/output.md.
     /// Start each line of output with its rank
     #[arg(long)]
     pub tag_output: bool,
@@ -167,12 +185,21 @@ pub struct RunOptions {
 #[derive(Debug, Args)]
 pub struct ResumeOptions {
     pub job: PathBuf,
+    // Answers without changing anything (no gain was measured). Off, since the command is meant to resume. Turn it on
+    // in a batch script that chooses between `run` and `resume`. journal/archives.md describes resuming, but not this
+    // switch.
     /// Only say whether that can be done, and exit with: 0 yes; 1 there is no archive; 3 the job has finished; 2 no
     #[arg(long)]
     pub check: bool,
+    // Lets something other than ssh or srun start the daemons (no gain was measured). Off, since most users want them
+    // started. Turn it on where the job was begun with `init`. journal/archives.md describes resuming, but not this
+    // switch.
     /// Only get ready, as `init` does. Then start each `regrow node`, and attach
     #[arg(long, conflicts_with = "check")]
     pub no_start: bool,
+    // Saves the work in an archive that would be refused (no gain was measured). Off, since the job can then end with
+    // code 0 and wrong files. Turn it on only after checking that the results do not depend on the files that the
+    // refusal names. See journal/undoing-files.md.
     /// Go on even if some files cannot be put back as at the archive. The results may then be wrong
     #[arg(long)]
     pub accept_wrong_files: bool,
@@ -184,6 +211,7 @@ pub struct ResumeOptions {
     /// Where each machine keeps checkpoints and spilled log [default: as before]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
+    // The same switch as `run --archive-every`, where it is explained. See journal/archives.md.
     /// Write an archive this often [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub archive_every: Option<Duration>,
@@ -196,6 +224,7 @@ pub struct ResumeOptions {
     /// The number of ranks, which cannot change
     #[arg(short = 'n', long, value_name = "N", hide = true)]
     pub ranks: Option<u32>,
+    // The same switch as `attach --tag-output`, where it is explained. See journal/output.md.
     /// Start each line of output with its rank
     #[arg(long)]
     pub tag_output: bool,
@@ -221,6 +250,11 @@ pub struct JobOptions {
     /// [default: chosen from what checkpoints cost and how often machines fail, up to 5m]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub checkpoint_every: Option<Duration>,
+    // With archives, a halt or the loss of every machine costs only the work since the last one (that gain was not
+    // measured). Off, since each copies every rank's memory to the job directory, and the first overwrite of 1 MiB of a
+    // file after one takes 3.8 to 7.6 ms in place of 0.2. A benchmark with one every 4 s showed no cost beyond its
+    // noise, on one computer. Turn it on for any long run, at about 1h. See journal/archives.md and
+    // journal/undoing-files.md.
     /// Write an archive to the job directory this often, for `regrow resume` to go on from [default: only at `regrow stop`]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub archive_every: Option<Duration>,
@@ -240,12 +274,22 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
+    // Gains nothing now. It made clocks tick, which was removed because timers' totals came out wrong, so there is no
+    // reason to give it. See journal/bug-timers-under-ticks.md.
     /// Has no effect, since clocks are always exact. It is accepted so that older scripts go on working
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub clock_slack: Option<Duration>,
+    // Keeps someone who can read or alter the network's traffic from reading or altering the job (a gain that has no
+    // figure). Off, since the handshake alone stops other users and other jobs, and encryption adds 0.44 us to a frame,
+    // or 0.14 of a core on each machine at the target rate (calculated), and rules out lanes between machines. Its
+    // effect on a whole job's time was not measured. Turn it on if the network is not trusted. See
+    // journal/authentication.md and journal/lanes.md.
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,
+    // Gives graphs and alerts (no gain was measured). Off, since anyone who can reach the port can read it without the
+    // job's key. Serving cost 30 ms of CPU time in 8 s of hostile calls. Turn it on where Prometheus watches the
+    // cluster and the figures are no secret. See journal/seeing.md.
     /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     pub metrics_port: Option<u16>,
@@ -272,6 +316,10 @@ pub struct MachineOptions {
     /// Instead: M machines on this one, each with its own daemon, loopback address and store
     #[arg(long, value_name = "M", group = "where", value_parser = value_parser!(u32).range(1..=2000))]
     pub machines: Option<u32>,
+    // Spares take a lost machine's ranks, so that no survivor has more to compute. In a simulated loss of a rack, the
+    // most ranks on one machine were 8 with spares and 9 without, and the stall was 14.4 s and 15.7 s. The gain in a
+    // real job's speed was not measured. There are none by default, since they stand idle until a failure. Have some
+    // for any long run. See journal/rack-loss.md.
     /// With --machines: S more that start with no ranks. Under Slurm: S of the nodes
     #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
     pub spares: Option<u32>,
