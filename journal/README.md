@@ -238,7 +238,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script that tested for its own log could not run again](bug-status-of-an-unfinished-log.md) | the status showed what the first run had written later |
 | [A failure long after a command that was not waited for halted the job](bug-command-not-waited-for.md) | the child's end had no receipt that replay could find |
 | [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bug-vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |
-| [A resume changes which file is the newest](bug-times-after-a-resume.md) | still open: the times of directories and the order of times of change are not put back |
+| [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | still open: replay reads the clock more or less often |
 | [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
 | [A writable shared mapping halted a replay](bug-writable-mapping.md) | stores pass no call, so nothing recorded or fenced them |

@@ -37,7 +37,11 @@ fn every_kind_of_change_by_a_rank_a_child_or_a_script_is_taken_back() {
     assert!(!outcome.stderr.contains("after the archive the job"), "{}", outcome.stderr);
     assert_rotation_is_right(&outcome);
     assert!(!outcome.file("job/undo/1").exists(), "a finished job keeps what it has deleted");
-    assert!(["touched", "remade"].iter().all(|name| !outcome.file(&format!("job/undo/{name}")).exists()));
+    assert!(
+        ["touched", "remade", "changed"]
+            .iter()
+            .all(|name| !outcome.file(&format!("job/undo/{name}")).exists())
+    );
 }
 
 #[test]
@@ -61,6 +65,16 @@ fn no_daemon_starts_in_a_leg_whose_resume_did_not_put_the_files_back() {
     fs::remove_file(job.path("job/set-aside")).unwrap();
     job.resume("--wait-for-machines 5m");
     assert_rotation_is_right(&job.stop());
+}
+
+#[test]
+fn files_and_directories_that_are_put_back_have_the_times_that_they_had() {
+    let mut job = Job::run("-n 1", &Program::new("newest_file.c", ""));
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.resume("").wait_for_line("changed").cut_all_power();
+    job.resume("").wait_for_line("changed");
+    job.stop().assert_passed();
 }
 
 #[test]

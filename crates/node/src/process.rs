@@ -24,8 +24,8 @@ pub struct Launcher {
     pub executable: PathBuf,
     /// From [`regrow_code::serve`].
     pub code_server: Option<OwnedFd>,
-    /// Whether this machine has dropped what it had cached of files that a resume took back.
-    pub has_dropped_caches: std::sync::Mutex<bool>,
+    /// Whether this machine has dropped what it had cached of files that a resume took back, and in which seconds.
+    pub rolled_back: std::sync::Mutex<Option<std::ops::Range<i64>>>,
     lib: PathBuf,
     /// The limit on descriptors that the daemon had before it raised its own.
     descriptors: Rlimit,
@@ -85,7 +85,7 @@ impl Launcher {
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: descriptors.maximum, ..descriptors })?;
         let current = descriptors.current.map(|current| current.max(fd::LEAST_LIMIT));
         Ok(Launcher {
-            has_dropped_caches: false.into(),
+            rolled_back: None.into(),
             executable,
             code_server: None,
             lib,

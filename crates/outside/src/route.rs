@@ -259,7 +259,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if call.number == SYS_exit_group {
         crate::signals::wake_group();
     }
-    result.map_or(Routed::Unwatched, Routed::Answered)
+    undoing::times::show_to_others(call, result).map_or(Routed::Unwatched, Routed::Answered)
 }
 
 /// The call's result, or `None` if the C library should go on and make it.

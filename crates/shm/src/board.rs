@@ -64,6 +64,7 @@ const FAMILIES: u64 = 16;
 pub const MOST_WORDS: usize = 63;
 const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
 const JOB_ID: u64 = KEY_DIGEST + 8;
+const ROLLED_BACK: u64 = HAS_LATE_INPUT + 400;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
 const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
 /// One byte for each class of device numbers.
@@ -416,6 +417,19 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_cut(&self, cut: u64) {
         self.set_long_word(CUT, cut);
+    }
+
+    /// The seconds in which resumes have left times of change on the files that they put back.
+    pub fn rolled_back(&self) -> std::ops::Range<i64> {
+        match self.long_word(ROLLED_BACK + 8) {
+            0 => 0..0,
+            end => self.long_word(ROLLED_BACK) as i64..end as i64,
+        }
+    }
+
+    pub fn set_rolled_back(&self, seconds: std::ops::Range<i64>) {
+        self.set_long_word(ROLLED_BACK, seconds.start as u64);
+        self.set_long_word(ROLLED_BACK + 8, seconds.end as u64);
     }
 
     /// Until when the script and the rank's children may change files, by [`clock`](crate::clock).

@@ -1,5 +1,6 @@
 //! What a file, a directory or a link has besides its name and its contents.
 
+use crate::Changed;
 use rustix::fs::{self, AtFlags, CWD, FileType, Gid, Mode, Statx, Timespec, Timestamps, Uid, XattrFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -7,12 +8,16 @@ use std::collections::BTreeMap;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 
+/// Seconds and nanoseconds.
+pub type Time = (i64, u32);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
     /// With the bits that say what kind of thing it is.
     pub mode: u32,
     pub owner: (u32, u32),
-    modified: (i64, u32),
+    pub modified: Time,
+    pub changed: Changed,
     extended: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -40,6 +45,7 @@ impl Attributes {
             mode: status.stx_mode.into(),
             owner: (status.stx_uid, status.stx_gid),
             modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
+            changed: Changed::of(status),
             extended: extended(&crate::keeping::through(file))?,
         })
     }
@@ -75,12 +81,16 @@ impl Attributes {
                 fs::chmod(path, Mode::from_raw_mode(self.mode))?;
             }
         }
-        let times = Timestamps {
-            last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
-            last_modification: Timespec { tv_sec: self.modified.0, tv_nsec: self.modified.1.into() },
-        };
-        // Only the owner may set the time.
-        let _ = fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+        set_modified(path, self.modified);
         Ok(())
     }
+}
+
+pub fn set_modified(path: &Path, (seconds, nanoseconds): Time) {
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+        last_modification: Timespec { tv_sec: seconds, tv_nsec: nanoseconds.into() },
+    };
+    // Only the owner may set the time.
+    let _ = fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
 }

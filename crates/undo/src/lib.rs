@@ -15,6 +15,7 @@
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
+//! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
 mod attributes;
@@ -30,12 +31,14 @@ mod shelf;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod times;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
 pub use keeping::apart::is_keepers_thread;
 pub use keeping::{At, Keeper, Move};
 pub use rolling::{OnDoubt, Report};
+pub use times::Changed;
 
 use identity::FileId;
 use std::collections::BTreeSet;
@@ -54,6 +57,7 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/newest    the latest, while they are being taken back
 /// JOB/undo/held/     likewise, links to the files that are between names
 /// JOB/undo/remade/   for each file that came back as a copy, which it was
+/// JOB/undo/changed/  for each time of change that a roll-back has left, the one that it stands for
 /// JOB/undo/touched   the paths that roll-backs have changed, which machines may have cached
 /// JOB/set-aside/     what was in the way
 /// ```
@@ -104,6 +108,7 @@ impl Undo {
         self.forget_before(u64::MAX)?;
         unless_gone(fs::remove_file(self.directory.join(stale::TOUCHED)))
             .and_then(|()| unless_gone(fs::remove_dir_all(self.directory.join(REMADE))))
+            .and_then(|()| unless_gone(fs::remove_dir_all(self.directory.join(times::CHANGED))))
             .map_err(Error::io("write", &self.directory))
     }
 

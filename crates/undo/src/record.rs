@@ -2,7 +2,8 @@
 //!
 //! Names are recorded by path, and contents by the file's id, since a file may be renamed while others write to it.
 
-use crate::attributes::Attributes;
+use crate::Changed;
+use crate::attributes::{Attributes, Time};
 use crate::identity::FileId;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,22 @@ pub enum Record {
     Unseen(String),
     /// A name was about to be made in this directory, which had no record of its own.
     Entered(Vec<u8>, FileId),
+    /// A name was about to change in this directory, which had no record of its own.
+    Modified(Vec<u8>, Times),
+}
+
+/// Those of a directory at the cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    pub modified: Time,
+    pub changed: Changed,
+    /// A digest of the names that it had, if that is known.
+    pub names: Option<Key>,
+}
+
+pub fn digest_of_names(directory: &[u8]) -> rustix::io::Result<Option<Key>> {
+    let names = crate::keeping::found(crate::directory::list(crate::as_path(directory)))?;
+    Ok(names.map(|names| names.iter().fold(0, |all, name| all ^ digest(name))))
 }
 
 /// A digest of what a record is about, and the name of its file. There is one record at most about each thing.
@@ -83,11 +100,16 @@ pub fn key_of_file(id: Id) -> Key {
     digest(&(1u8, id))
 }
 
+pub fn key_of_times(directory: &[u8]) -> Key {
+    digest(&(9u8, directory))
+}
+
 impl Record {
     pub fn key(&self) -> Key {
         match self {
             Record::Name(path, _) => key_of_name(path),
             Record::File(original) => key_of_file(original.id),
+            Record::Modified(path, _) => key_of_times(path),
             whole => digest(whole),
         }
     }

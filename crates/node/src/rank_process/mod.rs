@@ -177,7 +177,7 @@ impl RankProcess {
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
-                drop_stale_caches(&job, &launcher, blocking)?;
+                board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 if checkpoint.is_none() && job.description().protection {
                     note_beginning(&job, &board, blocking)?;
                 }
@@ -416,15 +416,19 @@ fn exchange_marks(job: &Job, board: &Board<File>, _: &Blocking) {
 }
 
 /// In a resumed leg the first rank to start here does this, and the others wait for it.
-fn drop_stale_caches(job: &Job, launcher: &Launcher, blocking: &Blocking) -> io::Result<()> {
-    let mut is_done = launcher.has_dropped_caches.lock().expect("a panic ends the process");
-    if !*is_done && job.description().resumed.is_some() {
-        regrow_undo::Undo::in_job(job.directory(blocking).path())
-            .drop_stale_caches()
-            .map_err(io::Error::other)?;
-        *is_done = true;
+/// Returns the seconds in which files were taken back.
+fn drop_stale_caches(
+    job: &Job,
+    launcher: &Launcher,
+    blocking: &Blocking,
+) -> io::Result<std::ops::Range<i64>> {
+    let mut seconds = launcher.rolled_back.lock().expect("a panic ends the process");
+    if seconds.is_none() && job.description().resumed.is_some() {
+        let undo = regrow_undo::Undo::in_job(job.directory(blocking).path());
+        undo.drop_stale_caches().map_err(io::Error::other)?;
+        *seconds = Some(undo.noted_seconds()?);
     }
-    Ok(())
+    Ok(seconds.clone().unwrap_or_default())
 }
 
 pub fn private_memory(name: &str) -> io::Result<File> {

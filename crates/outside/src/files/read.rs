@@ -83,6 +83,10 @@ impl Session<'_> {
                 Filled::Whole(..) => room,
                 Filled::Counted(_) => room.min(result as usize),
             };
+            session.wait_out("read JOB/undo", |_| {
+                let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+                crate::undoing::times::show(&board, call.number, &mut answer[..len])
+            });
             session.disguise_inode(call.number, &mut answer[..len]);
             ((result, len), len)
         });

@@ -6,6 +6,7 @@
 
 pub mod calls;
 pub mod others;
+pub mod times;
 
 use crate::Session;
 use crate::outage::is_outage;

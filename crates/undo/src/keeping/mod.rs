@@ -125,7 +125,10 @@ impl Keeper {
     }
 
     fn has(&mut self, record: &Record) -> Result<bool> {
-        let key = record.key();
+        self.has_key(record.key())
+    }
+
+    fn has_key(&mut self, key: Key) -> Result<bool> {
         if !self.present.contains(&key) && self.shelf.has(key)? {
             self.present.insert(key);
             self.owes_sync = true;

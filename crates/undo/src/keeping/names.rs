@@ -6,10 +6,10 @@
 use super::Keeper;
 use super::contents::ALL;
 use super::looking::{At, Reach, follow, found, look};
-use crate::as_path;
 use crate::attributes::Attributes;
 use crate::directory::{list, open_unnoticed};
-use crate::record::{Record, Was, ancestors, key_of_name, parent};
+use crate::record::{Record, Times, Was, ancestors, digest_of_names, key_of_name, key_of_times, parent};
+use crate::{Changed, as_path};
 use rustix::fs::{self, Access, FileType};
 use rustix::io::{Errno, Result};
 use std::os::fd::AsFd;
@@ -239,10 +239,27 @@ impl Keeper {
                 Was::Nothing
             }
         };
+        self.keep_times(parent(path))?;
         let Record::Name(path, was) = self.propose(Record::Name(path.to_vec(), was))? else {
             return Err(Errno::BADMSG);
         };
         self.names.insert(path, was);
+        Ok(())
+    }
+
+    /// Whoever sets a directory's time gives it a record of its own first. So it is read before that is looked for.
+    fn keep_times(&mut self, directory: &[u8]) -> Result<()> {
+        if self.has_key(key_of_times(directory))? || self.was_at(directory)?.is_some() {
+            return Ok(());
+        }
+        let seen = look(directory)?.filter(|it| it.kind.is_dir());
+        let Some(status) = seen.map(|it| it.status()).transpose()?.flatten() else { return Ok(()) };
+        let modified = (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+        let times = Times { modified, changed: Changed::of(&status), names: digest_of_names(directory)? };
+        super::refresh(&self.shelf.path)?;
+        if self.was_at(directory)?.is_none() {
+            self.put(&Record::Modified(directory.to_vec(), times), [])?;
+        }
         Ok(())
     }
 

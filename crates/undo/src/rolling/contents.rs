@@ -35,6 +35,7 @@ impl Rolling<'_> {
                 self.report.put_back.insert(path.into());
             }
             finish(file, path).map_err(Error::io("put back", path))?;
+            self.changed.insert(path, file.original.attributes.changed);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Secures the files that have none of their names, so that whatever is in the way can be set aside in any order.
 
 use super::past::{File, Past};
-use crate::record::{BLOCK, Record, Was};
+use crate::record::{BLOCK, Record, Times, Was, parent};
 use crate::shelf::read_at;
 use crate::{Error, Undo, as_path, directory, step};
 use rustix::io::{Errno, Result};
@@ -55,6 +55,16 @@ impl Past {
             shelf.sync(&[])?;
         }
         for path in file.names.iter().filter(|path| self.names.contains_key(*path)) {
+            // Whoever finds the name's record takes its directory's time to be kept too.
+            let of_its_own = match self.names.get(parent(path)).map(|name| &name.was) {
+                Some(Was::Directory(_, attributes)) => {
+                    Some(Times { modified: attributes.modified, changed: attributes.changed, names: None })
+                }
+                _ => None,
+            };
+            if let Some(times) = self.modified.get(parent(path)).copied().or(of_its_own) {
+                shelf.put(&Record::Modified(parent(path).to_vec(), times), [])?;
+            }
             shelf.put(&Record::Name(path.clone(), Was::File(id)), [])?;
         }
         shelf.sync(&[])

@@ -20,9 +20,9 @@ pub use doubts::OnDoubt;
 pub use report::Report;
 pub(crate) use report::some_of;
 
-use crate::{Error, HELD, NEWEST, OLDEST, Undo, directory, unless_gone};
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use crate::{Changed, Error, HELD, NEWEST, OLDEST, Undo, directory, unless_gone};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 struct Rolling<'a> {
     undo: &'a Undo,
@@ -31,6 +31,8 @@ struct Rolling<'a> {
     report: Report,
     /// Directories in which a name has changed.
     unsynced: BTreeSet<PathBuf>,
+    /// What is back, and when it had last been changed at the cut.
+    changed: BTreeMap<&'a Path, Changed>,
 }
 
 impl Undo {
@@ -74,7 +76,6 @@ impl Undo {
             let _ = std::fs::remove_dir_all(past.shelves[0].marks());
         }
         let let_go = || {
-            unless_gone(std::fs::remove_dir_all(self.directory.join(HELD)))?;
             unless_gone(std::fs::remove_file(self.directory.join(NEWEST)))?;
             std::io::Result::Ok(directory::sync(&self.directory)?)
         };
@@ -90,11 +91,13 @@ impl Rolling<'_> {
             aside: aside::Aside::new(&undo.job),
             report: Report::default(),
             unsynced: BTreeSet::new(),
+            changed: BTreeMap::new(),
         };
         rolling.remove_later_names()?;
         rolling.restore_names()?;
         rolling.restore_contents()?;
         rolling.finish_names()?;
+        rolling.restore_times_of_directories()?;
         rolling.report.set_aside_in = rolling.aside.finish()?;
         for path in rolling.unsynced.iter().filter(|it| it.is_dir()) {
             match directory::sync(path) {
@@ -103,6 +106,12 @@ impl Rolling<'_> {
                 synced => synced.map_err(Error::io("sync", path))?,
             }
         }
-        Ok(rolling.report)
+        // Every file has its names for good. The loss of one that held it is its last change.
+        let note = || {
+            unless_gone(std::fs::remove_dir_all(undo.directory.join(HELD)))?;
+            directory::sync(&undo.directory)?;
+            std::io::Result::Ok(undo.note_times(rolling.changed.into_iter())?)
+        };
+        note().map_err(Error::io("write in", &undo.directory)).map(|()| rolling.report)
     }
 }

@@ -3,7 +3,7 @@
 use super::Rolling;
 use super::past::{Name, identify};
 use crate::identity::FileId;
-use crate::record::{Id, Was, parent};
+use crate::record::{Id, Was, digest_of_names, parent};
 use crate::{Error, as_path, step};
 use rustix::fs::{CWD, FileType, Mode};
 use std::collections::BTreeMap;
@@ -115,6 +115,23 @@ impl Rolling<'_> {
             }
             if let Was::Directory(_, attributes) | Was::Other(_, attributes) = &name.was {
                 attributes.restore(path).map_err(Error::io("put back", path))?;
+                self.changed.insert(path, attributes.changed);
+            }
+        }
+        Ok(())
+    }
+
+    /// After every name in them is back. One in which somebody else has made or removed a name must still show that.
+    pub(super) fn restore_times_of_directories(&mut self) -> Result<(), Error> {
+        for (bytes, times) in &self.past.modified {
+            let (path, names) = (as_path(bytes), || digest_of_names(bytes));
+            if identify(bytes)?.is_some_and(|(kind, _)| kind.is_dir())
+                && (times.names.is_none() || times.names == names().map_err(Error::io("read", path))?)
+            {
+                step().map_err(Error::io("put back", path))?;
+                crate::attributes::set_modified(path, times.modified);
+                self.unsynced.insert(path.into());
+                self.changed.insert(path, times.changed);
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
 
 use crate::identity::FileId;
-use crate::record::{BLOCK, Id, Key, Original, Record, Was, ancestors, key_of_file, key_of_name};
+use crate::record::{BLOCK, Id, Key, Original, Record, Times, Was, ancestors, key_of_file, key_of_name};
 use crate::shelf::Shelf;
 use crate::{Error, Undo, as_path};
 use rustix::fs::FileType;
@@ -38,6 +38,8 @@ pub struct Past {
     pub files: BTreeMap<Id, File>,
     /// The directories in which names were made, as they were then.
     pub entered: BTreeSet<(Vec<u8>, FileId)>,
+    /// The times of the directories whose names have changed. A record of such a one's own name may have later ones.
+    pub modified: BTreeMap<Vec<u8>, Times>,
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
 }
@@ -79,8 +81,8 @@ impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
         let shelves = cuts.map(|cut| undo.shelf(cut)).collect();
-        let (names, files, entered, unseen) = Default::default();
-        let mut past = Past { shelves, names, files, entered, unseen };
+        let (names, files, entered, modified, unseen) = Default::default();
+        let mut past = Past { shelves, names, files, entered, modified, unseen };
         (0..past.shelves.len()).try_for_each(|shelf| past.add(shelf))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
@@ -130,12 +132,15 @@ impl Past {
         }
         // Directories come before what is in them, and names and files before what is said of them.
         records.sort_by_cached_key(|record| match record {
-            Record::Name(path, _) => (0, path.len()),
+            Record::Modified(path, _) => (0, 2 * path.len()),
+            Record::Name(path, _) => (0, 2 * path.len() + 1),
             Record::File(_) => (1, 0),
             _ => (2, 0),
         });
         for record in records {
             match record {
+                Record::Modified(path, _) if !self.is_untouched(&path) => {}
+                Record::Modified(path, times) => _ = self.modified.entry(path).or_insert(times),
                 Record::Name(path, _) if self.is_doomed(&path) => {}
                 Record::Name(path, was) => {
                     let is_cleared = !was.is_directory();

@@ -10,10 +10,33 @@ fn an_append_or_a_new_file_needs_one_record_and_a_new_directory_one_for_all_in_i
     assert_eq!(world.records(1).len(), 1);
     world.run(&[Write("c", 0, 10)]);
     world.run(&[Write("c", 0, 10), Resize("c", 0), Remove("c")]);
-    // The first new name in a directory also notes which directory that is.
-    assert_eq!(world.records(1).len(), 3);
-    world.run(&[MakeDirectory("e"), Write("e/a", 0, 10), Move("e/a", "e/b")]);
+    // The first new name in a directory also notes which directory that is, and its time.
     assert_eq!(world.records(1).len(), 4);
+    world.run(&[MakeDirectory("e"), Write("e/a", 0, 10), Move("e/a", "e/b")]);
+    assert_eq!(world.records(1).len(), 5);
+}
+
+#[test]
+fn a_directory_gets_back_the_time_at_which_it_was_modified() {
+    for changes in [
+        &[Write("d/e/b", 0, 10)][..],
+        &[Write("d/e/b", 0, 10), Remove("d/e/b")],
+        &[Remove("d/e/a"), Remove("d/e")],
+        &[Move("a", "d/e/a"), Protect("d/e", 0o700)],
+        &[Protect("d/e", 0o700), MakeDirectory("d/e/e")],
+        &[Remove("d/e/a"), Move("d", "e"), MakeDirectory("d"), MakeDirectory("d/e"), Write("d/e/a", 0, 10)],
+    ] {
+        for before_next_cut in 0..=changes.len() {
+            let (mut world, _) = model(false);
+            let paths = ["", "d", "d/e"].map(|name| world.path(name));
+            paths.iter().for_each(|it| File::open(it).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
+            world.run(&changes[..before_next_cut]);
+            world.pass_cut();
+            world.run(&changes[before_next_cut..]);
+            world.roll_back(1).unwrap();
+            assert_eq!(paths.map(|it| it.metadata().unwrap().mtime()), [0; 3], "{changes:?}");
+        }
+    }
 }
 
 #[test]
@@ -366,9 +389,7 @@ fn what_was_private_is_so_at_every_step_of_being_put_back() {
     }
 }
 
-/// A known issue. Setting the new file aside changes the directory once more.
 #[test]
-#[should_panic(expected = "the directory has another time")]
 fn a_directory_in_which_a_file_was_made_gets_its_time_back() {
     let mut world = World::new(false);
     fs::create_dir(world.path("d")).unwrap();
@@ -381,9 +402,17 @@ fn a_directory_in_which_a_file_was_made_gets_its_time_back() {
     assert!(time == long_ago, "the directory has another time");
 }
 
-/// A known issue. A file that is put back is changed last of all.
 #[test]
-#[should_panic(expected = "the older file has become the newer")]
+fn one_in_which_somebody_else_has_made_a_file_does_not() {
+    let (mut world, _) = model(false);
+    File::open(world.path("d")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    world.run(&[Write("d/new", 0, 10)]);
+    fs::write(world.path("d/input"), "more").unwrap();
+    world.roll_back(1).unwrap();
+    assert_ne!(world.path("d").metadata().unwrap().mtime(), 0);
+}
+
+#[test]
 fn files_keep_their_order_by_the_time_of_change() {
     let mut world = World::new(false);
     for name in ["older", "newer"] {
@@ -394,8 +423,7 @@ fn files_keep_their_order_by_the_time_of_change() {
     world.pass_cut();
     world.run(&[Remove("older")]);
     world.roll_back(1).unwrap();
-    let [older, newer] = ["older", "newer"]
-        .map(|name| fs::metadata(world.path(name)).map(|it| (it.ctime(), it.ctime_nsec())).unwrap());
+    let [older, newer] = ["older", "newer"].map(|name| world.time_of_change(&world.path(name)));
     assert!(older < newer, "the older file has become the newer");
 }
 

@@ -69,7 +69,9 @@ struct Entry {
     mode: u32,
     owner: u32,
     label: Option<u8>,
-    /// A file's digest, time and number of links, or a link's target.
+    /// Not of a symbolic link, which has no record when it only gains or loses a hard link.
+    changed: Option<(i64, u32)>,
+    /// A file's digest, time and number of links, a link's target, or a directory's time.
     contents: String,
 }
 
@@ -207,6 +209,13 @@ impl World {
         Ok(())
     }
 
+    /// As the job is shown it.
+    fn time_of_change(&self, path: &Path) -> (i64, u32) {
+        let found = fs::symlink_metadata(path).unwrap();
+        let changed = crate::Changed { inode: found.ino(), time: (found.ctime(), found.ctime_nsec() as u32) };
+        changed.shown(self.undo().directory().as_os_str().as_bytes()).unwrap()
+    }
+
     fn listing(&self) -> Listing {
         let (mut listing, mut directories) = (Listing::new(), vec![self.path("")]);
         while let Some(directory) = directories.pop() {
@@ -217,11 +226,16 @@ impl World {
                     format!("{digest} {:?} {}", found.modified().unwrap(), found.nlink())
                 } else {
                     directories.extend(found.is_dir().then(|| path.clone()));
-                    format!("{:?}", fs::read_link(&path).ok())
+                    format!(
+                        "{:?} {:?}",
+                        fs::read_link(&path).ok(),
+                        found.is_dir().then(|| found.modified().unwrap())
+                    )
                 };
                 let mut label = [0];
                 let label = rustix::fs::lgetxattr(&path, "user.label", &mut label).ok().map(|_| label[0]);
-                let entry = Entry { mode: found.mode(), owner: found.uid(), label, contents };
+                let changed = (!found.is_symlink()).then(|| self.time_of_change(&path));
+                let entry = Entry { mode: found.mode(), owner: found.uid(), label, changed, contents };
                 listing.insert(path.strip_prefix(self.path("")).unwrap().into(), entry);
             }
         }
