@@ -241,4 +241,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | still open: replay reads the clock more or less often |
 | [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
-| [A writable shared mapping halted a replay](bug-writable-mapping.md) | stores pass no call, so nothing recorded or fenced them |
+| [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
+| [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |

@@ -19,7 +19,7 @@ An independent review had these from reading the code.
 
 ## A writable shared mapping
 
-One failure halted a job whose rank had one. Two designs were worked through. The first has [since been built](bug-writable-mapping.md), with a timer against late stores.
+One failure still halts a job whose rank has one. Two designs were worked through. The first was [built later, and undone](bug-writable-mapping.md).
 
 - **Replay on a copy, and write that back.** Checkpoints can hold a small mapping already. But a store passes no call, so it checks no lease. A paused machine that wakes
   goes on storing into the file until its next call, which may be minutes away, and nothing records that it did. A lost machine looks the same, so this would turn a halt into a wrong answer.

@@ -194,7 +194,7 @@ fn an_open_file_is_found_though_a_link_has_taken_the_name_of_a_directory_above_i
 }
 
 #[test]
-fn a_large_shared_mapping_is_reported_at_once_and_halts_a_replay() {
+fn a_shared_mapping_is_reported_at_once_and_halts_a_replay() {
     let mut job = doing("map");
     job.wait_for_warning("/held through a shared mapping").kill_rank(1);
     job.assert_halts(&["/held through a shared mapping"]);

@@ -1,111 +1,95 @@
-//! Ranks that store into shared mappings of files. The program checks each file in each round.
+//! A rank fails that has read, through a mapping, what no call of the job has written.
 
 use regrow_tests::{Job, Program};
-use rustix::process::Signal;
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
-const NEVER: &str = "--checkpoint-every 1h";
-
-fn storing(how: &str, options: &str) -> Job {
-    Job::run(&format!("-n 3 --machines 6 {options}"), &Program::new("stores.c", how))
+fn storing(how: &str) -> Job {
+    Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("stores.c", how))
 }
 
 #[test]
-fn a_rank_that_stores_into_a_mapping_survives_a_failure_before_any_checkpoint() {
-    for how in ["own", "parts", "anew"] {
-        let mut job = storing(how, NEVER);
-        job.wait_for_line("round").kill_machines(&["m1"]).wait_for_recovery();
-        job.wait_for_progress().kill_rank(1).wait_for_recovery();
-        job.stop().assert_passed();
+fn a_rank_that_reads_anothers_stores_through_a_small_mapping_sees_them_in_replay() {
+    let mut job = storing("followed");
+    job.wait_for_line("awaiting stop").kill_rank(1).wait_for_recovery();
+    assert!(job.stop().stdout.contains("sum 21\n"));
+}
+
+#[test]
+fn through_any_other_it_halts_the_job() {
+    for how in ["large", "private"] {
+        let mut job = storing(how);
+        job.wait_for_line("awaiting stop").kill_rank(1).tell("stop");
+        job.assert_halts(&["/box has changed or gone since the rank mapped it"]);
     }
 }
 
 #[test]
-fn so_it_does_after_one() {
-    for how in ["locked", "parts", "anew"] {
-        let mut job = storing(how, "--checkpoint-every 500ms");
-        job.wait_for_line("round").wait_for_checkpoints(2).kill_machines(&["m1"]).wait_for_recovery();
-        job.wait_for_checkpoints(1).kill_rank(1).wait_for_recovery();
-        job.stop().assert_passed();
+fn unless_the_stores_had_ended_before_it_mapped_the_file() {
+    let mut job = storing("idle");
+    job.wait_for_line("awaiting stop").kill_rank(1).wait_for_recovery();
+    assert!(job.stop().stdout.contains("sum 6\n"));
+}
+
+/// Stores 1 into a file in `directory`, and lets the job map that. It returns the way to store again.
+fn store_from_outside(job: &mut Job, directory: &Path) -> impl Fn(u8) + use<> {
+    let file = std::fs::File::create_new(directory.join("box")).unwrap();
+    file.set_len(16 << 20).unwrap();
+    std::os::unix::fs::symlink(directory.join("box"), job.path("box")).unwrap();
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the mapping is a new one, lies within the file, and is never unmapped.
+    let store = unsafe {
+        let byte = mmap(std::ptr::null_mut(), 1, access, MapFlags::SHARED, &file, 0).unwrap();
+        move |value: u8| byte.cast::<u8>().write_volatile(value)
+    };
+    job.wait_for_line("awaiting go");
+    store(1);
+    job.tell("go");
+    store
+}
+
+fn assert_notices_an_outsiders_store(directory: &str) {
+    let (mut job, directory) = (storing("outside"), tempfile::tempdir_in(directory).unwrap());
+    let store = store_from_outside(&mut job, directory.path());
+    job.wait_for_line("awaiting stop");
+    store(2);
+    job.kill_rank(1).tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    let is_right = status.state == "halted" || job.finish_with(0).stdout.contains("sum 1\n");
+    assert!(is_right, "replay read the later store");
+}
+
+#[test]
+fn a_store_by_a_process_outside_the_job_is_noticed_too() {
+    const TMPFS: i64 = 0x0102_1994;
+    let disk = env!("CARGO_TARGET_TMPDIR");
+    if rustix::fs::statfs(disk).unwrap().f_type == TMPFS {
+        return eprintln!("skipped: the build is on tmpfs");
     }
+    assert_notices_an_outsiders_store(disk);
+
+    let (mut job, directory) = (storing("glimpse"), tempfile::tempdir_in(disk).unwrap());
+    let store = store_from_outside(&mut job, directory.path());
+    job.wait_for_line("awaiting again");
+    store(2);
+    job.tell("again").wait_for_line("awaiting stop").kill_rank(1).wait_for_recovery();
+    assert!(job.stop().stdout.contains("sum 2\n"));
 }
 
+/// A known issue. That process claims nothing, and tmpfs never cleans a page.
 #[test]
-fn stores_that_a_failure_has_cut_short_are_finished_and_not_made_twice() {
-    let mut job = storing("dying", NEVER);
-    job.wait_for_line("round").tell("stop");
-    let outcome = job.finish_with(0);
-    assert_eq!(outcome.status.ranks[1].incarnation, 1);
-    outcome.assert_passed();
+#[should_panic(expected = "replay read the later store")]
+fn so_is_an_outsiders_store_on_tmpfs() {
+    assert_notices_an_outsiders_store("/dev/shm");
 }
 
+/// No comparison of the file's bytes would show that replay has missed the word.
 #[test]
-fn a_machine_that_wakes_after_it_was_replaced_stores_nothing() {
-    let mut job = storing("busy", NEVER);
-    let old = job.wait_for_file("busy").process_of(1);
-    job.pause_machine("m1").wait_for_line("round");
-    // Its daemon would soon end it.
-    assert!(old.signal(Signal::CONT));
-    job.wait_for_progress().wait_for_progress().resume_machines();
-    job.stop().assert_passed();
-}
-
-#[test]
-fn a_rank_that_reads_such_stores_through_its_own_mapping_sees_them_in_replay() {
-    let mut job = storing("followed", NEVER);
-    job.wait_for_line("round").kill_rank(2).wait_for_recovery();
-    job.stop().assert_passed();
-}
-
-#[test]
-fn the_renewal_of_its_lease_does_not_cut_a_sleep_short() {
-    storing("sleeping", NEVER).stop().assert_passed();
-}
-
-#[test]
-fn a_job_with_mappings_is_stopped_and_resumed_and_its_stores_since_an_archive_are_taken_back() {
-    for how in ["parts", "anew"] {
-        let mut job = storing(how, "--archive-every 1s");
-        job.wait_for_line("round").stop_with_archive();
-        job.resume("--machines 6").wait_for_archive();
-        job.wait_for_progress().cut_all_power().resume("--machines 6");
-        job.wait_for_progress().kill_rank(1).wait_for_recovery();
-        job.stop().assert_passed();
-    }
-}
-
-#[test]
-fn replay_halts_if_the_bytes_were_not_the_ranks_own() {
-    for (how, why) in [
-        ("shared", "mapped those bytes for writing"),
-        ("written", "a call has changed those bytes"),
-        ("twice", "mapped those bytes twice"),
-        ("thread", "a second thread"),
-    ] {
-        let mut job = storing(how, NEVER);
-        job.wait_for_line("round").kill_rank(1);
-        job.assert_halts(&["sums.1 through a shared mapping", why]);
-    }
-    storing("edited", NEVER).assert_halts(&["changes that replay does not explain"]);
-    storing("watched", NEVER).assert_halts(&["another rank has mapped those bytes too"]);
-}
-
-#[test]
-fn a_checkpoint_shows_that_no_machine_may_be_lost_only_if_the_bytes_are_shared() {
-    let mut job = storing("own", "--checkpoint-every 500ms");
-    job.wait_for_line("round").wait_for_checkpoints(2);
-    job.wait_until("that a machine may be lost", |status| status.can_lose > 0);
-    job.stop().assert_passed();
-    let mut job = storing("shared", "--checkpoint-every 500ms");
-    job.wait_for_warning("rank 1 holds what no checkpoint can bring back");
-    job.wait_until("that none may", |status| status.can_lose == 0);
-    job.stop().assert_passed();
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_rank_with_a_second_thread_and_a_writable_mapping_survives_a_failure() {
-    let mut job = storing("thread", NEVER);
-    job.wait_for_line("round").kill_rank(1);
-    job.stop();
+fn a_rank_that_has_taken_an_outsiders_word_from_its_writable_mapping_does_not_lose_it() {
+    let mut job = storing("mailbox");
+    job.wait_for_line("awaiting go");
+    std::fs::File::options().write(true).open(job.path("box")).unwrap().write_all_at(&[7], 0).unwrap();
+    job.tell("go").wait_for_line("awaiting stop").kill_rank(1).tell("stop");
+    job.assert_halts(&["/box through a shared mapping"]);
 }

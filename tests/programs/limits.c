@@ -139,9 +139,8 @@ static void begin(const char *what) {
     if (nests) REQUIRE(mkdir("a", 0777) == 0 && mkdir("a/b", 0777) == 0, "the directories cannot be made");
     held = open(nests ? "a/b/held" : "held", O_CREAT | O_RDWR, 0666);
     if (!strcmp(what, "map")) {
-        /* It is too large to be recorded. */
-        REQUIRE(ftruncate(held, 16 << 20) == 0, "the file cannot be extended");
-        *(char *)mmap(NULL, 16 << 20, PROT_WRITE, MAP_SHARED, held, 0) = 1;
+        REQUIRE(ftruncate(held, 4096) == 0, "the file cannot be extended");
+        *(char *)mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, held, 0) = 1;
     } else if (!strcmp(what, "lock") || !strcmp(what, "guard")) {
         REQUIRE(lockf(held, F_LOCK, 0) == 0, "the file cannot be locked");
         if (!strcmp(what, "guard")) held = -1;

@@ -2,8 +2,6 @@
 //!
 //! To look at the clock and then make the call leaves a gap. So a timer is set for the end of the lease, and its handler
 //! turns back a thread that has not yet entered the kernel. A call that is merely slow is not disturbed.
-//!
-//! A store through a mapping is no call. For those a [`Guard`] holds the thread in that handler while it has no lease.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -25,14 +23,6 @@ const SA_RESTORER: usize = 0x0400_0000;
 /// The result of a call that was not made. No program gets it from the kernel.
 const TOO_LATE: Returned = -513;
 
-/// What the signal of a guard's timer carries.
-const GUARD: i32 = 0x6775_6172;
-/// A guard asks for a lease when less than the first is left, and then looks again after the second.
-const RENEWAL: (Duration, Duration) = (Duration::from_millis(900), Duration::from_millis(300));
-const NAP: rustix::time::Timespec = rustix::time::Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
-
-/// The timer of the guard, plus one.
-static GUARDS_TIMER: AtomicUsize = AtomicUsize::new(0);
 /// The C library's own handler, if it has set one.
 static DISPLACED: AtomicUsize = AtomicUsize::new(0);
 
@@ -96,10 +86,7 @@ unsafe extern "C" fn turn_back(signal: c_int, info: *mut siginfo_t, context: *mu
     // SAFETY: the kernel has filled both. Within the gap the stack is as it was at the call, so it can return from anywhere.
     unsafe {
         let next = &mut (*context).uc_mcontext.gregs[REG_RIP as usize];
-        if (*info).si_code == SI_TIMER && (*info).si_value().sival_ptr as i32 == GUARD {
-            hold();
-            regrow_snapshot::report_interruption(&mut *context);
-        } else if (*info).si_code == SI_TIMER && gap.contains(next) {
+        if (*info).si_code == SI_TIMER && gap.contains(next) {
             *next = regrow_lease_too_late as *const () as i64;
         } else if let displaced @ 1.. = DISPLACED.load(Relaxed) {
             // It ignores a signal from a timer.
@@ -121,24 +108,18 @@ pub struct Alarm {
 
 impl Alarm {
     /// `None` if the user has as many timers as the system allows.
-    fn new(value: i32) -> Option<Alarm> {
+    fn new() -> Option<Alarm> {
         let (thread, mut id, mut event) = (rustix::thread::gettid(), 0i32, [0i32; 16]);
-        event[..5].copy_from_slice(&[
-            value,
-            0,
-            SIGNAL as i32,
-            SIGEV_THREAD_ID,
-            thread.as_raw_nonzero().get(),
-        ]);
+        event[2..5].copy_from_slice(&[SIGNAL as i32, SIGEV_THREAD_ID, thread.as_raw_nonzero().get()]);
         let args = [CLOCK_BOOTTIME as usize, &raw const event as usize, &raw mut id as usize, 0];
         (raw(SYS_timer_create, args) == 0).then(|| Alarm { process: real_pid(), thread, id: id as usize })
     }
-}
 
-/// Zero stops it.
-fn set_timer(id: usize, at: Duration) {
-    let setting = [0, 0, at.as_secs(), at.subsec_nanos().into()];
-    raw(SYS_timer_settime, [id, TIMER_ABSTIME as usize, &raw const setting as usize, 0]);
+    /// Zero stops it.
+    fn set(&self, at: Duration) {
+        let setting = [0, 0, at.as_secs(), at.subsec_nanos().into()];
+        raw(SYS_timer_settime, [self.id, TIMER_ABSTIME as usize, &raw const setting as usize, 0]);
+    }
 }
 
 impl Drop for Alarm {
@@ -148,60 +129,6 @@ impl Drop for Alarm {
             raw(SYS_timer_delete, [self.id, 0, 0, 0]);
         }
     }
-}
-
-/// While it lasts, the thread that made it runs only under a lease. Its timer is always set for no later than the end of
-/// that, so a thread that wakes from a pause comes to the handler first.
-pub struct Guard {
-    _alarm: Alarm,
-}
-
-impl Guard {
-    pub fn new() -> Option<Guard> {
-        let alarm = Alarm::new(GUARD)?;
-        GUARDS_TIMER.store(alarm.id + 1, Relaxed);
-        take_signal();
-        hold();
-        Some(Guard { _alarm: alarm })
-    }
-}
-
-impl Drop for Guard {
-    fn drop(&mut self) {
-        GUARDS_TIMER.store(0, Relaxed);
-    }
-}
-
-/// Waits for a lease if there is none, and sets the guard's timer. The rank may be anywhere, even in its allocator, so
-/// this uses only the board.
-fn hold() {
-    let Some(timer) = GUARDS_TIMER.load(Relaxed).checked_sub(1) else { return };
-    let board = Board(crate::syscall::borrow(regrow_shm::fd::BOARD));
-    while clock() >= board.lease() {
-        board.wish_for_lease();
-        let _ = rustix::thread::nanosleep(&NAP);
-    }
-    let (end, now) = (board.lease(), clock());
-    if now + RENEWAL.0 >= end {
-        board.wish_for_lease();
-    }
-    set_timer(timer, end.saturating_sub(RENEWAL.0).max(now + RENEWAL.1).min(end));
-}
-
-/// Returns whether the signal was blocked. The C library sets the handler and the mask as it likes, for example in
-/// `posix_spawn`. No handler of the program's runs within a guard's, since it could store.
-fn take_signal() -> bool {
-    let (handler, flags) = (turn_back as Handler as usize, (SA_SIGINFO | SA_RESTART) as usize | SA_RESTORER);
-    let mask = if GUARDS_TIMER.load(Relaxed) == 0 { 0 } else { usize::MAX };
-    let action = [handler, flags, regrow_lease_return as *const () as usize, mask];
-    let mut displaced = [0; 4];
-    raw(SYS_rt_sigaction, [SIGNAL, &raw const action as usize, &raw mut displaced as usize, 8]);
-    if ![SIG_DFL, SIG_IGN, handler].contains(&displaced[0]) {
-        DISPLACED.store(displaced[0], Relaxed);
-    }
-    let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
-    raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
-    blocked & own != 0
 }
 
 /// `None` if the call was not made, because the lease has ended. `is_slow` is set once the timer has made the kernel
@@ -214,20 +141,27 @@ fn execute_before(
     is_slow: &mut bool,
 ) -> Option<Returned> {
     if alarm.as_ref().is_none_or(|alarm| alarm.thread != rustix::thread::gettid()) {
-        *alarm = Alarm::new(0);
+        *alarm = Alarm::new();
     }
-    let was_blocked = take_signal();
+    // The C library sets the handler and the mask as it likes, for example in `posix_spawn`.
+    let (handler, flags) = (turn_back as Handler as usize, (SA_SIGINFO | SA_RESTART) as usize | SA_RESTORER);
+    let (action, mut displaced) = ([handler, flags, regrow_lease_return as *const () as usize, 0], [0; 4]);
+    raw(SYS_rt_sigaction, [SIGNAL, &raw const action as usize, &raw mut displaced as usize, 8]);
+    if ![SIG_DFL, SIG_IGN, handler].contains(&displaced[0]) {
+        DISPLACED.store(displaced[0], Relaxed);
+    }
+    let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
+    raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
 
-    alarm.iter().filter(|_| !*is_slow).for_each(|alarm| set_timer(alarm.id, end));
+    alarm.iter().filter(|_| !*is_slow).for_each(|alarm| alarm.set(end));
     let mut unused = 0;
     let word = threshold.map_or(&raw mut unused, Threshold::word);
     // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
     let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, word) };
     let result = crate::limits::imposed(call.number, make);
-    alarm.iter().for_each(|alarm| set_timer(alarm.id, Duration::ZERO));
+    alarm.iter().for_each(|alarm| alarm.set(Duration::ZERO));
 
-    if was_blocked {
-        let own = 1u64 << (SIGNAL - 1);
+    if blocked & own != 0 {
         raw(SYS_rt_sigprocmask, [SIG_BLOCK as usize, &raw const own as usize, 0, 8]);
     }
     // A file system in user space may give up a call for any signal.

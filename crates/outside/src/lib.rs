@@ -231,7 +231,6 @@ impl Session<'_> {
         self.keep_script();
         self.prepare_files_for_capture();
         self.outside.alarm = None;
-        self.drop_guard();
         self.outside.clocks.note_capture();
         time::freeze();
         threads::forget_process();

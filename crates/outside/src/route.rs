@@ -121,7 +121,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_shmat => Kind::Ipc("System V shared memory"),
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
         SYS_msgsnd | SYS_msgrcv | SYS_mq_open => Kind::Ipc("a message queue"),
-        SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise | SYS_msync => Kind::Memory,
+        SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
         SYS_mlock | SYS_mlock2 | SYS_mlockall => Kind::Memory,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),

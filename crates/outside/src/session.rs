@@ -35,9 +35,6 @@ pub trait Recorder {
     /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
     fn is_in_replay(&self) -> bool;
 
-    /// Whether a message may yet be put there, for a receive that has been posted.
-    fn is_receiving_into(&self, addresses: std::ops::Range<usize>) -> bool;
-
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;
 
@@ -120,7 +117,6 @@ impl Session<'_> {
         match self.recorder.recall() {
             Recalled::Live => {
                 self.attach();
-                self.attach_stores();
                 self.check_retraced_mappings();
                 self.publish_old_writes();
                 let (answer, len) = find(self, buffer);

@@ -67,10 +67,6 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.is_in_replay()
     }
 
-    fn is_receiving_into(&self, addresses: std::ops::Range<usize>) -> bool {
-        self.engine.unfilled().any(|buffer| buffer.overlaps(&addresses))
-    }
-
     fn has_joined(&self) -> bool {
         self.has_joined
     }

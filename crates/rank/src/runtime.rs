@@ -39,10 +39,6 @@ impl ProgramBuffer {
     pub unsafe fn new(start: *mut u8, capacity: usize) -> ProgramBuffer {
         ProgramBuffer { start, capacity }
     }
-
-    pub(crate) fn overlaps(&self, addresses: &Range<usize>) -> bool {
-        self.start.addr() < addresses.end && addresses.start < self.start.addr().saturating_add(self.capacity)
-    }
 }
 
 impl Buffer for ProgramBuffer {
@@ -451,9 +447,6 @@ impl Runtime {
             self.begin_incarnation();
             self.session(|session| session.lose_script());
             self.join();
-        }
-        if self.outside.has_mappings() {
-            self.session(|session| session.resume_stores(is_restored));
         }
     }
 

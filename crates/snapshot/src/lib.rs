@@ -47,4 +47,4 @@ pub use pause::Pause;
 pub use platform::platform;
 pub use restore::{Locate, RESTORE_FAILED, make_room_for, restore, restore_sharing};
 pub use staging::Staging;
-pub use waits::{Attempt, report_interruption, running_time};
+pub use waits::{Attempt, running_time};

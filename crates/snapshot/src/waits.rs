@@ -125,12 +125,6 @@ pub(crate) fn report_parking(frame: &mut libc::ucontext_t) {
     }
 }
 
-/// The same for any other handler that the program must not notice, in a process with one thread.
-pub fn report_interruption(frame: &mut libc::ucontext_t) {
-    GATE.fetch_add(2, SeqCst);
-    report_parking(frame);
-}
-
 /// Whether a signal has come meanwhile that would have ended the wait too.
 fn is_handler_due(frame: &libc::ucontext_t) -> bool {
     let mut pending = 0u64;

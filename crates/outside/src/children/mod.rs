@@ -135,7 +135,6 @@ pub fn is_unannounced(call: Syscall) -> bool {
 pub fn start(call: Syscall, stack: usize) -> Start {
     let flags = flags_of(call);
     if flags & CLONE_THREAD != 0 {
-        crate::files::stores::before_thread();
         return Start::Unrecorded;
     }
     // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.

@@ -46,7 +46,6 @@ impl Session<'_> {
         self.renew_run();
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
-        self.prepare_stores_for_capture();
         let locked = self.locked_files();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);

@@ -312,6 +312,12 @@ impl Log {
         Ok(parts)
     }
 
+    /// Whether a rank or a child may have the file mapped for writing. A store to a dirty page leaves its time alone.
+    pub fn may_be_stored_into(&self, file: Key) -> Result<bool> {
+        Ok(self.is_claimed_for_good(file)?
+            || !self.open_rivals(&[Claim::whole(file, Action::Write)])?.is_empty())
+    }
+
     /// Whether a rank has mapped the file for writing.
     pub fn is_claimed_for_good(&self, file: Key) -> Result<bool> {
         Ok(self.read(format!("mapped-{file:x}").as_bytes(), 0)?.is_some())
@@ -520,24 +526,13 @@ impl Session<'_> {
 
     /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
     pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
-        self.has_no_claim(what, since, |_, entry| entry.stage == Stage::Ended)
-    }
-
-    /// The same, where a change that has only begun counts too. This rank's own do not, from `until` on.
-    pub(super) fn is_untouched_but_later(&mut self, what: &[Claim], since: Tick, until: Tick) -> bool {
-        let own = self.outside.files.claims.rank;
-        let is_earlier = |entry: &Entry| entry.stage == Stage::Ended && entry.tick < until;
-        self.has_no_claim(what, since, |rank, entry| rank != own || until == Tick::MAX || is_earlier(entry))
-    }
-
-    fn has_no_claim(&mut self, what: &[Claim], since: Tick, counts: impl Fn(u32, &Entry) -> bool) -> bool {
+        let touches =
+            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
             if !log.open_rivals(what)?.is_empty() {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()? {
-                let touches =
-                    |entry: &Entry| counts(rank, entry) && entry.overlapping(what, since).next().is_some();
                 if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
                     return Ok(false);
                 }

@@ -112,17 +112,14 @@ impl Session<'_> {
             let file = open_path(CWD, path).ok()?;
             (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
         };
-        let open = files.table.files().filter(|file| file.state != State::Scratch);
-        let mapped = files.mappings.values_mut().filter(|mapping| mapping.own.is_some());
-        let mapped = mapped.map(|mapping| (&mut mapping.file, mapping.seen.map(|seen| seen.0)));
-        for (found, captured_size) in open.map(|file| (&mut file.found, file.captured_size)).chain(mapped) {
-            let at = &mut found.at;
+        for file in files.table.files().filter(|file| file.state != State::Scratch) {
+            let at = &mut file.found.at;
             at.host = at.host.and_then(|host| host_now(&at.path).unwrap_or(Some(host)));
             // Whoever resumes a copy of the job directory vouches that the files were copied with it.
             if is_copied
-                && let (Some(size), Ok(copy)) = (captured_size, open_path(CWD, &at.path))
+                && let (Some(size), Ok(copy)) = (file.captured_size, open_path(CWD, &at.path))
                 && examine(copy.as_fd(), b"")
-                    .is_ok_and(|it| it.stx_size == size || found.kind == Kind::Directory)
+                    .is_ok_and(|it| it.stx_size == size || file.found.kind == Kind::Directory)
             {
                 at.id = FileId::of(copy.as_fd()).unwrap_or(at.id);
             }

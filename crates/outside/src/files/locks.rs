@@ -739,7 +739,6 @@ impl Session<'_> {
             if is_ordinary
                 && seen.is_some()
                 && version(borrow(fd)) != seen
-                && !self.outside.files.stores.files.contains(&at.key())
                 && !self.is_claimed(&changes, since)
             {
                 self.recorder.halt(format!(

@@ -29,11 +29,12 @@ pub struct Pages {
     is_old: bool,
     /// A write sets a file's time before it copies its bytes. So once one has been seen, no time proves it to be over.
     is_changing: bool,
+    is_synced: bool,
 }
 
 impl Pages {
     pub fn new(is_changing: bool) -> Pages {
-        Pages { digests: Vec::new(), stamp: None, is_old: false, is_changing }
+        Pages { digests: Vec::new(), stamp: None, is_old: false, is_changing, is_synced: false }
     }
 
     /// These are the next bytes that replay will have.
@@ -45,6 +46,13 @@ impl Pages {
     /// Replay will have other bytes, from a checkpoint or a receipt.
     pub fn forget(&mut self) {
         self.digests.clear();
+    }
+
+    /// True once, when the file has to be synced so that its time shows later stores. Another comparison then follows.
+    pub fn take_sync(&mut self) -> bool {
+        let is_due = self.is_old && !self.is_changing && !std::mem::replace(&mut self.is_synced, true);
+        self.is_old &= !is_due;
+        is_due
     }
 
     /// The pages that differ, by their numbers. `call` mapped the file `inode`, which was at `path`.

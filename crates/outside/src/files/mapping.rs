@@ -7,13 +7,10 @@
 //!
 //! Any other mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
-//!
-//! A small one that is shared and writable may be the rank's own (`stores`).
 
 use super::claims::{Action, Claim, Tick};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
-use super::stores::Own;
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
@@ -30,7 +27,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-pub const MOST_COPIED: usize = 8 << 20;
+const MOST_COPIED: usize = 8 << 20;
 /// How long to search for a file that seemed deleted, and may only have lost one of its names.
 const FOR_ORPHAN: Duration = Duration::from_secs(1);
 /// Away from the numbers that the program would be given.
@@ -48,45 +45,38 @@ pub type Mappings = BTreeMap<usize, Mapping>;
 
 pub struct Mapping {
     /// The call that made it, with the address that it got.
-    pub call: Syscall,
-    pub file: Found,
+    call: Syscall,
+    file: Found,
     /// The description that it was made through. The kernel keeps that, and its locks, for as long as the mapping lasts.
     description: u64,
     /// A descriptor of our own for that, once the program has closed its last.
     holder: Option<RawFd>,
     /// The file when it was mapped, or at the latest capture.
-    pub seen: Option<Version>,
+    seen: Option<Version>,
     /// When that was.
     pub since: Tick,
     /// Of what was recorded of it, unless it is followed.
     digest: Option<u64>,
-    pub is_recorded: bool,
+    is_recorded: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
-    pub is_orphaned: bool,
+    is_orphaned: bool,
     /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
     is_lost: bool,
     /// Its file is a scratch file, which replay really writes and checkpoints contain. So it is never a copy of that.
     is_scratch: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
-    pub is_replayed: bool,
+    is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so. A lost file is checked for good.
     is_retraced: bool,
     /// What this machine calls the file.
     inode: Inode,
     /// `None` unless it is followed.
     pages: Option<Pages>,
-    pub own: Option<Own>,
-    /// It is shared, and may show another rank's stores as they are made.
-    pub is_watching: bool,
 }
 
 impl Mapping {
-    pub fn addresses(&self) -> Range<usize> {
+    fn addresses(&self) -> Range<usize> {
         addresses(self.call)
-    }
-
-    pub fn offsets(&self) -> Range<u64> {
-        offsets(self.call)
     }
 
     /// How many of its bytes the file had.
@@ -102,7 +92,7 @@ impl Mapping {
     }
 
     /// Live. `None` if the file has been deleted.
-    pub fn file_now(&mut self) -> Option<OwnedFd> {
+    fn file_now(&mut self) -> Option<OwnedFd> {
         let Range { start, end } = self.addresses();
         let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
         let is_deleted = path.as_ref().is_ok_and(|path| path.as_bytes().ends_with(b" (deleted)"));
@@ -122,10 +112,8 @@ fn addresses(call: Syscall) -> Range<usize> {
     call.args[0]..call.args[0].saturating_add(call.args[1]).saturating_add(PAGE - 1) / PAGE * PAGE
 }
 
-/// The part of its file that a call maps.
-fn offsets(mmap: Syscall) -> Range<u64> {
-    let start = mmap.args[5] as u64;
-    start..start.saturating_add(addresses(mmap.with(0, 0)).len() as u64)
+fn is_for_storing(mmap: Syscall) -> bool {
+    mmap.int(3) & MAP_SHARED != 0 && mmap.int(2) & PROT_WRITE != 0
 }
 
 fn slots_in(range: Range<usize>) -> impl Iterator<Item = usize> {
@@ -140,16 +128,14 @@ pub fn has_file(range: Range<usize>) -> bool {
     slots_in(range).next().is_some()
 }
 
-/// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, `msync`, or a fixed `mmap`.
+/// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
 pub fn before_remapping(call: Syscall) {
     let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
     if is_advice || is_lock || !has_file(addresses(call)) {
         return;
     }
-    if call.number == SYS_msync {
-        super::stores::before_msync();
-    } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
+    if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         others::insist_on(super::child_claims::claim_everything);
         others::keep_for(&regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD)), call);
@@ -224,43 +210,28 @@ impl Session<'_> {
             return call.execute();
         }
         self.settle();
-        let file = self.outside.files.table[fd].found.clone();
-        let (range, is_shared) = (offsets(call), call.int(3) & MAP_SHARED != 0 && file.kind == Kind::Regular);
-        // Two copies of the same bytes would not show each other's changes.
-        let is_alias = |it: &Mapping| {
-            it.is_of(file.shown) && it.offsets().start < range.end && range.start < it.offsets().end
-        };
-        let aliases =
-            self.outside.files.mappings.iter().filter(|(_, it)| is_alias(it)).map(|(&slot, _)| slot);
-        let aliases = Vec::from_iter(aliases);
-        aliases.iter().for_each(|&slot| self.give_up(slot, "it has mapped those bytes twice"));
-        let is_writable = call.int(2) & PROT_WRITE != 0;
-        let may_own = is_shared
-            && is_writable
-            && aliases.is_empty()
-            && self.has_room_to_own(call.args[1])
-            && !self.outside.files.table[fd].is_copy;
         let (question, mut is_replayed) = (Question::about(call.number, call.args[1]), true);
-        let (result, seen, since, is_protected, is_own) = self.remember(question, |session| {
+        let is_small_and_read_only =
+            call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ && call.args[1] <= MOST_COPIED;
+        let (result, seen, since, is_protected) = self.remember(question, |session| {
             session.require(fd);
             is_replayed = false;
-            let (since, seen) = (session.read_tick(), version(borrow(fd)));
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
-            let (result, at) = (call.execute(), &session.outside.files.table[fd].found.at);
-            let (key, end) = (at.key(), range.start.saturating_add(call.args[1] as u64));
-            let is_within = seen.is_some_and(|seen| seen.0 >= end);
-            if result >= 0 && is_shared && !is_writable && !is_protected {
-                session.mark_mapped(key, range.clone(), false);
+            let Found { kind, at, .. } = session.outside.files.table[fd].found.clone();
+            let goes_by_time = (is_protected || !is_small_and_read_only) && !is_for_storing(call);
+            if goes_by_time && kind == Kind::Regular {
+                session.sync_stores(borrow(fd), &at.path);
             }
-            let is_own = result >= 0 && may_own && is_within && session.can_own(key, range.start..end);
-            (result, seen, since, is_protected, is_own)
+            let (since, seen) = (session.read_tick(), version(borrow(fd)));
+            (call.execute(), seen, since, is_protected)
         });
         if result < 0 {
             return result;
         }
+        let file = self.outside.files.table[fd].found.clone();
         let mut mapping = Mapping {
             call: call.with(0, result as usize),
-            file: self.outside.files.table[fd].found.clone(),
+            file,
             seen,
             since,
             description: self.outside.files.table.description(fd),
@@ -274,19 +245,11 @@ impl Session<'_> {
             is_retraced: false,
             inode: self.outside.files.table[fd].inode,
             pages: None,
-            own: None,
-            is_watching: is_shared && !is_writable && !is_protected,
         };
         let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
         mapping.is_recorded = len <= MOST_COPIED && mapping.file.kind == Kind::Regular;
-        if is_own {
-            mapping.own = Some(Own::new(len));
-            self.take_as_own(&mapping);
-        } else {
-            self.note_if_writable(&mut mapping, call.int(2));
-        }
-        let is_read_only = call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ;
-        let is_followed = mapping.is_recorded && is_read_only && !is_protected && call.args[1] <= MOST_COPIED;
+        self.note_if_writable(&mut mapping, call.int(2));
+        let is_followed = mapping.is_recorded && is_small_and_read_only && !is_protected;
         mapping.pages = is_followed.then(|| Pages::new(false));
         let copy = (mapping.is_recorded && is_replayed).then(|| {
             // A file that is followed may grow.
@@ -311,7 +274,7 @@ impl Session<'_> {
             hasher.update(&piece);
             mapping.pages.iter_mut().for_each(|pages| pages.extend(&piece));
         }
-        mapping.digest = (mapping.is_recorded && !is_followed && !is_own).then(|| hasher.digest());
+        mapping.digest = (mapping.is_recorded && !is_followed).then(|| hasher.digest());
         if is_replayed {
             let source = match copy {
                 Some(copy) => (
@@ -338,7 +301,7 @@ impl Session<'_> {
         range.start as i64
     }
 
-    pub(super) fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
+    fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
         let is_shared = mapping.call.int(3) & MAP_SHARED != 0 && mapping.file.flags & O_ACCMODE == O_RDWR;
         if !is_shared || protection & PROT_WRITE == 0 {
             return;
@@ -361,8 +324,6 @@ impl Session<'_> {
         });
         (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
         self.claim_for_good(mapping.file.at.key());
-        // It may be made longer.
-        self.mark_mapped(mapping.file.at.key(), mapping.offsets().start..u64::MAX, true);
         let file = mapping.file.at.find(THOROUGH);
         let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
         file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
@@ -377,11 +338,7 @@ impl Session<'_> {
             && own.end <= changed.end;
         if is_ended && self.outside.files.mappings[&slot].pages.is_some() {
             return self.end_mapping(slot);
-        } else if is_ended && self.outside.files.mappings[&slot].own.is_some() {
-            self.end_own(slot);
-            return self.end_mapping(slot);
         }
-        self.give_up(slot, "it has changed the mapping");
         let was_unchanged = self.was_unchanged(slot, call.number);
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         if mapping.is_replayed && !was_unchanged {
@@ -427,7 +384,6 @@ impl Session<'_> {
     /// The file at `fd` is about to become a scratch file, so this is the last chance to compare it with its copies.
     pub(super) fn check_mappings_of(&mut self, fd: RawFd) {
         for slot in self.slots_of(fd) {
-            self.give_up(slot, "it has deleted the file");
             let was_unchanged = self.was_unchanged(slot, SYS_unlink);
             let mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
             if mapping.is_replayed && mapping.pages.is_none() && !was_unchanged {
@@ -497,11 +453,23 @@ impl Session<'_> {
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
         let pages = mapping.pages.as_mut().expect("it is followed");
         let changes = self.persist("read a file that it has mapped", |log| {
-            let is_stored_into = || log.is_claimed_for_good(mapping.file.at.key());
+            let is_stored_into = || log.may_be_stored_into(mapping.file.at.key());
             pages.changes(mapping.call, mapping.inode, &mapping.file.at.path, is_stored_into)
         });
+        if pages.take_sync()
+            && let Some(file) = mapping.file_now()
+        {
+            self.sync_mapped(&mapping, file.as_fd());
+        }
         self.outside.files.mappings.insert(slot, mapping);
         changes
+    }
+
+    fn sync_mapped(&mut self, mapping: &Mapping, file: BorrowedFd) {
+        self.with_descriptor(mapping, file, |session, fd| {
+            session.sync_stores(fd, &mapping.file.at.path);
+            Some(())
+        });
     }
 
     /// Live. Puts the real file, as it is now, in the place of the copy of a mapping that is followed.
@@ -550,33 +518,51 @@ impl Session<'_> {
         opened.filter(|_| is_unchanged).unwrap_or_else(|| self.halt_for_mapping(mapping))
     }
 
-    /// Other ranks may write to other parts of the file. Closing any descriptor of it drops the program's locks, so one
-    /// of the program's is used if it can be.
+    /// Other ranks may write to other parts of the file.
     fn digest_of(&mut self, mapping: &Mapping, file: BorrowedFd) -> Option<u64> {
         let mut bytes = vec![0; mapping.addresses().len().min(MOST_COPIED + 1)];
-        let mut read =
-            |fd: BorrowedFd| rustix::io::pread(fd, &mut bytes[..], mapping.call.args[5] as u64).ok();
+        let len = self.with_descriptor(mapping, file, |_, fd| {
+            rustix::io::pread(fd, &mut bytes[..], mapping.call.args[5] as u64).ok()
+        })?;
+        Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
+    }
+
+    /// Closing any descriptor of a file drops the program's locks, so one of the program's is used if it can be.
+    fn with_descriptor<T>(
+        &mut self,
+        mapping: &Mapping,
+        file: BorrowedFd,
+        mut attempt: impl FnMut(&mut Self, BorrowedFd) -> Option<T>,
+    ) -> Option<T> {
         let own = self.outside.files.table.select(|it| {
             it.state == State::Attached
+                && it.found.flags & O_PATH == 0
                 && mapping.is_of(it.found.shown)
                 && it.found.at.id == mapping.file.at.id
         });
-        let len = own.iter().find_map(|&fd| read(borrow(fd))).or_else(|| {
-            let len = read(reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?.as_fd());
+        own.iter().find_map(|&fd| attempt(self, borrow(fd))).or_else(|| {
+            let result = attempt(self, reopen(file.as_raw_fd(), OFlags::RDONLY).ok()?.as_fd());
             for &fd in &own {
                 if !self.outside.files.table[fd].locks.is_lapsed {
                     self.renew_locks(fd);
                 }
             }
-            len
-        })?;
-        Some(xxhash_rust::xxh3::xxh3_64(&bytes[..len]))
+            result
+        })
     }
 
     /// Bytes that are the same now, or are gone, may have been otherwise meanwhile. Only the claims can rule that out.
     fn is_unchanged(&mut self, mapping: &Mapping, file: Option<&OwnedFd>) -> bool {
-        if file.is_some_and(|file| version(file.as_fd()) == mapping.seen) {
-            return true;
+        if let Some(file) = file {
+            let is_same = version(file.as_fd()) == mapping.seen;
+            let hides_stores = || rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+            if (!is_same || hides_stores())
+                && self.in_job_directory(|log| log.may_be_stored_into(mapping.file.at.key()))
+            {
+                return false;
+            } else if is_same {
+                return true;
+            }
         }
         let start = mapping.call.args[5] as u64;
         let claim = Claim {
@@ -631,6 +617,10 @@ impl Session<'_> {
             mapping.since = now;
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
+                    let goes_by_time = mapping.pages.is_none() && !is_for_storing(mapping.call);
+                    if goes_by_time && !mapping.is_scratch {
+                        self.sync_mapped(mapping, file.as_fd());
+                    }
                     mapping.seen = version(file.as_fd());
                     mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
                 }
@@ -665,7 +655,6 @@ impl Session<'_> {
             self.attach_mappings();
             self.check_retraced_mappings();
         }
-        self.permit_stores();
     }
 
     /// Another rank may change a file in answer to a message that this incarnation has yet to send again.
@@ -684,8 +673,8 @@ impl Session<'_> {
     /// Replay has ended.
     pub(super) fn attach_mappings(&mut self) {
         let mut mappings = std::mem::take(&mut self.outside.files.mappings);
-        let is_due = |it: &&mut Mapping| it.is_replayed && it.pages.is_none() && it.own.is_none();
-        for mapping in mappings.values_mut().filter(is_due) {
+        for mapping in mappings.values_mut().filter(|mapping| mapping.is_replayed && mapping.pages.is_none())
+        {
             self.map_real_file(mapping);
             (mapping.is_replayed, mapping.is_retraced) =
                 (false, mapping.is_lost || self.recorder.is_in_replay());
@@ -693,7 +682,7 @@ impl Session<'_> {
         self.outside.files.mappings = mappings;
     }
 
-    pub(super) fn halt_for_address(&mut self, mapping: &Mapping) -> ! {
+    fn halt_for_address(&mut self, mapping: &Mapping) -> ! {
         self.recorder.halt(format!("{} cannot be mapped into its memory again", show(&mapping.file.at.path)))
     }
 

@@ -44,7 +44,6 @@ pub mod pinned;
 mod read;
 mod scratch;
 mod script_locks;
-pub mod stores;
 mod sync;
 mod table;
 pub mod threshold;
@@ -95,7 +94,6 @@ pub struct Files {
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
     unannounced: Vec<table::Inode>,
     mappings: mapping::Mappings,
-    stores: stores::Stores,
     /// Whether the rank has learnt anything from outside since it last looked at its mappings.
     pub has_learnt: bool,
     put_off: sync::PutOff,
@@ -115,7 +113,6 @@ impl Files {
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
-            stores: stores::Stores::default(),
             has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
@@ -129,7 +126,7 @@ impl Files {
 
     #[inline]
     pub fn needs_attention(&self) -> bool {
-        self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty() | self.stores.is_due
+        self.is_detached | self.run.since.is_some() | !self.unannounced.is_empty()
     }
 
     pub fn comes_from_archive(&self) -> bool {

@@ -4,15 +4,17 @@
 //! machine's own disk has nothing to gain from that: its cache survives a crashed rank, and its files
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
-use super::table::{Kind, State};
+use super::table::{Kind, State, version};
 use super::{moved, parent, show};
 use crate::Session;
 use crate::outage::is_outage;
 use crate::syscall::{Returned, borrow};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+use rustix::time::{ClockId, Timespec, clock_gettime};
 use std::collections::BTreeSet;
-use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
 
 /// Bounds the memory of a program that makes files faster than checkpoints are taken.
 const MOST_PUT_OFF: usize = 4096;
@@ -134,6 +136,29 @@ impl Session<'_> {
         (result < 0).then(|| Errno::from_raw_os_error(-result as i32)).filter(|&it| self.is_outage_of(fd, it))
     }
 
+    /// Live. After this, any process's next store through a mapping of the file gives that a new time, unless it is on tmpfs.
+    pub(super) fn sync_stores(&mut self, file: BorrowedFd, path: &[u8]) {
+        /// No page stays dirty for so long after the store that set the time.
+        const DIRTY: Duration = Duration::from_secs(600);
+        /// The clock of files moves at least once in this time.
+        const TICK: Duration = Duration::from_millis(10);
+        let Some((_, seconds, nanoseconds)) = version(file) else { return };
+        let written = Duration::new(seconds.max(0) as u64, nanoseconds);
+        let age = || {
+            Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default().abs_diff(written)
+        };
+        // Only a descriptor for writing can have had an error to report to the program.
+        if age() < DIRTY
+            && let Err(errno) = sync(file)
+            && crate::undoing::calls::is_writable(file.as_raw_fd())
+        {
+            self.halt_unstored_at(path, errno);
+        }
+        while age() < TICK {
+            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
+        }
+    }
+
     /// For a change to a scratch file, of which there is no other copy to store again.
     pub(super) fn halt_if_outage(&mut self, fd: RawFd, result: Returned) {
         if let Some(errno) = self.outage_in(fd, result) {
@@ -145,7 +170,7 @@ impl Session<'_> {
         self.halt_unstored_at(&self.outside.files.table[fd].found.at.path.clone(), errno)
     }
 
-    pub(super) fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {
+    fn halt_unstored_at(&mut self, path: &[u8], errno: Errno) -> ! {
         self.recorder.halt(format!("what it wrote to {} could not be stored: {errno}", show(path)))
     }
 }

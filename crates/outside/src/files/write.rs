@@ -270,9 +270,8 @@ impl Session<'_> {
         } else if run.is_in_doubt && run.position == run.made_here[0] && run.progress() != run.made_here {
             self.halt_for_other_bytes(fd);
         }
-        // The program may read this through a mapping, so it must not be held back. Nor may a later one overtake a store.
-        if run.len >= MOST_UNSETTLED || files.mappings.values().any(|it| it.is_of(inode) || it.own.is_some())
-        {
+        // The program may read this through a mapping, so it must not be held back.
+        if run.len >= MOST_UNSETTLED || files.mappings.values().any(|mapping| mapping.is_of(inode)) {
             self.settle();
         } else if ranges >= MOST_UNPUBLISHED.1 {
             self.publish_writes();
@@ -688,7 +687,6 @@ impl Session<'_> {
     }
 
     pub(crate) fn settle(&mut self) {
-        self.settle_stores();
         if self.outside.files.run.since.is_none() {
             return;
         }

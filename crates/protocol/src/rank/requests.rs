@@ -132,14 +132,6 @@ impl<B> Requests<B> {
         }
     }
 
-    /// The buffers of the receives that are not complete.
-    pub fn unfilled(&self) -> impl Iterator<Item = &B> {
-        self.slots.iter().filter_map(|slot| match &slot.state {
-            State::Posted { buffer, .. } | State::Filling { buffer, .. } => Some(buffer),
-            _ => None,
-        })
-    }
-
     /// Every receive that has no message yet, in the order of posting.
     pub fn all_posted(&self) -> Vec<Request> {
         let mut all: Vec<_> = (0..self.slots.len() as u32).map(Request).collect();

@@ -103,11 +103,6 @@ impl<B: Buffer> Engine<B> {
         self.choices.left > 0
     }
 
-    /// The buffers of the receives that are not complete.
-    pub fn unfilled(&self) -> impl Iterator<Item = &B> {
-        self.mailbox.requests.unfilled()
-    }
-
     pub fn stop_holding_out(&mut self) {
         self.choices.give_up();
     }
