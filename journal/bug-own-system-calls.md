@@ -22,6 +22,16 @@ unless it was made over a minute after the restart. The file is its own witness,
 Two other ways were considered. To record and replay all such calls was built, and worked. But a tracer that appends to a file named after its real process id, as the audits' do, then halts the job as diverged.
 To refuse every second change to a file would halt a program that only writes its progress over a file's old contents.
 
+## What an independent tester found
+
+| What went wrong | Fix |
+|---|---|
+| An own `mmap` was recorded, and an own `munmap` was not. Replay then mapped the file over whatever had taken the address, and the job exited with 0 | Own calls that end or change a mapping are diverted too |
+| A diverted call changed the flags, which the kernel keeps, and which Rust's `rustix` tells the compiler that it may rely on. That took no failure | The stub saves them |
+| A short jump from a neighbouring function, or from code that only an exception reaches, could land inside the displaced instructions. That took no failure either | Every jump within reach counts as a way in |
+
+The tester also ran Python with NumPy, HDF5, netCDF and SQLite, with and without a failure.
+
 ## Still open
 
 - A write over a file that the rank has not read, and a call that makes a name or changes an attribute by path, are made again. That is wrong if anything else has changed or reads the file meanwhile, and a resume does not take them back.

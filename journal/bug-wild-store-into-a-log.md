@@ -22,6 +22,8 @@ The envelope keeps its 24 bytes, in a new layout.
 
 A program that changes a buffer while it is being sent, which MPI forbids, may now halt the job with no failure. Before, its receiver got a mixture of old and new bytes.
 
+An independent tester read the change for truncated, cancelled and unexpected messages and for restarts in the middle of one, ran it under failures, and found nothing.
+
 ## Test
 
 `faults::lanes::a_wild_store_into_a_log_does_not_change_a_message_in_replay`, and `no_byte_of_a_message_can_change_unnoticed` in `crates/protocol`.

@@ -63,6 +63,23 @@ fn a_write_to_a_file_that_the_c_library_has_opened_is_recorded() {
     assert_eq!(job.stop().read("log"), "xx");
 }
 
+#[test]
+fn a_call_keeps_the_flags() {
+    changed_once("flags").stop();
+}
+
+#[test]
+fn another_function_may_jump_to_just_before_a_call() {
+    assert_eq!(changed_once("entered").stop().read("log"), "x");
+}
+
+#[test]
+fn replay_does_not_bring_back_a_mapping_that_an_own_call_has_ended() {
+    let mut job = changed_once("unmap");
+    job.kill_rank(0).wait_for_recovery();
+    job.stop();
+}
+
 fn assert_halts_or_leaves(way: &str, log: &str) {
     let mut job = changed_once(way);
     job.kill_rank(0).tell("stop");

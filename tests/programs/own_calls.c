@@ -17,12 +17,36 @@ __attribute__((constructor)) static void loaded(void) { put("log", O_APPEND, 'x'
 #else
 #include "testing.h"
 #include <dlfcn.h>
+#include <sys/mman.h>
 #include <time.h>
 
 /* Its data looks like a `write`. */
 const unsigned char *data_in_a_function(void);
 __asm__(".text; data_in_a_function: .cfi_startproc; lea 1f(%rip), %rax; ret; 1: .byte 0xb8, 1, 0, 0, 0, 0x0f, 0x05, 0xc3; .cfi_endproc");
 
+/* The second jumps into the first, just before its instruction. */
+long own_write(long, long, long), own_read(long, long, long);
+__asm__(".text; own_write: .cfi_startproc; mov $1, %eax; 1: mov %rcx, %r10; syscall; ret; .cfi_endproc;"
+        "own_read: .cfi_startproc; mov $0, %eax; jmp 1b; .cfi_endproc");
+
+/* Whether the carry flag is the same after a call, as the kernel leaves it. */
+__attribute__((noinline)) static int keeps_flags(long file) {
+    char is_set;
+    __asm__ volatile("stc; mov $3, %%eax; syscall; setc %0" : "=d"(is_set) : "D"(file) : "rax", "rcx", "r11", "memory");
+    return is_set;
+}
+
+/* Maps `log`, unmaps it by an instruction of its own, and returns other memory from the same address. */
+static char *reuse_address(void) {
+    int file = open("log", O_CREAT | O_RDWR, 0644);
+    write(file, "x", 1);
+    char *mapped = mmap(NULL, 4096, PROT_READ, MAP_SHARED, file, 0);
+    raw(SYS_munmap, (long)mapped, 4096, 0);
+    REQUIRE(mmap(mapped, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == mapped, "the address is taken");
+    return strcpy(mapped, "y");
+}
+
+static volatile char *reused = "y";
 static const char *way;
 static int is(const char *name) { return !strcmp(way, name); }
 
@@ -49,6 +73,12 @@ static void change(void) {
         snprintf(name, sizeof name, "trace.%ld.%ld", now.tv_sec, now.tv_nsec);
         put(name, O_APPEND, 'x'), put(name, O_APPEND, 'x'), put("log", 0, 'x'), put("other", O_TRUNC, 'x');
     }
+    if (is("flags")) REQUIRE(keeps_flags(-1) && keeps_flags(open("log", O_CREAT, 0644)), "the flags have changed");
+    if (is("entered")) {
+        file = open("log", O_CREAT | O_RDWR, 0644);
+        REQUIRE(own_read(-1, (long)name, 1) < 0 && own_write(file, (long)"x", 1) == 1, "a call has gone wrong");
+    }
+    if (is("unmap")) reused = reuse_address();
     if (is("superseded")) put("log", 0, 'x'), pwrite(open("log", O_WRONLY), "y", 1, 0);
     if (is("unseen")) {
         long opened = SYS_open, written = SYS_write;
@@ -68,6 +98,7 @@ int main(int argc, char **argv) {
     while (!is_told("again") && !is_told("stop")) usleep(2000);
     if (is_told("again")) change(), puts("second"), fflush(stdout);
     while (!is_told("stop")) usleep(2000);
+    REQUIRE(*reused == 'y', "its memory has been replaced");
     return MPI_Finalize();
 }
 #endif

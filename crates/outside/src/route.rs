@@ -79,6 +79,11 @@ pub fn takes_descriptor(call: Syscall) -> bool {
     matches!(kind(call.number), Some(Kind::Descriptor))
 }
 
+/// Whether it may end or change a mapping of a file.
+pub fn changes_memory(call: Syscall) -> bool {
+    matches!(kind(call.number), Some(Kind::Memory)) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0
+}
+
 /// Whether the call reaches something that others share, in a way that nothing here can follow.
 pub fn is_unseen(call: Syscall) -> bool {
     matches!(kind(call.number), Some(Kind::Ipc(_) | Kind::Refused(_)))
@@ -166,6 +171,9 @@ pub fn route_own(call: Syscall, stack: usize) -> Routed {
     } else if takes_descriptor(call) && files::concerns_us(call) {
         route(call, stack)
     } else {
+        if changes_memory(call) {
+            files::before_remapping(call);
+        }
         files::own_calls::make(call).map_or(Routed::Unwatched, Routed::Answered)
     }
 }
@@ -195,7 +203,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     {
         return Routed::Answered(result);
     }
-    if matches!(kind, Kind::Memory) || call.number == SYS_mmap && call.int(3) & MAP_FIXED != 0 {
+    if changes_memory(call) {
         files::before_remapping(call);
     }
     if matches!(kind, Kind::Leave) || call.number == SYS_chdir {

@@ -59,7 +59,9 @@ enum Use {
 
 /// Whether the call has to be diverted.
 pub fn concerns(number: i64) -> bool {
-    route::takes_descriptor(Syscall { number, args: [0; 6] })
+    let call = Syscall { number, args: [0; 6] };
+    route::takes_descriptor(call)
+        || route::changes_memory(call)
         || matches!(number, SYS_open | SYS_openat | SYS_creat | SYS_truncate | SYS_unlink | SYS_unlinkat)
         || matches!(number, SYS_rename | SYS_renameat | SYS_renameat2)
 }

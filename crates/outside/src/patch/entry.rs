@@ -149,6 +149,34 @@ pub unsafe extern "C" fn entry() {
     )
 }
 
+/// The same for a program's own instruction, which may rely on the kernel to keep the flags. It leaves rcx zero if rax is
+/// the call's result.
+#[unsafe(naked)]
+pub unsafe extern "C" fn entry_keeping_flags() {
+    naked_asm!(
+        ".cfi_startproc",
+        ".cfi_undefined rip",
+        "pushfq",
+        "push rcx",
+        "lea rsp, [rsp - 128]",
+        "lea rcx, [rip + 2f]",
+        "call {entry}",
+        "lea rsp, [rsp + 128]",
+        ".cfi_def_cfa_offset 24 + 128",
+        ".cfi_offset rip, -(24 + 128)",
+        // An unwinder looks up the byte before a return address.
+        "pop rcx",
+        "2:",
+        ".cfi_undefined rip",
+        "mov ecx, 0",
+        "setz cl",
+        "popfq",
+        "ret",
+        ".cfi_endproc",
+        entry = sym entry,
+    )
+}
+
 /// If the call has been dealt with, its result replaces its number. `site` is the address after its instruction, or zero.
 extern "C" fn divert(call: &mut Syscall, site: usize) -> u8 {
     if call.number >> STARTED != 0 {

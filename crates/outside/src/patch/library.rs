@@ -94,6 +94,20 @@ impl Library {
             .filter(|range| has_syscall(self.code(range.clone())))
     }
 
+    /// The code from which a short jump may reach `function`, with itself, in pieces that each begin with a function.
+    pub fn functions_around(&self, function: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        const REACH: usize = 130;
+        let (table, last) = (self.function_table(), (function.end + REACH).min(self.text.end));
+        let start = |&[offset, _]: &[i32; 2]| self.unwind_table.wrapping_add_signed(offset as isize);
+        let first = table.partition_point(|it| start(it) + REACH <= function.start).saturating_sub(1);
+        let starts = table[first..].iter().map(start).take_while(move |&start| start < last);
+        let ends = starts.clone().skip(1).chain([last]);
+        starts
+            .zip(ends)
+            .map(|(start, end)| start..end)
+            .filter(|it| self.text.start <= it.start && !it.is_empty())
+    }
+
     /// Whether the loader writes to its code, which it may do after that has been changed.
     pub fn has_relocated_code(&self, segments: &[libc::Elf64_Phdr]) -> bool {
         const TEXT_RELOCATIONS: usize = 22;

@@ -152,6 +152,7 @@ const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
 const UNSKIP_RED_ZONE: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
 const LOAD_RCX: [u8; 2] = [0x48, 0xb9];
 const JUMP_IF_NOT_ZERO: u8 = 0x75;
+const JUMP_IF_RCX_IS_ZERO: u8 = 0xe3;
 
 struct Assembler {
     bytes: Vec<u8>,
@@ -175,15 +176,19 @@ impl Assembler {
         self.bytes.extend(SKIP_RED_ZONE);
         self.bytes.extend(LOAD_RCX);
         self.bytes.extend((syscall + SYSCALL_LEN).to_le_bytes());
-        self.far(FAR_CALL, entry::entry as *const () as usize);
+        let (entry, jump_if_answered) = match only_files {
+            true => (entry::entry_keeping_flags as *const (), JUMP_IF_RCX_IS_ZERO),
+            false => (entry::entry as *const (), JUMP_IF_NOT_ZERO),
+        };
+        self.far(FAR_CALL, entry as usize);
         self.bytes.extend(UNSKIP_RED_ZONE);
         assert_eq!(self.bytes.len() - start, UNSKIPPED_AT);
         if displaced.end == *syscall {
-            self.bytes.extend([JUMP_IF_NOT_ZERO, JUMP_LEN as u8]);
+            self.bytes.extend([jump_if_answered, JUMP_LEN as u8]);
             self.jump(*syscall);
             self.jump(syscall + SYSCALL_LEN);
         } else {
-            self.bytes.extend([JUMP_IF_NOT_ZERO, SYSCALL_LEN as u8]);
+            self.bytes.extend([jump_if_answered, SYSCALL_LEN as u8]);
             self.bytes.extend(library.code(*syscall..displaced.end));
             self.jump(displaced.end);
         }

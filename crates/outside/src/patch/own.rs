@@ -70,7 +70,9 @@ extern "C" fn divert_new_objects() {
 fn divert(object: &Library) {
     let mut sites: Vec<Site> = Vec::new();
     for function in object.whole_functions_with_syscalls() {
-        sites::find_proved(object.code(function.clone()), function.start, &mut sites);
+        let around = object.functions_around(function.clone());
+        let targets = around.flat_map(|it| sites::targets_of(object.code(it.clone()), it.start)).collect();
+        sites::find_proved(object.code(function.clone()), function.start, targets, &mut sites);
     }
     if sites.is_empty() {
         return;

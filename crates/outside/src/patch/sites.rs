@@ -43,15 +43,22 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
     Ok(())
 }
 
-/// The same for code that may hold data. A call that is in doubt, or has no room, is left as it is.
-pub fn find_proved(code: &[u8], address: usize, sites: &mut Vec<Site>) {
+/// Where the code may jump to, if it is all code.
+pub fn targets_of(code: &[u8], address: usize) -> impl Iterator<Item = u64> {
+    let all = Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).into_iter();
+    all.map(|it| it.near_branch_target()).filter(|&target| target != 0)
+}
+
+/// Like `find`, for code that may hold data. A call that is in doubt, or has no room, is left as it is. `targets` are
+/// those of code that no path from the function's start reaches, such as a `catch` block or a neighbour.
+pub fn find_proved(code: &[u8], address: usize, mut targets: Vec<u64>, sites: &mut Vec<Site>) {
     /// What a stub has room for, besides its filter.
     const LONGEST: usize = 20;
     let (all, has_table) = reached(code, address);
     if all.windows(2).any(|pair| pair[0].next_ip() > pair[1].ip()) {
         return;
     }
-    let targets: Vec<u64> = all.iter().map(Instruction::near_branch_target).collect();
+    targets.extend(all.iter().map(Instruction::near_branch_target));
     let function = Function { all: &all, targets: &targets };
     for index in (0..all.len()).filter(|&index| all[index].code() == Code::Syscall) {
         let free_from = sites.last().map_or(0, |last| last.displaced.end.max(last.syscall + SYSCALL_LEN));
@@ -201,7 +208,7 @@ mod tests {
         let write = [0xb8, 1, 0, 0, 0, 0x0f, 0x05];
         let count = |before: &[u8]| {
             let mut sites = Vec::new();
-            find_proved(&[before, &write, &[0xc3]].concat(), 100, &mut sites);
+            find_proved(&[before, &write, &[0xc3]].concat(), 100, Vec::new(), &mut sites);
             sites.len()
         };
         assert_eq!(count(&[]), 1);
