@@ -1,4 +1,4 @@
-# A race to rename a new file refuses a resume
+# A race to rename a new file refused a resume
 
 ## How it showed
 
@@ -12,12 +12,13 @@ Once it has been deleted, a roll-back finds neither a name nor a place for it.
 
 ## Fix
 
-There is none yet, and none has been tried.
+Whoever is about to rename or link a new file first leaves a mark that says so (`keeping/meeting.rs`). A process that finds a file under none of its names looks for that mark before it takes the file for an old one.
+Reading the path again would not do, since a kernel does not learn of a rename on another machine.
 
 ## Cost
 
-None.
+One symbolic link, which is not synced, for each new file that is renamed or linked after an archive. There are 65,536 at most for each archive, chosen by the inode number. If a later file has displaced a mark by the time that it is needed, the resume is refused as before.
 
 ## Test
 
-`a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt`, in `crates/undo`, is expected to fail. It makes the same record without a race, by a hard link. A fix must also be tried with the race.
+`a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt`, in `crates/undo`, makes the same record without a race, by a hard link. `undoing::a_job_is_resumed_after_its_ranks_have_raced_to_rename_new_files` has the race.

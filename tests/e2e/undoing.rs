@@ -78,6 +78,15 @@ fn files_and_directories_that_are_put_back_have_the_times_that_they_had() {
 }
 
 #[test]
+fn a_job_is_resumed_after_its_ranks_have_raced_to_rename_new_files() {
+    let mut job = Job::run(FOUR, &Program::new("claimed_tasks.c", ""));
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_line("all claimed").cut_all_power();
+    job.resume("").wait_for_line("all claimed");
+    job.stop().assert_passed();
+}
+
+#[test]
 fn a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once() {
     list_across_resumes("reads");
 }

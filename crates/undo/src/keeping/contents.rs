@@ -169,6 +169,7 @@ impl Keeper {
         let record = match self.get(key_of_file(id))? {
             Some(record) => record,
             None if is_under_new_name || is_hidden(&path) => return Ok(None),
+            None if !is_path_true && self.is_marked_as_new(id)? => return Ok(None),
             None => {
                 let Some(status) = seen.true_status()?.filter(|it| it.stx_nlink > 0) else { return Ok(None) };
                 if reach == Reach::Beyond {

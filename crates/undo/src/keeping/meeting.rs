@@ -7,17 +7,28 @@
 //! SHELF/marks/KEY.first    who was first to use the name
 //! SHELF/marks/KEY.shared   another has used it too
 //! SHELF/marks/KEY.source   from where the first is bringing a file of the cut
+//! SHELF/marks/SLOT.new     a file that was made since the cut, and has been given another name
 //! ```
+//!
+//! The last is for a process that finds a file under none of its names, and so cannot tell by a name that it is new.
 //!
 //! Marks are symbolic links, which are made whole in one step. They matter only to the living, and are never synced.
 
 use super::Keeper;
 use super::contents::ALL;
 use super::looking::{Reach, Seen, look, refresh};
-use crate::record::{Key, key_of_name};
+use crate::record::{Id, Key, digest, key_of_name};
 use rustix::fs;
 use rustix::io::{Errno, Result};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
+
+/// Bounds the marks of a program that renames ever more files. One that has been displaced can only cause a refusal.
+const SLOTS: u64 = 1 << 16;
+
+fn slot_and_text(id: Id) -> (Key, Vec<u8>) {
+    ((id.file.inode % SLOTS).into(), format!("{:032x}", digest(&id)).into_bytes())
+}
 
 impl Keeper {
     /// Call before looking at a name that is about to lose its file, or at a file that is changed by its name.
@@ -48,6 +59,26 @@ impl Keeper {
             self.mark(key, "source", from)?;
         }
         if is_alone(self)? { Ok(()) } else { self.keep_range(file, ALL).map(drop) }
+    }
+
+    /// Something that needs no records is about to be given another name.
+    pub(super) fn mark_as_new(&mut self, seen: &Seen) -> Result<()> {
+        let volume = self.volume(seen)?;
+        if !seen.kind.is_file() || volume.reach != Reach::Within {
+            return Ok(());
+        }
+        let (slot, text) = slot_and_text(volume.identify(seen.file.as_fd())?);
+        if self.mark(slot, "new", &text)? || self.read_mark(slot, "new")?.as_ref() == Some(&text) {
+            return Ok(());
+        }
+        let draft = crate::shelf::random_key()?;
+        self.mark(draft, "draft", &text)?;
+        fs::rename(self.path_of_mark(draft, "draft"), self.path_of_mark(slot, "new"))
+    }
+
+    pub(super) fn is_marked_as_new(&self, id: Id) -> Result<bool> {
+        let (slot, text) = slot_and_text(id);
+        Ok(self.read_mark(slot, "new")? == Some(text))
     }
 
     fn path_of_mark(&self, key: Key, kind: &str) -> PathBuf {

@@ -65,9 +65,11 @@ impl Keeper {
                 if let Some(seen) = follow(&from.path())?
                     && keeper.reach_of(to)? == Reach::Within
                     && keeper.volume(&seen)?.reach == Reach::Within
-                    && let Some(id) = keeper.keep_range(&seen, 0..0)?
                 {
-                    keeper.note(&Record::Moved(id, to.to_vec()))?;
+                    match keeper.keep_range(&seen, 0..0)? {
+                        Some(id) => keeper.note(&Record::Moved(id, to.to_vec()))?,
+                        None => keeper.mark_as_new(&seen)?,
+                    }
                 }
                 keeper.keep_making(to)
             })
@@ -154,6 +156,8 @@ impl Keeper {
         if let Some(id) = self.keep_range(&source, 0..0)? {
             self.note(&Record::Moved(id, to.to_vec()))?;
             self.announce(&source, from, to)?;
+        } else {
+            self.mark_as_new(&source)?;
         }
         self.keep_name(from, if how == Move::Exchanging { Fate::Changed } else { Fate::Removed })?;
         if source.kind.is_dir() && self.reach_of(from)? == Reach::Within {

@@ -427,9 +427,8 @@ fn files_keep_their_order_by_the_time_of_change() {
     assert!(older < newer, "the older file has become the newer");
 }
 
-/// A known issue. The file is taken for an old one, as it is by the loser of a race to rename it.
+/// The loser of a race to rename a file is in the same position.
 #[test]
-#[should_panic(expected = "while it was open")]
 fn a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt() {
     let (mut world, _) = model(false);
     world.run(&[Hold("new"), HardLink("new", "other"), Remove("new")]);
