@@ -243,5 +243,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
 | [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
 | [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
+| [A stop was refused as MPI deleted a file](bug-stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
 | [A race to rename a new file refused a resume](bug-race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |
 | [A writable shared mapping halted a replay](bug-writable-mapping.md) | stores pass no call, so nothing recorded or fenced them |

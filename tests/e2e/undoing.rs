@@ -265,3 +265,21 @@ fn one_error_from_a_file_server_does_not_hide_a_change_from_the_archive() {
         assert_eq!(fs::read_to_string(job.path("count")).unwrap(), "old count", "{how}");
     }
 }
+
+#[test]
+fn a_job_can_be_stopped_as_mpi_deletes_a_file_that_it_has_closed() {
+    stop_after_a_deletion("data");
+}
+
+#[test]
+fn so_it_can_as_mpi_deletes_the_file_of_a_shared_pointer() {
+    stop_after_a_deletion("pointer");
+}
+
+fn stop_after_a_deletion(which: &str) {
+    let mut job = Job::run(FOUR, &Program::new("deleted_on_close.c", which));
+    job.wait_for_line("deleted").stop_with_archive();
+    job.resume("").wait_for_line("deleted").cut_all_power();
+    job.resume("").wait_for_line("deleted");
+    job.stop().assert_passed();
+}

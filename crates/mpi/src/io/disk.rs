@@ -2,7 +2,7 @@
 //!
 //! `std::fs` calls the C library, which is what lets these calls be recorded.
 
-use std::cell::Cell;
+use std::cell::{Cell, Ref, RefCell};
 use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -19,7 +19,8 @@ use crate::error::{Error, Result};
 const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
 
 pub struct Disk {
-    file: fs::File,
+    /// `None` once it has been closed.
+    file: RefCell<Option<fs::File>>,
     path: PathBuf,
     is_unsynced: Cell<bool>,
 }
@@ -36,11 +37,21 @@ impl Disk {
         let mut options = OpenOptions::new();
         options.read(!has(MODE_WRONLY)).write(!has(MODE_RDONLY)).custom_flags(creation);
         let file = options.open(path).map_err(|error| failure(path, "opened", &error))?;
-        Ok(Self { file, path: path.into(), is_unsynced: Cell::new(false) })
+        Ok(Self { file: Some(file).into(), path: path.into(), is_unsynced: Cell::new(false) })
     }
 
     pub fn delete(name: &Path) -> Result<()> {
         fs::remove_file(path_in(name)).map_err(|error| failure(path_in(name), "deleted", &error))
+    }
+
+    /// All ranks do so before one deletes the file. No archive can hold a deleted file that several have open.
+    pub fn close(&self) {
+        self.file.take();
+    }
+
+    fn file(&self) -> Result<Ref<'_, fs::File>> {
+        Ref::filter_map(self.file.borrow(), Option::as_ref)
+            .map_err(|_| failure(&self.path, "used", &io::Error::from_raw_os_error(libc::EBADF)))
     }
 
     pub fn path(&self) -> &Path {
@@ -48,14 +59,14 @@ impl Disk {
     }
 
     pub fn size(&self) -> Result<u64> {
-        self.explain("measured", self.file.metadata().map(|metadata| metadata.len()))
+        self.explain("measured", self.file()?.metadata().map(|metadata| metadata.len()))
     }
 
     /// Fills less than all of `buffer` only at the end of the file.
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
         let mut done = 0;
         while done < buffer.len() {
-            match self.file.read_at(&mut buffer[done..], offset + done as u64) {
+            match self.file()?.read_at(&mut buffer[done..], offset + done as u64) {
                 Ok(0) => break,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => done += self.explain("read", result)?,
@@ -66,12 +77,12 @@ impl Disk {
 
     pub fn write(&self, bytes: &[u8], offset: u64) -> Result<()> {
         self.is_unsynced.set(true);
-        self.explain("written", self.file.write_all_at(bytes, offset))
+        self.explain("written", self.file()?.write_all_at(bytes, offset))
     }
 
     pub fn resize(&self, size: u64) -> Result<()> {
         self.is_unsynced.set(true);
-        self.explain("resized", self.file.set_len(size))
+        self.explain("resized", self.file()?.set_len(size))
     }
 
     pub fn allocate(&self, size: u64) -> Result<()> {
@@ -80,14 +91,15 @@ impl Disk {
         }
         self.is_unsynced.set(true);
         // SAFETY: takes no pointer.
-        match unsafe { libc::posix_fallocate(self.file.as_raw_fd(), 0, size as i64) } {
+        match unsafe { libc::posix_fallocate(self.file()?.as_raw_fd(), 0, size as i64) } {
             0 => Ok(()),
             code => self.explain("given space", Err(io::Error::from_raw_os_error(code))),
         }
     }
 
     pub fn sync(&self) -> Result<()> {
-        match self.is_unsynced.replace(false).then(|| self.file.sync_data()) {
+        let file = self.file()?;
+        match self.is_unsynced.replace(false).then(|| file.sync_data()) {
             // A device such as /dev/null has nothing to store.
             Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => self.explain("stored", Err(error)),
             _ => Ok(()),
@@ -110,7 +122,7 @@ impl Disk {
             l_pid: 0,
         };
         // SAFETY: this command reads one `flock`.
-        while unsafe { libc::fcntl(self.file.as_raw_fd(), libc::F_SETLKW, &lock) } != 0 {
+        while unsafe { libc::fcntl(self.file()?.as_raw_fd(), libc::F_SETLKW, &lock) } != 0 {
             let error = io::Error::last_os_error();
             if error.kind() != ErrorKind::Interrupted {
                 return self.explain("locked, as atomic mode and the shared pointer need", Err(error));

@@ -75,6 +75,7 @@ pub fn file_close(slot: Slot<File>) -> Result<()> {
     if file.mode & MODE_DELETE_ON_CLOSE == 0 {
         together(&file.comm, file.disk.sync())?;
     } else {
+        file.disk.close();
         once(&file.comm, || Disk::delete(file.disk.path()))?;
     }
     file.shared_pointer.close(&file.comm)?;

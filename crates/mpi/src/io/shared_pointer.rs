@@ -82,6 +82,7 @@ impl SharedPointer {
     /// Collective: deletes the side file, if there is one.
     pub fn close(&self, comm: &Comm) -> Result<()> {
         let user = self.side.get().map_or(0, |_| comm.rank as u64 + 1);
+        self.side.get().inspect(|side| side.close());
         match highest(comm, user)? {
             0 => Ok(()),
             last => together(comm, if last == user { Disk::delete(&self.path) } else { Ok(()) }),
