@@ -15,18 +15,19 @@ Only an empty file in `JOB/started` told a daemon's first life from a later one,
 - No daemon is in its first life if the job directory has a history with the start, or if the daemon has restarted by itself.
 - A start needs every founder in its first life, unless the leader finds the marks of most founders in its own job directory (`node/src/lookout.rs`). Those marks outlive their machines.
   With a majority alone, three of five that came back with unused copies knew exactly what they would at a first start to which two never came.
+- A job that `regrow run` or `regrow resume` launches says so in `job.json`. Only a daemon that has the launcher's flag, `--launched`, is then in its first life. The launcher starts each once, and the flag is on no disk, so no state of the job directory can found such a job again.
 
-**What is left cannot be fixed.** If every founder comes back with an unused copy, and hears nobody else, each disk and each message is as it was at the first start. So it is if most come back to a shared directory that has been put back to before the start.
-A token from the launcher was considered. `regrow init` and `regrow node` have no launcher, and they are the only way to run with copies.
+**What is left cannot be fixed.** It concerns a job of `regrow init` or `regrow resume --no-start`, whose daemons start it by themselves. If every founder comes back with an unused copy, and hears nobody else, each disk and each message is as it was at the first start. So it is if most come back to a shared directory that has been put back to before the start.
+Any rule that starts the job the first time therefore starts it again. A token does not help: one that comes with the directory or the daemons' command lines comes again, and one that somebody must give once makes that somebody a launcher, which is `regrow run`.
 
 ## Cost
 
 Availability: a job of which half the machines or more never come no longer starts on the rest, even if they are one rack. It halts after about twice `--wait-for-machines`.
-With copies of the job directory it halts so if any one founder never comes, or dies before the voters have heard it. Nothing has run by then. Until the start, each daemon lists `started` twice a second, until it has most marks.
+With copies of the job directory it halts so if any one founder never comes, or dies before the voters have heard it. Nothing has run by then. A daemon that is started by hand, in place of one that the launcher could not start, joins but does not count towards the start. `job.json` has a new field. Until the start, each daemon lists `started` twice a second, until it has most marks.
 
 ## Test
 
 `wiped_voters_that_are_cut_off_do_not_found_a_second_job` and the next in `crates/control/tests/network/founding.rs`, and `and_none_once_the_job_is_under_way_though_its_mark_is_gone`
 in `crates/job/tests/directory.rs`. With copies, `nor_do_most_of_all_founders` and the next, and `faults::returning::most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory`.
-`nor_does_every_one_of_them` is expected to fail.
+With a launcher, `nor_do_all_machines_of_a_job_that_had_a_launcher`. Without one, `nor_does_every_one_of_them` is expected to fail.
 An independent review read the first two rules, and ran the simulator with the real control plane on 4,500 new seeds.

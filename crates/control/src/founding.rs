@@ -4,7 +4,7 @@
 //! and their leader proposes the start. Four things keep a restarted daemon from voting as its
 //! predecessor, whose promises it has forgotten:
 //!
-//! 1. Only a `first_life` takes up a founding vote.
+//! 1. Only a `first_life` takes up a founding vote. In a job that has a launcher, only the launcher's daemons have one.
 //! 2. Each voter binds a founding vote to the first daemon that claims it, and hears no other.
 //! 3. Nobody who has heard that the job is under way proposes a start, and a start needs a hello from
 //!    every founder or a long wait, in which any running member says so.

@@ -45,6 +45,9 @@ pub struct Description {
     pub k: u32,
     /// The machines that found the job, in the order in which they are dealt ranks.
     pub hosts: Vec<Founder>,
+    /// Whether `regrow run` or `regrow resume` starts them. It does so once, so any other daemon has come too late to found the job.
+    #[serde(default)]
+    pub has_launcher: bool,
     /// Absolute. See [`Description::store_of`].
     pub store: PathBuf,
     /// Whether Regrow chose it, for this leg alone, and so may delete it.

@@ -29,6 +29,7 @@ fn description() -> Description {
         checkpoint_every: Some(Duration::from_secs(30)),
         archive_every: None,
         resumed: None,
+        has_launcher: false,
         has_own_store: false,
         log_memory: Some(1 << 30),
         log_spill: 4 << 30,

@@ -41,6 +41,8 @@ pub struct NodeOptions {
     pub store: Option<PathBuf>,
     /// This process has been a daemon of the job before, whatever the job directory says.
     pub has_served: bool,
+    /// The job's launcher has started it.
+    pub is_launched: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -112,7 +114,8 @@ pub fn start(
     let machine =
         roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
     let notify_of_view = notify.clone();
-    let mut config = description.config(me, machine, job.claim(&name) && !options.has_served);
+    let may_found = !options.has_served && (options.is_launched || !description.has_launcher);
+    let mut config = description.config(me, machine, job.claim(&name) && may_found);
     config.contacts = job.addresses().split_off(description.hosts.len());
     let member =
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;

@@ -1,6 +1,6 @@
 //! Machines that come back before their file server, or their address, does.
 
-use regrow_tests::{Cluster, Program, Way, staged_build};
+use regrow_tests::{Cluster, Job, Program, Way, staged_build};
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -97,6 +97,22 @@ fn most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory(
             .filter(|log| log.contains("could not start"))
     });
     assert_eq!(cluster.wait_for_exit("m0"), Some(70));
+}
+
+#[test]
+fn nor_do_all_machines_of_a_job_that_had_a_launcher() {
+    let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
+    job.wait_for_progress().cut_all_power();
+    for entry in std::fs::read_dir(job.path("job")).unwrap().flatten() {
+        if ["job.json", "key", "stdin", "code"].iter().all(|unused| entry.file_name() != *unused) {
+            std::fs::remove_file(entry.path()).or_else(|_| std::fs::remove_dir_all(entry.path())).unwrap();
+        }
+    }
+    job.start_nodes(5).wait("the daemons to give up", |job| {
+        let status = job.regrow("status job --json");
+        assert!(!status.contains(r#""state":"running""#), "the job has started a second time");
+        std::fs::read_to_string(job.path("m0.err")).ok().filter(|log| log.contains("could not start"))
+    });
 }
 
 #[test]

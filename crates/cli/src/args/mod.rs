@@ -167,6 +167,9 @@ pub struct NodeArgs {
     /// Let `regrow run` end this daemon through stdin, since ssh and srun pass on no signals
     #[arg(long, hide = true)]
     pub signals_on_stdin: bool,
+    /// The launcher has started this daemon, which may therefore found its job
+    #[arg(long, hide = true)]
+    pub launched: bool,
 }
 
 #[derive(Debug, Args)]

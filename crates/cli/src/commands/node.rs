@@ -106,6 +106,7 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
         rack: args.rack.clone(),
         store,
         has_served: restart.served_leg().is_some(),
+        is_launched: args.launched,
     };
     let code = regrow_node::run(&job, options);
     log.drain();

@@ -20,7 +20,8 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
         }
         None => default_directory(&options.command[0], id),
     };
-    let description = describe::describe(options, id, &describe::absolute(&path)?)?;
+    let mut description = describe::describe(options, id, &describe::absolute(&path)?)?;
+    description.has_launcher = true;
     checks::ports(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;

@@ -35,8 +35,16 @@ fn be_daemon(job: &Path, name: String, newcomers: &[String]) -> Result<i32> {
     let own =
         newcomers.iter().find_map(|entry| entry.strip_prefix(&name)?.strip_prefix(',')?.split_once(','));
     let (address, rack) = own.map(|(address, rack)| (address.to_owned(), rack.to_owned())).unzip();
-    let args =
-        NodeArgs { job: job.into(), name, address, via: None, rack, store: None, signals_on_stdin: true };
+    let args = NodeArgs {
+        job: job.into(),
+        name,
+        address,
+        via: None,
+        rack,
+        store: None,
+        signals_on_stdin: true,
+        launched: newcomers.is_empty(),
+    };
     // The job's code is the launcher's to give. Here srun would report it as an error, once for each node.
     node::node(&args).map(|_| 0)
 }

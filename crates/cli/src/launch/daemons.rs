@@ -84,7 +84,13 @@ impl Daemons {
 
     fn start_one(&mut self, regrow: &Path, job: &JobDir, founder: &Founder) -> Result<()> {
         let (name, log) = (founder.name.clone(), log_of(job, &founder.name));
-        let args = ["node".as_ref(), job.path().as_os_str(), "--name".as_ref(), founder.name.as_ref()];
+        let args = [
+            "node".as_ref(),
+            job.path().as_os_str(),
+            "--name".as_ref(),
+            founder.name.as_ref(),
+            "--launched".as_ref(),
+        ];
         if address::is_local(founder.address.ip()) {
             let mut command = Command::new(regrow);
             command.args(args);

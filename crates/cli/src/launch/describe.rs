@@ -90,6 +90,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         k,
         hosts,
         store,
+        has_launcher: false,
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,

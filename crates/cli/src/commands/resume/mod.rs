@@ -160,6 +160,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     Ok(Description {
         k: describe::replicas(k, old.protection, &hosts)?,
         hosts,
+        has_launcher: !options.no_start,
         store,
         has_own_store: old.has_own_store && options.store.is_none(),
         archive_every: options.archive_every.or(old.archive_every),
