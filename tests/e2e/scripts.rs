@@ -672,6 +672,27 @@ fn it_is_told_the_length_and_the_time_that_the_log_had_then() {
 }
 
 #[test]
+fn so_it_is_if_it_asks_through_a_descriptor() {
+    let mut job = wrapped("asking-by-number");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("seen"), "0 0\n");
+}
+
+#[test]
+fn and_it_does_not_read_its_later_lines_through_the_name_of_one() {
+    let mut job = wrapped("reopening");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["had changed", "/notes the first time"]);
+}
+
+#[test]
+fn what_a_script_makes_again_keeps_its_order_in_time() {
+    let mut job = wrapped("ordering");
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("seen"), "a b c d e f g\n");
+}
+
+#[test]
 fn a_length_that_lacks_what_python_had_written_halts_the_job() {
     for how in ["mixed", "mixed-quitting"] {
         let mut job = wrapped(how);

@@ -46,6 +46,17 @@ measuring)
     echo two >&3; seen+=" $(stat -c %s notes)"
     echo waiting; await go; "$@"; echo "$seen" >seen
     ;;
+asking-by-number)
+    exec 3>notes
+    seen="$(stat -c %s - <&3) $(stat -L -c %s /proc/self/fd/3)"; [ -s /dev/fd/3 ] && seen+=' full'
+    echo one >&3; echo waiting; await go; "$@"; echo "$seen" >seen
+    ;;
+reopening) exec 3>notes; seen=$(wc -c </dev/fd/3); echo one >&3; echo waiting; await go; "$@"; echo "$seen" >seen ;;
+ordering)
+    exec 3>a; sleep 0.1; mkdir b; sleep 0.1; echo one >c; sleep 0.1; mkdir d f; sleep 0.1; : >e; sleep 0.1
+    : >f/entry; sleep 0.1; ln -s nowhere g; seen=$(ls -dtr a b c d e f g)
+    echo one >&3; echo waiting; await go; "$@"; echo $seen >seen
+    ;;
 mixed*)
     exec 3>notes; echo one >&3; python3 -c 'print("two")' >&3
     [ "$2 $(stat -c %s notes)" != "mixed-quitting 4" ] || exit 0

@@ -191,9 +191,11 @@ impl History {
     /// The real status of a file that this incarnation has yet to finish again, and the one that it would have had.
     fn unfinished(&self, fd: RawFd) -> Option<(Stat, Stat)> {
         let (real, path) = (named_file(fd)?, path_of(fd));
-        self.0.iter().find(|entry| entry.1 == Step::Written && entry.2 == path)?;
+        self.0.iter().find(|entry| real.st_size == 0 || entry.1 == Step::Written && entry.2 == path)?;
         let hollow = lengths::hollow((real.st_dev, real.st_ino))?;
-        (hollow.st_size < real.st_size).then_some((real, hollow))
+        // One that is empty has kept the first run's time, unless it has been touched since.
+        let is_older = (real.st_ctime, real.st_ctime_nsec) < (hollow.st_ctime, hollow.st_ctime_nsec);
+        (hollow.st_size < real.st_size || real.st_size == 0 && is_older).then_some((real, hollow))
     }
 
     /// Comes before a look at `name`, which leads to `target`.
@@ -340,8 +342,18 @@ pub fn follow(
     let reads_own = matches!(call.number, SYS_read | SYS_pread64 | SYS_readv)
         && super::is_repeating()
         && crate::undoing::calls::is_writable(call.int(0));
-    if place.is_none() && call.number != SYS_getdents64 && !reads_own || board().has_checkpoint() {
+    let is_status = is_stat(call) && super::is_repeating();
+    if place.is_none() && call.number != SYS_getdents64 && !reads_own && !is_status
+        || board().has_checkpoint()
+    {
         return answer(call);
+    }
+    if is_status && place.is_none_or(|place| call.path(place.argument).is_empty()) {
+        if named_file(call.int(0)).is_none() {
+            return answer(call);
+        }
+        // Nearly every program asks this of its output, only to learn what kind of file that is.
+        return look(call, &History::read(), b"", Some(call.int(0)), is_command(&["stat", "wc"]), answer);
     }
     if reads_own {
         named_file(call.int(0)).inspect(|_| History::read().refuse_look(b"", Some(call.int(0)), true));
@@ -358,7 +370,14 @@ pub fn follow(
         return list(call, &History::read()).or_else(|| answer(call));
     };
     if call.path(place.argument).is_empty() || !is_a_file(call.path(place.argument)) {
-        return answer(call);
+        // A name such as `/dev/stdout` may lead to a file all the same.
+        let is_read = flags_of(call, place).is_some_and(|it| it & (O_ACCMODE | O_CREAT | O_TRUNC) == 0);
+        let target = (is_status || is_read && super::is_repeating())
+            .then(|| open_target(place.directory, call.path(place.argument)).ok());
+        return match target.flatten().filter(|it| named_file(it.as_raw_fd()).is_some()) {
+            Some(target) => look(call, &History::read(), b"", Some(target.as_raw_fd()), true, answer),
+            None => answer(call),
+        };
     }
     let (flags, history) = (flags_of(call, place), History::read());
     let is_change = match call.number {
@@ -391,22 +410,42 @@ pub fn follow(
     // `cp` only chooses how to open its target. If it leaves that alone, the name stays stale.
     if let Some(name) = name.filter(|_| !is_command(&["cp"])) {
         let target = open_target(place.directory, call.path(place.argument)).ok();
-        let is_stat = matches!(call.number, SYS_stat | SYS_lstat | SYS_newfstatat | SYS_statx);
-        let shows_contents = flags.is_some() || is_stat && !is_command(&["chmod", "chgrp", "ln"]);
-        let target = target.as_ref().map(AsRawFd::as_raw_fd);
-        let unfinished = target.filter(|_| is_stat && shows_contents).and_then(|fd| history.unfinished(fd));
-        history.refuse_look(&name, target, shows_contents && unfinished.is_none());
-        if let Some((real, hollow)) = unfinished {
-            let file = (real.st_dev, real.st_ino);
-            note(Step::Shortened(file, real.st_size), &Vec::from_iter(target.map(path_of)));
-            let result = answer(call).unwrap_or_else(|| call.execute());
-            if result == 0 {
-                lengths::show(call, file, &hollow);
-            }
-            return Some(result);
+        let shows_contents = flags.is_some() || is_stat(call) && !is_command(&["chmod", "chgrp", "ln"]);
+        if shows_contents && flags.is_none() {
+            return look(call, &history, &name, target.as_ref().map(AsRawFd::as_raw_fd), true, answer);
         }
+        history.refuse_look(&name, target.as_ref().map(AsRawFd::as_raw_fd), shows_contents);
     }
     answer(call)
+}
+
+fn is_stat(call: Syscall) -> bool {
+    matches!(call.number, SYS_stat | SYS_lstat | SYS_fstat | SYS_newfstatat | SYS_statx)
+}
+
+/// Makes a call that shows the status or the contents of `target`. If it `is_heeded`, the job halts rather than mislead it.
+fn look(
+    call: Syscall,
+    history: &History,
+    name: &[u8],
+    target: Option<RawFd>,
+    is_heeded: bool,
+    answer: impl FnOnce(Syscall) -> Option<Returned>,
+) -> Option<Returned> {
+    let unfinished = target.filter(|_| is_stat(call)).and_then(|fd| history.unfinished(fd));
+    if is_heeded {
+        history.refuse_look(name, target, unfinished.is_none());
+    }
+    let Some((real, hollow)) = unfinished else { return answer(call) };
+    let file = (real.st_dev, real.st_ino);
+    if is_heeded && real.st_size > 0 {
+        note(Step::Shortened(file, real.st_size), &Vec::from_iter(target.map(path_of)));
+    }
+    let result = answer(call).unwrap_or_else(|| call.execute());
+    if result == 0 {
+        lengths::show(call, file, &hollow);
+    }
+    Some(result)
 }
 
 /// `getdents64`, without the names that are hidden.
@@ -471,6 +510,12 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     if is_making && result == failure(EEXIST) && history.repeats(Step::Made, &paths[0]) && is_same() {
         result = 0;
     }
+    // The files that the script writes again get new times, so what it makes again must too, to keep their order.
+    if result >= 0 && history.is_hidden(&paths[0]) {
+        let is_own = is_mkdir || matches!(call.number, SYS_symlink | SYS_symlinkat);
+        let above = Some(parent(&paths[0])).filter(|it| history.is_made(it));
+        is_own.then_some(&paths[0][..]).into_iter().chain(above).for_each(touch);
+    }
     if result < 0 {
         stale.inspect(|path| refuse(path));
         note(Step::Failed, &paths);
@@ -486,6 +531,12 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
         }
     }
     result
+}
+
+fn touch(path: &[u8]) {
+    let time = |tv_nsec| rustix::fs::Timespec { tv_sec: 0, tv_nsec };
+    let times = rustix::fs::Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_NOW) };
+    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
 }
 
 fn open_target(directory: RawFd, path: &[u8]) -> rustix::io::Result<OwnedFd> {

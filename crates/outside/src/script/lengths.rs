@@ -32,7 +32,7 @@ pub fn hollow(file: File) -> Option<Stat> {
 
 fn followed(fd: RawFd) -> Option<File> {
     let status = (super::is_repeating() && !board().has_checkpoint()).then(|| named_file(fd))??;
-    (1..=LONGEST).contains(&status.st_size).then_some((status.st_dev, status.st_ino))
+    (status.st_size <= LONGEST).then_some((status.st_dev, status.st_ino))
 }
 
 /// The script takes `fd` to have just been emptied.

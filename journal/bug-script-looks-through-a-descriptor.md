@@ -1,0 +1,26 @@
+# A script that ran again saw its later lines through a descriptor, and its files in another order
+
+## How it showed
+
+An independent tester compared short scripts with and without a failure before the first checkpoint. These gave other values, and the job exited with 0.
+
+- After `exec 3>log`, each of `[ -s /dev/fd/3 ]`, `stat - <&3` and `wc -c </dev/fd/3` showed what the first run had written later.
+- After `echo 1 >a; mkdir b`, the test `[ b -nt a ]` was false. So it was with an empty file in place of the directory.
+
+## Cause
+
+[Looks at such a file](bug-status-of-an-unfinished-log.md) were followed only by its own name. And a file that is written again gets a new time, while a directory, a link or an empty file kept that of the first run.
+
+## Fix
+
+A look through a name in `/dev` or `/proc` is judged by the file that it leads to, and `fstat` shows the hollow file. Nearly every program asks that of its output, so only `stat` and `wc` oblige the script to finish the file.
+A directory or a symbolic link that is made again is touched, and so is a directory that the script has made, when a name is made in it again.
+An empty file shows the time of a hollow file. Its own must stay, or a rank that has it locked would suspect a stranger. So the program, unlike the script, still sees the first run's time of an empty file.
+
+## Cost
+
+Only a script that runs again pays. It reads its history at each `fstat` of a file, and has a hollow file for each empty one too. This was not measured.
+
+## Test
+
+`scripts::so_it_is_if_it_asks_through_a_descriptor` and the two tests after it failed without the fix.
