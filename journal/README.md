@@ -239,6 +239,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A failure long after a command that was not waited for halted the job](bug-command-not-waited-for.md) | the child's end had no receipt that replay could find |
 | [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bug-vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |
 | [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
+| [Replay forgot a child's stores to the C library, and those of a child of `clone`](bug-children-in-shared-memory.md) | the digest left out the one, and was not taken for the other |
+| [A script that ran again saw its later lines through a descriptor](bug-script-looks-through-a-descriptor.md) | only a file's own name was followed, and only written files got new times |
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | still open: replay reads the clock more or less often |
 | [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
 | [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |

@@ -73,3 +73,4 @@ An independent review found that only the late call's own bytes were looked at, 
 
 The three tests after that one failed until old bytes were looked for, and `a_users_change_to_bytes_that_were_in_doubt_halts_nothing` guards that rule. Programs that rewrite headers of netCDF files and flags in place survived kills, a stop and a resume.
 The two tests that follow those three are expected to fail, and so are `nor_does_one_of_a_scripts`, `a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing`.
+An independent tester looked for needless halts, with 48 random kills of ranks that put old bytes back by `sendfile`, `copy_file_range`, appends, truncation, mappings and another rank's writes. There was none.

@@ -25,3 +25,4 @@ One `waitid` for each such child at each send and receive, which was not measure
 `loose_ends::a_rank_survives_failures_once_it_has_sent_or_received_after_commands_that_it_did_not_wait_for` failed without the fix, and the test after it guards the limit.
 A model with 30 such commands gave the same files with no fault, with a stop and a resume, and in six runs with three kills each.
 `a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for` is still expected to fail.
+An independent tester killed ranks at random that ignored `SIGCHLD` and started commands often. No command ran twice. One job of two halted, for a child whose end had not been recorded.

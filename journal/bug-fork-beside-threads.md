@@ -24,11 +24,17 @@ Three gaps were found by reading, and closed later.
   thread gets no receipt for those two either. It used to write them among the rank's own.
 - Another thread may have had the program's limits lifted at the instant of the fork. A child of `fork`, `clone`, `vfork` or `posix_spawn` now first goes back to the soft limits that the program last had.
 
+An independent tester then showed two more, with no failure.
+
+- A child of a rank with one thread could send, or call `MPI_Finalize`. It used the rank's link to the daemon, so the rank crashed and the job halted. Any call that needs the runtime now ends such a child with the same message.
+- While another thread kept asking after a process that was not there, 193 of 200 shells of `system` had the lifted limit on descriptors. Such a shell now goes back to the program's limits before its `exec`.
+  And the caller of `system` took the limits back from a thread that had lifted them meanwhile, which could lose them for good. It now leaves them to that thread.
+
 ## Cost
 
 Two more system calls for each fork in the parent, and four in the child. It has not been measured.
 
 ## Test
 
-`children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`, and the five tests that follow it.
+`children::a_child_of_fork_does_not_wait_for_a_thread_that_it_lacks` in `tests/e2e`, and the seven tests that follow it.
 An independent review forked, two levels deep, beside threads that wrote, locked and renamed files, with and without archives. No child hung, and each had its signal mask.

@@ -25,3 +25,4 @@ Each call takes two more small receipts, which was not measured.
 An independent review compared rewinds, seeks, duplicated descriptors, threads and a forked child with MPICH on ext4 and tmpfs, and all but the last two also across kills and stops.
 Random programs of file calls (`tests/random-files --seed 9116 --batches 1`) later showed that a directory which had been removed was still listed from memory, where the kernel gives `ENOENT`.
 Each further call of a listing now looks for that, at one more receipt (`undoing::a_directory_that_is_removed_during_its_listing_is_not_listed_on_from_memory`).
+An independent tester killed ranks 16 times at random that kept emptying and removing the directories that they were listing. Every listing was whole.

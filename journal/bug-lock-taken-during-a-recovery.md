@@ -46,3 +46,4 @@ A rank with a lock makes one more entry among its claims when it syncs writes th
 An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes. So does `nor_does_one_that_comes_between_two_of_the_ranks_writes`, which failed without the comparison of stamps. That has not been tried on a file server.
 `nor_one_that_changes_a_file_which_the_rank_reads_twice` is expected to fail.
 A second review ran scripts that take a lock and prepare a file, which survive a failure unless another rank's script prepares it later. `a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing` shows that halt, and is expected to fail.
+An independent tester killed two ranks 48 times at random while they wrote, synced and mapped files under locks of their own and a shared one. No update was lost, and no job halted.

@@ -25,3 +25,4 @@ Only a script that runs again pays: one file in the job directory for each that 
 
 `scripts::a_script_that_tests_for_its_own_unfinished_log_runs_again` and `it_is_told_the_length_and_the_time_that_the_log_had_then` failed without the fix. `a_length_that_lacks_what_python_had_written_halts_the_job` guards the earlier one.
 `a_script_that_edits_its_input_in_place_runs_again` is expected to fail.
+An independent tester tried `ls`, `du`, `find`, links and files that Python had written, which were right or halted, and found [two bugs](bug-script-looks-through-a-descriptor.md).

@@ -30,3 +30,5 @@ A replay in which a word has moved searches the memory until it has found it. A 
 
 In `unrecorded`: `a_store_by_a_child_of_vfork_in_a_large_array_is_not_forgotten`, `nor_is_one_beside_other_threads`, `nor_is_one_in_a_library_that_python_has_loaded`, `nor_is_that_of_a_handler_which_runs_just_before_the_child` and
 `so_is_what_a_child_of_vfork_runs_beside_threads_or_for_python`. `the_stores_of_other_threads_and_words_that_have_moved_halt_no_replay_of_vfork` and `a_child_of_vfork_may_wait_for_another_thread` guard against needless halts and hangs.
+An independent tester ran a dozen kinds of command through Python's `subprocess`, and `vfork` beside threads that allocate, sleep, start threads, or serve timers and asynchronous reads. All survived a kill,
+but for a command that held a [reading of a clock beside a second thread](bug-readings-in-a-timed-wait.md). Stores to shared mappings halted the job. The tester also found [three bugs](bug-children-in-shared-memory.md).

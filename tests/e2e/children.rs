@@ -56,6 +56,17 @@ fn a_child_has_the_programs_limits_whatever_other_threads_are_doing() {
 }
 
 #[test]
+fn so_has_the_shell_of_system() {
+    assert_children_work("-n 1 --checkpoint-every 1h", "system");
+}
+
+#[test]
+fn a_child_of_fork_that_communicates_ends_with_an_error_and_leaves_the_rank_whole() {
+    assert_children_work("-n 2 --machines 3 -k 2 --checkpoint-every 1h", "send");
+    assert_children_work("-n 2 --machines 2 --protection off", "send");
+}
+
+#[test]
 fn a_childs_readings_of_the_time_are_not_taken_for_the_ranks() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("copied_children.c", "alone"));
     job.wait_for_line("under way").kill_rank(0);

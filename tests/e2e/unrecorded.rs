@@ -276,6 +276,57 @@ fn a_child_of_vfork_may_wait_for_another_thread() {
     assert_eq!(job.stop().stdout, "0\n");
 }
 
+/// A known issue. The threads have to go on, and their stores cannot be told from the child's.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn and_its_rank_survives_a_failure_afterwards() {
+    let mut job = vforks("waits");
+    job.wait_for_file("ready").kill_rank(0);
+    job.stop();
+}
+
+fn shared_children(what: &str) -> Job {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("shared_children.c", what));
+    job.wait_for_file("ready");
+    job
+}
+
+fn assert_store_is_kept(what: &str) {
+    let mut job = shared_children(what);
+    job.kill_rank(0);
+    assert_halts_or(job, "the store was forgotten", |outcome| outcome.stdout == "1\n");
+}
+
+#[test]
+fn a_childs_store_to_a_variable_of_the_c_library_is_not_forgotten() {
+    assert_store_is_kept("random");
+}
+
+#[test]
+fn nor_is_a_store_by_a_child_of_clone() {
+    ["suspended", "beside"].into_iter().for_each(assert_store_is_kept);
+}
+
+#[test]
+fn the_errno_that_a_child_of_vfork_leaves_is_replayed() {
+    let mut job = shared_children("errno");
+    job.kill_rank(0);
+    assert_eq!(job.stop().stdout, "1\n");
+}
+
+/// The order of the two threads' children cannot be replayed, so this looks for the mark that would halt a replay.
+#[test]
+fn a_thread_that_waits_in_popen_is_not_taken_for_a_child_of_vfork() {
+    let is_marked = |what| {
+        let job = shared_children(what);
+        let mut find = std::process::Command::new("find");
+        let marks = regrow_tests::succeed(find.arg(job.path("job")).args(["-name", "unrecorded-vfork-0"]));
+        job.stop();
+        !marks.is_empty()
+    };
+    assert_eq!(["popen", "suspended"].map(is_marked), [false, true]);
+}
+
 #[test]
 fn a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork() {
     let mut job = loose_end("launch-beside-a-handler");

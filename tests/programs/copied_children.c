@@ -3,11 +3,14 @@
  *   alone    The same with no other thread, before the rank prints the time and waits for a file called `stop`.
  *   receive  It posts a receive, while a thread of the rank waits for a message.
  *   stack    It is made by `clone` with a stack of its own, and uses files.
- *   limits   It compares the kernel's limit on descriptors with the program's. */
+ *   send     It sends, or calls MPI_Finalize, with no other thread.
+ *   limits   It compares the kernel's limit on descriptors with the program's.
+ *   system   The same for the shell of `system`, while threads ask after a process that is not there. */
 #define _GNU_SOURCE
 #include "testing.h"
 #include <pthread.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -22,6 +25,7 @@ static char stack[1 << 20] __attribute__((aligned(16)));
 static int is(const char *name) { return !strcmp(what, name); }
 
 static void *look(void *unused) {
+    while (is("system") && !is_done) kill(INT32_MAX, 0);
     do {
         if (is("time")) MPI_Wtime();
         access("a/file/that/is/not/there", F_OK);
@@ -52,13 +56,16 @@ static int on_own_stack(void *argument) {
 static int run_child(int number) {
     int status, length;
     char name[MPI_MAX_PROCESSOR_NAME];
-    if (is("stack")) {
+    if (is("system")) {
+        return system("[ $(ulimit -n) = 1000 ]");
+    } else if (is("stack")) {
         clone(on_own_stack, stack + sizeof stack, SIGCHLD, &what);
     } else if (is("limits") && number % 2) {
         if (vfork() == 0) _exit(kernels_limit() != LIMIT);
     } else if (fork() == 0) {
         if (is("limits")) _exit(kernels_limit() != LIMIT);
         if (is("receive")) _exit(MPI_Irecv(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, &(MPI_Request){0}));
+        if (is("send")) _exit(number ? MPI_Finalize() : MPI_Send(&number, 1, MPI_INT, along(1), 0, MPI_COMM_WORLD));
         double began = MPI_Wtime();
         while (MPI_Wtime() < began + 1e-4) {}
         _exit(MPI_Get_processor_name(name, &length));
@@ -74,8 +81,9 @@ int main(int argc, char **argv) {
     what = argv[1];
     MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
     getrlimit(RLIMIT_NOFILE, &limit), limit.rlim_cur = LIMIT;
-    if (is("limits")) setrlimit(RLIMIT_NOFILE, &limit);
+    if (is("limits") || is("system")) setrlimit(RLIMIT_NOFILE, &limit);
     if (is("receive") && rank == 1) {
         while (access("ended", F_OK)) usleep(2000);
         MPI_Send(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
@@ -85,6 +93,12 @@ int main(int argc, char **argv) {
         do usleep(200000);
         while (run_child(0) == 0);
         fclose(fopen("ended", "w")), pthread_join(*threads, NULL);
+    } else if (is("send")) {
+        for (int child = 0; child < 2; child++) {
+            int status = run_child(child);
+            REQUIRE(WIFEXITED(status) && WEXITSTATUS(status) == MPI_ERR_OTHER, "a child has ended with %d", status);
+            REQUIRE(pass_round(7) == mix(7, 7), "a child's message has come");
+        }
     } else if (is("alone")) {
         for (int child = 0; child < 3; child++) {
             REQUIRE(run_child(child) == 0, "a child has failed");
@@ -94,7 +108,8 @@ int main(int argc, char **argv) {
         while (access("stop", F_OK)) usleep(2000);
     } else {
         for (int i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, look, NULL);
-        for (int child = 0; child < CHILDREN; child++) REQUIRE(run_child(child) == 0, "child %d has failed", child);
+        for (int child = 0; child < (is("system") ? 20 : CHILDREN); child++)
+            REQUIRE(run_child(child) == 0, "child %d has failed", child);
         is_done = 1;
         for (int i = 0; i < THREADS; i++) pthread_join(threads[i], NULL);
     }

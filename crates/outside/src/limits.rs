@@ -82,7 +82,7 @@ pub fn lift_limits() -> Lifted {
 
 impl Drop for Lifted {
     fn drop(&mut self) {
-        if self.is_outermost {
+        if self.is_outermost && LIFTER.load(SeqCst) == thread() {
             BOTH.iter().for_each(|limit| _ = limit.impose());
             LIFTER.store(0, SeqCst);
         }
@@ -121,8 +121,10 @@ pub fn imposed<T>(number: i64, make: impl FnOnce() -> T) -> T {
     // A child of `vfork` shares this memory, and may not come back from the call.
     LIFTER.store(0, SeqCst);
     let result = make();
-    LIFTER.store(thread(), SeqCst);
-    were_lifted.into_iter().flatten().for_each(|limit| limit.lift());
+    // Another thread may have lifted them meanwhile. If both went on, the program's limits could be lost for good.
+    if LIFTER.compare_exchange(0, thread(), SeqCst, SeqCst).err().is_none_or(|lifter| lifter == thread()) {
+        were_lifted.into_iter().flatten().for_each(|limit| limit.lift());
+    }
     result
 }
 

@@ -40,10 +40,10 @@ pub fn refuse_handler() -> ! {
     abort(MISUSE)
 }
 
-/// For a call that would wait for a thread which this copy of the process does not have. It ends only the child.
+/// For a call that would use the rank's link, or wait for a thread which this copy of the process does not have. It ends only the child.
 #[cold]
 pub fn refuse_child() -> ! {
-    const WHY: &[u8] = b"regrow: a child of `fork` called MPI, though another thread was using the library when it was made. \
+    const WHY: &[u8] = b"regrow: a child of `fork` called MPI. \
         Such a child may abort the job or ask for the time, but cannot communicate or call MPI_Finalize.\n";
     let _ = rustix::io::write(regrow_shm::fd::inherited(libc::STDERR_FILENO), WHY);
     // SAFETY: ending the process is always sound.

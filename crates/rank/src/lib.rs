@@ -64,7 +64,9 @@ pub fn finalize() {
 
 /// Tells the user of something that this rank did. `text` follows the words "rank N".
 pub fn warn(text: String) {
-    with(|runtime| runtime.tell(Record::Warn(text)));
+    if !runtime::is_ranks_child() {
+        with(|runtime| runtime.tell(Record::Warn(text)));
+    }
 }
 
 /// The name of the machine, as recorded. A signal handler that has interrupted Regrow gets the host's, with no receipt.

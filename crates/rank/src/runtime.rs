@@ -82,6 +82,8 @@ static OWNER_LOCK: OwnerLock = OwnerLock::new();
 static IS_TORN: AtomicBool = AtomicBool::new(false);
 /// Whether it is a copy of one that had called `MPI_Init`.
 static IS_RANKS_CHILD: AtomicBool = AtomicBool::new(false);
+/// Whether it is also part of a job. It then shares the rank's link to the daemon, and to use that would wreck the rank.
+static SHARES_LINK: AtomicBool = AtomicBool::new(false);
 
 /// Call in a child of `fork`, before anything else. Its parent's other threads are not there to give up their locks.
 pub extern "C" fn after_fork() {
@@ -93,6 +95,8 @@ pub extern "C" fn after_fork() {
     // SAFETY: this thread holds the lock.
     let runtime = unsafe { &*RUNTIME.0.get() };
     IS_RANKS_CHILD.store(runtime.as_ref().is_some_and(|runtime| runtime.has_joined), Relaxed);
+    let is_linked = runtime.as_ref().is_some_and(|runtime| matches!(runtime.link, Link::Daemon(_)));
+    SHARES_LINK.store(is_linked && is_ranks_child(), Relaxed);
 }
 
 /// A child must make no receipts, since they would be taken for the rank's.
@@ -103,6 +107,9 @@ pub fn is_ranks_child() -> bool {
 /// Runs `action` on the process's runtime, starting that if need be.
 #[inline]
 pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
+    if SHARES_LINK.load(Relaxed) {
+        crate::abort::refuse_child();
+    }
     let wait = || match () {
         () if IS_TORN.load(Relaxed) => crate::abort::refuse_child(),
         () if is_inside() => crate::abort::refuse_handler(),

@@ -43,6 +43,7 @@ mod waits;
 pub use capture::{Captured, Options, capture, is_copying, note_call};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
+pub use park::PARK_SIGNAL;
 pub use pause::Pause;
 pub use platform::platform;
 pub use restore::{Locate, RESTORE_FAILED, make_room_for, restore, restore_sharing};

@@ -111,7 +111,7 @@ fn flags_of(call: Syscall) -> i32 {
     match call.number {
         SYS_clone => call.args[0] as i32,
         SYS_clone3 => call.input::<u64>(0).unwrap_or(0) as i32,
-        SYS_vfork => CLONE_VFORK,
+        SYS_vfork => CLONE_VM | CLONE_VFORK,
         _ => 0,
     }
 }
@@ -137,14 +137,26 @@ pub fn start(call: Syscall, stack: usize) -> Start {
     if flags & CLONE_THREAD != 0 {
         return Start::Unrecorded;
     }
-    // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
-    let is_programs = call.number == SYS_vfork && !variables::is_interpreters(call);
-    let mut unwatched = is_programs.then(variables::unwatched);
+    let mut errno = None;
+    let start = variables::parkable(|is_librarys| {
+        // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
+        let is_programs = flags & CLONE_VM != 0
+            && suspends_parent(call)
+            && if call.number == SYS_vfork { !variables::is_interpreters(call) } else { !is_librarys };
+        start_in_turn(call, stack, is_programs, &mut errno)
+    });
+    variables::set_errno(errno);
+    start
+}
+
+/// `errno` is for a replayed child.
+fn start_in_turn(call: Syscall, stack: usize, is_watched: bool, errno: &mut Option<i32>) -> Start {
+    let mut unwatched = is_watched.then(variables::unwatched);
     loop {
         let start = |session: &mut Session| {
             (!IS_STARTING.load(Acquire)).then(|| {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
-                let start = session.start_child(flags & CLONE_VFORK == 0, call.number == SYS_vfork, stack);
+                let start = session.start_child(call, stack, errno);
                 if let (Start::Live, Some(unwatched)) = (&start, unwatched.take()) {
                     variables::watch(unwatched, stack);
                 }
@@ -169,6 +181,10 @@ pub fn note_leaving(call: Syscall) {
     if call.number == SYS_execve && crate::undoing::others::is_child() {
         words::note(call);
     }
+    // The C library makes the shell of `system` while its caller is inside Regrow, so that begins unseen.
+    if call.number == SYS_execve && threads::is_open() && !threads::is_rank() && threads::is_inside() {
+        crate::limits::impose_on_child(false);
+    }
     if is_starting_child() && !threads::is_rank() {
         let flag = if call.number == SYS_exit_group { &HAS_GIVEN_UP } else { &HAS_TRIED_EXEC };
         flag.store(true, Release);
@@ -178,6 +194,7 @@ pub fn note_leaving(call: Syscall) {
 pub fn started(result: Returned) {
     // A parked thread may have the turn.
     let stores = variables::end_watch();
+    let errno = stores.as_ref().map(|it| it.errno);
     threads::enter(Patience::Endless, |session| {
         let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
         session.outside.children.loan = None;
@@ -193,11 +210,12 @@ pub fn started(result: Returned) {
             Some((words, true)) => (None, words.of_vfork(lent.family)),
             words => (words.map(|it| it.0), Vec::new()),
         };
-        session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default(), found));
+        session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default(), found, errno));
         session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets), words });
     });
     words::end_watch();
     IS_STARTING.store(false, Release);
+    variables::set_errno(errno);
 }
 
 /// The system calls that end this program. The caller makes them afterwards.
@@ -275,7 +293,8 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(&mut self, is_a_copy: bool, is_vfork: bool, stack: usize) -> Start {
+    fn start_child(&mut self, call: Syscall, stack: usize, errno: &mut Option<i32>) -> Start {
+        let (is_a_copy, is_vfork) = (!suspends_parent(call), call.number == SYS_vfork);
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
             self.settle();
@@ -288,7 +307,10 @@ impl Session<'_> {
         let unseen = self.intend(Question::about(START, 0), |session| {
             // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
             session.recorder.await_lease();
-            pipes::has_unrecorded(Given::Any) || shares_memory(is_a_copy, &session.scratch_inodes())
+            // A child that runs beside the rank in its memory may store there at any time.
+            is_a_copy && flags_of(call) & CLONE_VM != 0
+                || pipes::has_unrecorded(Given::Any)
+                || shares_memory(is_a_copy, &session.scratch_inodes())
         });
         if !unseen.in_doubt {
             pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
@@ -311,8 +333,9 @@ impl Session<'_> {
         if unseen.before {
             self.halt_for_unseen_exchange();
         }
-        let (result, changes, found): (Returned, Vec<_>, Vec<_>) =
+        let (result, changes, found, left): (Returned, Vec<_>, Vec<_>, _) =
             self.remember(Question::about(START, 1), |session| session.halt_for_child());
+        *errno = left;
         if !found.is_empty() && !Words::watch(0, stack).has_anywhere(found) {
             self.diverge_in_words();
         }

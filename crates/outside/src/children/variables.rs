@@ -18,6 +18,8 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// What the child may use of a stack whose end is not known, such as a coroutine's.
 const CHILDS_STACK: usize = 128 << 10;
+/// The length of the C library's `FILE`.
+const STREAM: usize = 216;
 /// The C library's block for a thread, in which the kernel writes too.
 const THREAD_BLOCK: usize = 2560;
 
@@ -37,6 +39,8 @@ pub struct Stores {
     /// Those to the caller's innermost frames, which replay repeats.
     pub in_frames: Vec<(usize, u8)>,
     pub are_elsewhere: bool,
+    /// Nearly every child changes this, as it searches the path. Replay repeats that too.
+    pub errno: c_int,
 }
 
 /// Call last before the child is made. `unwatched` is from [`unwatched`], and `stack` is the program's stack pointer.
@@ -70,17 +74,41 @@ pub fn end_watch() -> Option<Stores> {
     let watch = std::ptr::NonNull::new(WATCH.swap(null_mut(), SeqCst))?;
     // SAFETY: it is the box that `watch` made, and the only pointer to it has just been taken.
     let Watch { areas, digest: before, frames, pause, mask } = *unsafe { Box::from_raw(watch.as_ptr()) };
+    // SAFETY: that is this thread's.
+    let errno = unsafe { *libc::__errno_location() };
     pause.as_ref().inspect(|pause| pause.limit(None));
     let lifted = crate::lift_limits();
-    let stores =
-        Stores { in_frames: frames.changes(), are_elsewhere: before.is_none() || digest(&areas) != before };
+    let are_elsewhere = before.is_none() || digest(&areas) != before;
+    let stores = Stores { in_frames: frames.changes(), are_elsewhere, errno };
     drop((lifted, pause));
     swap_mask(mask);
     Some(stores)
 }
 
-fn swap_mask(mut mask: u64) -> u64 {
-    let args = [libc::SIG_SETMASK as usize, &raw mut mask as usize, &raw mut mask as usize, 8, 0, 0];
+/// Gives the program the `errno` that its child has left, if that was watched.
+pub fn set_errno(errno: Option<c_int>) {
+    // SAFETY: that is this thread's.
+    errno.inspect(|&errno| unsafe { *libc::__errno_location() = errno });
+}
+
+/// Lets this thread be parked while `action` waits for another's child, and tells it whether the caller is the C library's
+/// `posix_spawn`. Nothing else that starts a child has the signal for that blocked.
+pub fn parkable<T>(action: impl FnOnce(bool) -> T) -> T {
+    const PARKING: u64 = 1 << (regrow_snapshot::PARK_SIGNAL - 1);
+    let is_librarys = change_mask(libc::SIG_UNBLOCK, PARKING) & PARKING != 0;
+    let result = action(is_librarys);
+    if is_librarys {
+        change_mask(libc::SIG_BLOCK, PARKING);
+    }
+    result
+}
+
+fn swap_mask(mask: u64) -> u64 {
+    change_mask(libc::SIG_SETMASK, mask)
+}
+
+fn change_mask(how: c_int, mut mask: u64) -> u64 {
+    let args = [how as usize, &raw mut mask as usize, &raw mut mask as usize, 8, 0, 0];
     Syscall { number: libc::SYS_rt_sigprocmask, args }.execute();
     mask
 }
@@ -122,8 +150,8 @@ fn digest(areas: &[Area]) -> Option<u32> {
     Some(hasher.finalize())
 }
 
-/// What any call by this thread may change: the variables of the C library, the loader and Regrow, and the tables that the
-/// loader fills at a function's first call. It takes the loader's lock.
+/// What any call by this thread may change: the variables of the loader and Regrow, the C library's for this thread, and the
+/// tables that the loader fills at a function's first call. A child may also complain on `stderr`. It takes the loader's lock.
 pub fn unwatched() -> Vec<Range<usize>> {
     const TABLE_SIZE: usize = 2;
     const TABLE: usize = 3;
@@ -137,15 +165,15 @@ pub fn unwatched() -> Vec<Range<usize>> {
             let range =
                 |it: &libc::Elf64_Phdr| base + it.p_vaddr as usize..base + (it.p_vaddr + it.p_memsz) as usize;
             let loaded = || segments.iter().filter(|it| it.p_type == libc::PT_LOAD);
-            let is_ours = loaded().any(|it| range(it).contains(&(digest as *const () as usize)));
-            if is_ours
-                || base == _r_debug[LOADERS_BASE]
-                || CStr::from_ptr((*info).dlpi_name).to_bytes().ends_with(b"/libc.so.6")
-            {
-                places.extend(loaded().map(range));
+            let is_ours = base == _r_debug[LOADERS_BASE]
+                || loaded().any(|it| range(it).contains(&(digest as *const () as usize)));
+            if is_ours || CStr::from_ptr((*info).dlpi_name).to_bytes().ends_with(b"/libc.so.6") {
                 let (start, of_thread) =
                     ((*info).dlpi_tls_data as usize, segments.iter().find(|it| it.p_type == libc::PT_TLS));
                 places.extend(of_thread.filter(|_| start != 0).map(|it| start..start + it.p_memsz as usize));
+            }
+            if is_ours {
+                places.extend(loaded().map(range));
                 return 0;
             }
             let dynamic = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC).map(|it| range(it).start);
@@ -164,11 +192,14 @@ pub fn unwatched() -> Vec<Range<usize>> {
     const LOADERS_BASE: usize = 4;
     unsafe extern "C" {
         static _r_debug: [usize; 5];
+        static _IO_2_1_stderr_: [u8; STREAM];
     }
 
     let mut places = Vec::new();
     // SAFETY: `visit` matches its argument.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut places).cast()) };
     places.push(threads::thread()..threads::thread() + THREAD_BLOCK);
+    let stderr = (&raw const _IO_2_1_stderr_).addr();
+    places.push(stderr..stderr + STREAM);
     places
 }
