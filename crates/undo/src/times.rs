@@ -49,7 +49,7 @@ fn parse(text: &[u8]) -> Option<Time> {
 impl Undo {
     /// Comes after the last change to any of these paths.
     pub(crate) fn note_times<'a>(&self, back: impl Iterator<Item = (&'a Path, Changed)>) -> Result<()> {
-        let (notes, mut is_coarse) = (self.directory.join(CHANGED), false);
+        let (notes, mut tick) = (self.directory.join(CHANGED), 0);
         for (path, then) in back {
             let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
             let status = found(fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS))?;
@@ -59,12 +59,12 @@ impl Undo {
             step()?;
             directory::make(&notes)?;
             match fs::symlink(format!("{seconds}.{nanoseconds}"), now.note(&self.directory)) {
-                Ok(()) | Err(Errno::EXIST) => is_coarse |= now.time.1 == 0,
+                Ok(()) | Err(Errno::EXIST) => tick = tick.max(if now.time.1 == 0 { 1010 } else { 10 }),
                 Err(errno) => return Err(errno),
             }
         }
-        // The job's next change must give another time, even where those are whole seconds.
-        std::thread::sleep(Duration::from_secs(is_coarse.into()));
+        // The next change must give another time. Those move in ticks of up to 10 ms, or in whole seconds.
+        std::thread::sleep(Duration::from_millis(tick));
         if notes.exists() { directory::sync(&notes).and(directory::sync(&self.directory)) } else { Ok(()) }
     }
 
