@@ -95,6 +95,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A tail that was read for ever](bug-tail-read-for-ever.md) | two digests for one ack replaced each other, and the job stood still after a failure |
 | [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
 | [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
+| [HDF5's lock was switched off](bug-hdf5-lock-switched-off.md) | ranks that took turns by it lost results |
+| [Layers were bypassed](bug-layers-were-bypassed.md) | a shared library's wrappers of MPI's calls were never called |
+| [Another MPI was loaded](bug-another-mpi-is-loaded.md) | each rank ran as a job of its own |
+| [Making a communicator was no barrier](bug-communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |
+| [The pointer after a short read](bug-pointer-after-a-short-read.md) | a later write landed elsewhere |
 | [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
 | [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |
 | [A slow srun or ssh halted the start](bug-slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |

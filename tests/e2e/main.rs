@@ -26,6 +26,7 @@ mod late_names;
 mod lateness;
 mod leases;
 mod limits;
+mod linking;
 mod locks;
 mod loose_ends;
 mod models;

@@ -8,10 +8,12 @@ use std::process::Command;
 
 impl Job {
     pub fn wait_for_warning(&mut self, part: &str) -> &mut Job {
-        self.wait(&format!("`{part}` on stderr"), |job| {
-            job.workspace.read("console.err").contains(part).then_some(())
-        });
+        self.wait(&format!("`{part}` on stderr"), |job| job.has_warned_of(part).then_some(()));
         self
+    }
+
+    pub fn has_warned_of(&self, part: &str) -> bool {
+        self.workspace.read("console.err").contains(part)
     }
 
     /// A file in the directory in which the ranks run.

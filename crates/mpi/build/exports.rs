@@ -49,7 +49,16 @@ pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], 
     emit!(text, "#[inline(never)] unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}");
     for symbol in symbols {
         emit!(text, "#[unsafe(no_mangle)]");
-        emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{ {shared}({names}) }} }}");
+        emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
+        if *symbol == symbols[0] && symbol.to_lowercase().starts_with("mpi_") {
+            emit!(text, "static WRAPPER: layers::Wrapper = layers::Wrapper::of(c{symbol:?});");
+            emit!(text, "if let Some(wrapper) = WRAPPER.address() {{");
+            emit!(
+                text,
+                "return std::mem::transmute::<_, unsafe extern \"C\" fn{signature}>(wrapper)({names}); }}"
+            );
+        }
+        emit!(text, "{shared}({names}) }} }}");
     }
 }
 

@@ -17,6 +17,7 @@ use std::process::{Child, Command, Stdio};
 
 /// The size of the scratch files that a capture works in.
 const LEAST_FILE_LIMIT: u64 = 1 << 28;
+const ANOTHER_MPI: &str = "regrow-cannot-run-a-rank-that-loads-another-MPI";
 
 /// What the daemon starts every rank with.
 pub struct Launcher {
@@ -210,8 +211,8 @@ impl Launcher {
     pub fn command(&self, job: &Description, program: &Path) -> Command {
         let mut command = Command::new(program);
         command.current_dir(&job.cwd).env_clear();
-        // A machine that has only fallen silent keeps its locks, and HDF5 gives up on a file that is locked.
-        command.env("HDF5_USE_FILE_LOCKING", "FALSE").envs(&job.environment);
+        // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
+        command.envs(&job.environment).env("PMI_PORT", ANOTHER_MPI);
         for (variable, ours) in [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.library())] {
             let mut value = ours.into_os_string();
             if let Some(theirs) = job.environment.get(variable).filter(|theirs| !theirs.is_empty()) {

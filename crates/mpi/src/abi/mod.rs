@@ -11,6 +11,7 @@ mod entry;
 mod extensions;
 mod fortran;
 mod integers;
+mod layers;
 mod section;
 pub mod sentinel;
 mod statuses;

@@ -23,7 +23,7 @@ pub use hierarchy::Hierarchy;
 pub use link::{Channel, Link};
 pub use parting::{part, parting_addresses};
 pub use plan::{Plan, run};
-pub use spread::{allgather_bytes, broadcast, highest, swap_between_groups};
+pub use spread::{allgather_bytes, barrier, broadcast, highest, swap_between_groups};
 
 /// How many peers a rank hears from at once, when it must hear from many.
 const WINDOW: usize = 16;

@@ -38,7 +38,10 @@ impl Context {
     }
 
     /// A fresh context that every member of the link gets, in both groups of an intercommunicator.
+    ///
+    /// It is a barrier too, as making a communicator is under MPICH. Programs order their use of files by that.
     pub async fn agree(link: Link<'_>) -> Self {
+        collective::barrier(link.rooted_at(0)).await;
         let mut bytes = [0; 8];
         if link.rank() == 0 {
             let own = Self::fresh();

@@ -148,7 +148,8 @@ pub fn comm_split_type(
         COMM_TYPE_HW_UNGUIDED | UNDEFINED => false,
         _ => bail!(ERR_ARG, "{kind} is not a type of split."),
     };
-    let alone = || comm.child(Context::fresh(), Rc::new(Group::from_iter([environment::world_rank()])));
+    let context = agree_on_context(&comm)?;
+    let alone = || comm.child(context, Rc::new(Group::from_iter([environment::world_rank()])));
     // No domain holds ranks of both groups of an intercommunicator.
     let (child, hints) = ((by_memory && comm.remote.is_none()).then(alone).flatten(), Hints::of(hints)?);
     Comm::give(child.map(|child| Comm { hints, ..child }), out)

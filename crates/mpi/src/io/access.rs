@@ -58,8 +58,11 @@ fn at_offset<D: Direction>(file: &File, offset: i64, data: Result<Data>) -> Resu
 }
 
 fn at_own_pointer<D: Direction>(file: &File, data: Result<Data>) -> Result<u64> {
+    let asked = data.as_ref().map_or(0, |data| data.len() as u64);
     let bytes = at_offset::<D>(file, file.own_pointer.get() as i64, data)?;
-    file.own_pointer.update(|offset| offset + bytes / file.view.borrow().unit());
+    let view = file.view.borrow();
+    // After a short read MPI moves the pointer by what was asked for. MPICH does so only in a view with gaps.
+    file.own_pointer.update(|offset| offset + if view.has_gaps() { asked } else { bytes } / view.unit());
     Ok(bytes)
 }
 

@@ -51,7 +51,8 @@ pub fn file_get_info(file: Handle<File>, hints: Slot<Info>) -> Result<()> {
 }
 
 pub fn file_set_info(file: Handle<File>, hints: Handle<Info>) -> Result<()> {
-    file.get()?.hints.update(hints)
+    let file = file.get()?;
+    together(&file.comm, file.hints.update(hints))
 }
 
 pub fn file_get_atomicity(file: Handle<File>, flag: Out) -> Result<()> {

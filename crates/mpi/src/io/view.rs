@@ -53,6 +53,10 @@ impl View {
         self.representation == "external32"
     }
 
+    pub(super) fn has_gaps(&self) -> bool {
+        self.filetype.shape.extent() != self.filetype.shape.size as i64
+    }
+
     /// The bytes that an offset of one stands for.
     pub(super) fn unit(&self) -> u64 {
         self.elementary.shape.size.max(1) as u64

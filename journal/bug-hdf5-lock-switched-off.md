@@ -1,0 +1,24 @@
+# HDF5's file lock was switched off
+
+## How it showed
+
+An independent tester of the libraries found it. Four ranks added results to one file with HDF5's serial driver, and took turns by its lock. Every call succeeded and the job exited with 0, with no failure, but the file held 1 of 8 results.
+
+## Cause
+
+Every rank, script and child was given `HDF5_USE_FILE_LOCKING=FALSE`, from a time when locks did not outlive a failure.
+
+## Fix
+
+The variable is no longer set. HDF5's locks are like any others.
+
+## Cost
+
+A rank with an HDF5 or netCDF-4 file open now holds a lock, so [the limits of locks](../docs/limits.md#what-cannot-be-restored) apply to it. Its successor waits until the failed machine has lost that lock, which takes an NFS server 90 s.
+If a paused machine keeps it for five minutes, the job halts. No file server has been tried. Where nothing relies on the lock, `--env HDF5_USE_FILE_LOCKING=FALSE` gives the old behaviour.
+
+That halt is still open. The successor cannot go on without the kernel's lock, since it cannot tell its predecessor from another process that has taken it, and HDF5 would refuse the next open.
+
+## Test
+
+`hdf5::its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`. `a_rank_with_a_lock_recovers_while_its_machine_stays_paused` is expected to fail.

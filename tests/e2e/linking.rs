@@ -1,0 +1,76 @@
+//! Programs that are built against MPICH with other libraries beside it. Each prints the size of its world.
+
+use regrow_tests::{Job, Outcome, Program, repository, succeed};
+use std::process::Command;
+
+const LAYER: &str = "mpicc.mpich -shared -fPIC $S/layer.c -o liblayer.so";
+const MPICH: &str = "$(pkg-config --variable=libdir mpich)";
+
+/// Runs `build` in a shell, where `$S` is the directory of the sources, and then its `program` on four ranks.
+fn run(build: &str, options: &str, code: i32) -> Outcome {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut shell = Command::new("sh");
+    succeed(shell.args(["-ec", build]).env("S", repository().join("tests/programs")).current_dir(&scratch));
+    let options = format!("-n 4 {}", options.replace("$PWD", scratch.path().to_str().unwrap()));
+    Job::run(options.trim(), &Program { path: scratch.path().join("program"), args: String::new() })
+        .finish_with(code)
+}
+
+fn assert_size(size: &str, build: &str, options: &str) {
+    assert_eq!(run(build, options, 0).stdout.trim(), size, "the world has another size");
+}
+
+#[test]
+fn a_layer_in_a_shared_library_wraps_the_calls() {
+    let build = format!("{LAYER}; mpicc.mpich $S/world_size.c -L. -llayer -Wl,-rpath,$PWD -o program");
+    assert_size("2", &build, "");
+    // This loads the real MPICH too.
+    assert_size("2", &format!("{build} -Wl,--disable-new-dtags,-rpath,{MPICH}"), "");
+}
+
+#[test]
+fn so_does_one_that_is_preloaded() {
+    assert_size(
+        "2",
+        &format!("{LAYER}; mpicc.mpich $S/world_size.c -o program"),
+        "--env LD_PRELOAD=$PWD/liblayer.so",
+    );
+}
+
+#[test]
+fn neither_stubs_nor_another_mpi_are_taken_for_a_layer() {
+    let link =
+        format!("-lmpich -Wl,--no-as-needed,--disable-new-dtags,-rpath,$PWD:{MPICH} -L. -llayer -o program");
+    assert_size("4", &format!("{LAYER} -DSTUBS; mpicc.mpich $S/world_size.c {link}"), "");
+    assert_size(
+        "4",
+        &format!("mpifort.mpich $S/world_size.f90 -Wl,--disable-new-dtags,-rpath,{MPICH} -o program"),
+        "",
+    );
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the world has another size")]
+fn a_layer_in_c_wraps_the_calls_of_fortran() {
+    assert_size("2", "mpicc.mpich -c $S/layer.c; mpifort.mpich $S/world_size.f90 layer.o -o program", "");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the world has another size")]
+fn a_layer_that_looks_mpi_up_for_itself_wraps_the_calls() {
+    let build = format!("{LAYER} -DBY_NEXT -D_GNU_SOURCE; mpicc.mpich $S/world_size.c -o program");
+    assert_size("2", &build, "--env LD_PRELOAD=$PWD/liblayer.so");
+}
+
+#[test]
+fn ranks_that_load_the_real_mpich_do_not_run_as_jobs_of_one() {
+    let build = format!(
+        "mpicc.mpich $S/world_size.c -Wl,--disable-new-dtags,-rpath,{MPICH} -o model
+        printf '#!/bin/sh\\nLD_PRELOAD=libm.so.6 exec %s/model\\n' $PWD >program; chmod +x program"
+    );
+    let outcome = run(&build, "", 15);
+    assert!(outcome.stderr.contains("regrow-cannot-run-a-rank-that-loads-another-MPI"), "{}", outcome.stderr);
+    assert_eq!(outcome.stdout, "");
+}
