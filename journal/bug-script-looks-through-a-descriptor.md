@@ -15,7 +15,9 @@ An independent tester compared short scripts with and without a failure before t
 
 A look through a name in `/dev` or `/proc` is judged by the file that it leads to, and `fstat` shows the hollow file. Nearly every program asks that of its output, so only `stat` and `wc` oblige the script to finish the file.
 A directory or a symbolic link that is made again is touched, and so is a directory that the script has made, when a name is made in it again.
-An empty file shows the time of a hollow file. Its own must stay, or a rank that has it locked would suspect a stranger. So the program, unlike the script, still sees the first run's time of an empty file.
+An empty file shows the time of a hollow file. It is given that time in `MPI_Init`.
+
+**Still open.** An empty file that the rank has locked by then keeps the first run's time, or the rank would suspect a stranger.
 
 ## Cost
 
@@ -23,4 +25,4 @@ Only a script that runs again pays. It reads its history at each `fstat` of a fi
 
 ## Test
 
-`scripts::so_it_is_if_it_asks_through_a_descriptor` and the two tests after it failed without the fix.
+`scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. `so_does_an_empty_file_that_the_rank_has_locked` is expected to fail.

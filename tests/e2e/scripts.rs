@@ -692,6 +692,24 @@ fn what_a_script_makes_again_keeps_its_order_in_time() {
     assert_eq!(job.stop().read("seen"), "a b c d e f g\n");
 }
 
+fn assert_stamp_is_newest(how: &str) {
+    let mut job = wrapped(how);
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    assert_eq!(job.stop().read("seen"), "", "the stamp has kept its first time");
+}
+
+#[test]
+fn so_does_an_empty_file_once_the_program_has_begun() {
+    assert_stamp_is_newest("stamping");
+}
+
+/// A known issue. A rank takes a new time of a file that it has locked for a stranger's change.
+#[test]
+#[should_panic(expected = "the stamp has kept its first time")]
+fn so_does_an_empty_file_that_the_rank_has_locked() {
+    assert_stamp_is_newest("stamping-locked");
+}
+
 #[test]
 fn a_length_that_lacks_what_python_had_written_halts_the_job() {
     for how in ["mixed", "mixed-quitting"] {

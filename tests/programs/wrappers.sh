@@ -57,6 +57,10 @@ ordering)
     : >f/entry; sleep 0.1; ln -s nowhere g; seen=$(ls -dtr a b c d e f g)
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen
     ;;
+stamping*)
+    echo one >input; sleep 0.1; exec 3>stamp; [ $2 = stamping ] || flock 3
+    echo waiting; await go; "$@"; find input -newer stamp >seen
+    ;;
 mixed*)
     exec 3>notes; echo one >&3; python3 -c 'print("two")' >&3
     [ "$2 $(stat -c %s notes)" != "mixed-quitting 4" ] || exit 0

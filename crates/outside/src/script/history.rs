@@ -15,7 +15,7 @@ use crate::files::{Log, Name, Place, flags_of, parent, path_of, second_place, sh
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use libc::*;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Stat, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Stat, StatxFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -264,6 +264,28 @@ impl History {
         }
     }
 
+    /// From here on nobody is shown hollow files, so each empty one gets its time. That would make a rank that has it
+    /// locked suspect a stranger.
+    fn stamp_empty_files(&self) {
+        let emptied = self.0.iter().filter(|it| it.0 == board().incarnation() && it.1 == Step::Emptied);
+        for (path, target) in emptied.filter_map(|it| Some((&it.2, open_target(AT_FDCWD, &it.2).ok()?))) {
+            let Some((real, hollow)) = self.unfinished(target.as_raw_fd()).filter(|it| it.0.st_size == 0)
+            else {
+                continue;
+            };
+            let has_lock = |fd| {
+                let info = super::read(crate::threads::real_pid() as u32, &format!("fdinfo/{fd}"));
+                named_file(fd).is_some_and(|it| it.st_ino == real.st_ino)
+                    && info.windows(5).any(|part| part == b"lock:")
+            };
+            if !crate::files::open_descriptors().unwrap_or_default().into_iter().any(has_lock) {
+                let time = Timespec { tv_sec: hollow.st_mtime, tv_nsec: hollow.st_mtime_nsec as i64 };
+                let times = Timestamps { last_access: time, last_modification: time };
+                let _ = rustix::fs::utimensat(CWD, &path[..], &times, AtFlags::empty());
+            }
+        }
+    }
+
     fn refuse_stale(&self, is_meant: impl Fn(&[u8]) -> bool) {
         if let Some((.., path)) = self.0.iter().find(|entry| is_meant(&entry.2) && self.is_stale(&entry.2)) {
             refuse(path);
@@ -321,6 +343,7 @@ pub fn require_same_changes() {
         let history = History::read();
         history.refuse_stale(|_| true);
         history.refuse_unfilled();
+        history.stamp_empty_files();
     }
 }
 
@@ -534,8 +557,8 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
 }
 
 fn touch(path: &[u8]) {
-    let time = |tv_nsec| rustix::fs::Timespec { tv_sec: 0, tv_nsec };
-    let times = rustix::fs::Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_NOW) };
+    let time = |tv_nsec| Timespec { tv_sec: 0, tv_nsec };
+    let times = Timestamps { last_access: time(UTIME_NOW), last_modification: time(UTIME_NOW) };
     let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
 }
 
