@@ -277,3 +277,37 @@ It took 2.4 to 3.5 s in three runs. The workload, the faults and all other condi
 | A stop was refused, once, as the ranks closed a file with `MPI_MODE_DELETE_ON_CLOSE` | P43 |
 
 The other habits held in 63 random storms, with 1,303 faults and 103 resumes. A progress bar of tqdm, and numba with `parallel=True`, make a named semaphore. That is a writable shared mapping, so one failure halted those jobs.
+
+## 126e2b07, before the last batch of fixes
+
+Each check made one pass over its scenarios, with `--minutes 0`, on 32 shared cores at a load of 100 to 550. No run was undecided.
+No message was lost, repeated, reordered or changed, and all 15 forgeries were caught. P55 and P59 were not checked, and P57 and P58 held in part.
+
+| Checker | Seed | Bad runs | Jobs | Faults | Messages | Reported as broken |
+|---|---|--:|--:|--:|--:|---|
+| `audit/frozen/check` | 281100 | 1 of 81 | 113 | 843 | 8,394,587 | P7, P30 |
+| the same, as it was first frozen | 281100 | 1 of 55 | 75 | 703 | 6,368,739 | P53 |
+
+`lost-with-a-mapping` held in both, as did the other scenarios of clocks, mappings and files. The README's known issues still break promises, in ways that these scenarios do not try.
+
+**`hung-stores` missed a limit of time, which is put down to the load.** It wants 50,000 deliveries to each rank within 60 s. The recovery took 20.5 s, which is the documented wait for a machine's own store,
+and the ranks then went on at about 750 deliveries a second, at a load near 200. They had reached 31,800, with 38 to 61 checkpoints each and a `can_lose` of 2. The scenario held in three further runs with the same seed, at a load near 140.
+It is unchanged, and can miss its limit again on a computer that is as busy.
+
+**`commands` met a race in the first checker.** That killed a rank before the job had noticed the loss of a machine, and wanted a summary of two failures. It got "1 failure (1 machine lost, 1 rank crashed)",
+and [failures that overlap are one](../docs/watching.md#time-lost). The checker in `audit/frozen` waits for the loss, and held.
+
+**The whole of `audit/run`** had 3.9 million recorded messages, 4,392 restarts and 327 resumes. Of its 193 scenarios 192 held, and no promise was broken. `same-pid` did not draw the old pid often enough to be checked, and held when it was run alone.
+
+**An independent review found two replaced checks as strict as before.**
+
+- `full-vaults-then-loss`, in 1bee5ac0, has the same workload and faults. Its 15 s for durable checkpoints are less than the 17 s that the old wait left at most. Like `full-vaults`, it would no longer show a job that gives up after a part of its wait.
+- The check of P36, in 910184a4, now demands a tick of at most a microsecond, which takes the tick's share out of its tolerance. `clock-slack` allows an error of a microsecond where `ticking-clock` allowed a second, and excuses no reading after a restart.
+  It no longer runs on for three of the longest ticks after the restart, which only that tolerance had needed.
+
+**A new load that checks itself found nothing in the core.** It was written for this check, and is not kept. Every message depended on all that its sender had seen, in 26 patterns: wildcards, polls, matched probes, cancels, freed receives, synchronous sends,
+collectives in the background, floods, messages longer than the log, and over 65,536 readings of a clock in a row. Its 90 jobs had k of 1 to 3 and logs from 1 MiB, and met 1,806 rounds of faults: kills, pauses, cuts, resets, drains, stops, power cuts, killed consoles,
+and stores that were full, wiped or damaged. In one, 151 machines were lost before a paused one woke. All ended with 0, with every message, line and file right. Three more were given up, because the script had asked for a stop before its resume had begun.
+
+**One new bug was found by reading.** A message's checksum is taken before a checkpoint that falls in its send, and its bytes are copied afterwards. So a signal handler that sets a flag which the program broadcasts can halt the job with no failure, or halt a resume (P44, P58).
+MPI forbids changing a buffer during its send, but programs do end on a time limit in that way.
