@@ -15,6 +15,7 @@ if it lies in a function with unwinding rules, on a path of direct jumps from it
 
 A call on a descriptor that the C library has opened is recorded like any other. The rest are not, but are watched (`outside/src/files/own_calls.rs`), as are the C library's calls on the descriptors that they open.
 A restarted or resumed rank halts the job before it appends to a file that may be *ahead* of its checkpoint, removes or renames that, or writes over it after reading it.
+It also halts before it writes over one that the claims show a recorded call to have changed, since replay does not make that change again.
 
 Each capture notes the length and the time of the files that the rank has changed so. Such a file is ahead if it differs from that. Any other is ahead if it is not empty, and has changed since a minute before the checkpoint,
 unless it was made over a minute after the restart. The file is its own witness, so this needs no job directory, and holds across legs.
@@ -34,14 +35,14 @@ The tester also ran Python with NumPy, HDF5, netCDF and SQLite, with and without
 
 ## Still open
 
-- A write over a file that the rank has not read, and a call that makes a name or changes an attribute by path, are made again. That is wrong if anything else has changed or reads the file meanwhile, and a resume does not take them back.
+- A write over a file that the rank has not read, and a call that makes a name or changes an attribute by path, are made again. That is wrong if something that is not recorded has changed the file meanwhile, or anything reads it, and a resume does not take them back.
 - Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
 - These calls are made without a lease, and are not synced. So a paused machine can make one late, and a lost one can lose it.
 - The job halts where it could survive.
 
 ## Cost
 
-A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. Neither was measured.
+A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims. None of that was measured.
 
 ## Test
 

@@ -82,16 +82,24 @@ fn replay_does_not_bring_back_a_mapping_that_an_own_call_has_ended() {
 
 fn assert_halts_or_leaves(way: &str, log: &str) {
     let mut job = changed_once(way);
+    if way == "overtaken" {
+        std::fs::write(job.path("log"), log).unwrap();
+    }
     job.kill_rank(0).tell("stop");
     let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
     assert!(status.state == "halted" || job.finish_with(0).read("log") == log, "it was written twice");
 }
 
+#[test]
+fn an_own_write_in_replay_does_not_undo_a_later_one() {
+    assert_halts_or_leaves("superseded", "y");
+}
+
 /// A known issue. Nothing tells this from a program that only shows its progress there.
 #[test]
 #[should_panic(expected = "it was written twice")]
-fn an_own_write_in_replay_does_not_undo_a_later_one() {
-    assert_halts_or_leaves("superseded", "y");
+fn nor_does_it_undo_one_that_is_not_recorded() {
+    assert_halts_or_leaves("overtaken", "y");
 }
 
 /// A known issue. Nothing proves that such bytes are code.

@@ -80,6 +80,7 @@ static void change(void) {
     }
     if (is("unmap")) reused = reuse_address();
     if (is("superseded")) put("log", 0, 'x'), pwrite(open("log", O_WRONLY), "y", 1, 0);
+    if (is("overtaken")) put("log", 0, 'x');
     if (is("unseen")) {
         long opened = SYS_open, written = SYS_write;
         __asm__ volatile(UNSEEN : "+a"(opened) : "D"("log"), "S"(O_CREAT | O_WRONLY | O_APPEND), "d"(0644) : "rcx", "r11", "memory");

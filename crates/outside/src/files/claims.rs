@@ -433,7 +433,7 @@ impl Log {
         Ok(latest.filter(|_| is_earlier && has_finished).map(|entry| entry.tick + 1))
     }
 
-    fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
+    pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
         // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
         let is_exact = |claim: &Claim| claim.key != EVERYTHING;
         if self.open_rivals(what)?.iter().any(is_exact) {

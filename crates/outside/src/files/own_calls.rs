@@ -1,13 +1,16 @@
 //! File calls that a rank makes by `syscall` instructions of its own, on a path or on a descriptor that it opened so.
 //!
 //! These are not recorded: programs use them to get past the C library, often with arguments that differ in each
-//! incarnation. So a successor makes them again. To write over a file again, without looking at it, gives the same file.
+//! incarnation. So a successor makes them again. To write over a file again, without looking at it, gives the same file,
+//! unless a recorded call has changed it too.
 //! Any other change halts the job if the file may be *ahead*, which is to have been changed since the checkpoint.
 //!
 //! Nothing here enters a session, so that no checkpoint comes between two such calls that did not before.
 
-use super::location::path_of;
+use super::claims::{Action, Claim, Log, Tick};
+use super::location::{Location, path_of};
 use super::{flags_of, second_place, show};
+use crate::outage::patiently;
 use crate::script::is_a_file;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
@@ -40,9 +43,14 @@ struct Files {
     by_path: BTreeMap<Vec<u8>, File>,
     /// From the first checkpoint that was gone back to until the latest restart, in seconds since 1970.
     lost: Option<(i64, i64)>,
+    /// The directory of the claims, and their clock, at a capture that is no later than that checkpoint.
+    captured: Option<(Vec<u8>, Tick)>,
+    /// Until it has, its captures do without the job directory.
+    has_overwritten: bool,
 }
 
-static FILES: Mutex<Files> = Mutex::new(Files { by_path: BTreeMap::new(), lost: None });
+static FILES: Mutex<Files> =
+    Mutex::new(Files { by_path: BTreeMap::new(), lost: None, captured: None, has_overwritten: false });
 static IS_RESTARTED: AtomicBool = AtomicBool::new(false);
 /// One bit for each descriptor that such a call has opened. The C library's calls on it are not recorded either.
 static OPENED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
@@ -166,7 +174,11 @@ fn with_files<T>(action: impl FnOnce(&mut Files) -> T) -> T {
 fn note(fd: RawFd, how: Use) {
     let Some(status) = (fd >= 0).then(|| status_of(borrow(fd), b"")).flatten() else { return };
     let path = path_of(fd);
-    if is_a_file(&path) && !with_files(|files| files.allows(&path, &status, how)) {
+    let allows = |files: &mut Files| {
+        let is_repeated = how == Use::Overwrite && files.is_ahead(&path, &status);
+        files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd))
+    };
+    if is_a_file(&path) && !with_files(allows) {
         let reason = format!(
             "it was about to change {} by a `syscall` instruction of its own, which is not recorded, and may have \
              made that change before it was restarted. Use the C library",
@@ -188,11 +200,20 @@ impl Files {
         }
     }
 
+    /// Whether a recorded call has changed the file since the checkpoint. Replay will not make that again.
+    fn may_undo_a_change(&self, fd: RawFd) -> bool {
+        let log = Log::of_rank(&Board(borrow(fd::BOARD)));
+        let since = self.captured.as_ref().filter(|it| it.0 == log.directory).map_or(0, |it| it.1);
+        let claim = || Location::of(borrow(fd)).map(|at| Claim::whole(at.key(), Action::Write));
+        patiently(|_| log.is_claimed(&[claim()?], since)) != Ok(false)
+    }
+
     fn allows(&mut self, path: &[u8], status: &Statx, how: Use) -> bool {
         let is_ahead = how != Use::Empty && self.is_ahead(path, status);
         if how == Use::Look && !is_ahead {
             return true;
         }
+        self.has_overwritten |= how == Use::Overwrite;
         let file = self.by_path.entry(path.to_vec()).or_default();
         file.was_read_ahead |= how == Use::Look;
         file.is_level = !is_ahead;
@@ -204,6 +225,10 @@ impl Files {
 /// Call before a capture. A change that another thread makes after this can only make the file seem ahead.
 pub fn note_versions() {
     with_files(|files| {
+        if files.lost.is_none() && files.has_overwritten {
+            let mut log = Log::of_rank(&Board(borrow(fd::BOARD)));
+            files.captured = log.tick(false).ok().map(|tick| (log.directory, tick));
+        }
         files.by_path.retain(|path, file| {
             !std::mem::take(&mut file.is_changed_since_capture) || {
                 file.version = status_of(CWD, path).as_ref().map(version_of);
