@@ -204,11 +204,31 @@ fn so_it_may_with_a_runtime_like_llvms() {
     replay_team_timers("team_timers_of_llvm.c", "few", "");
 }
 
-/// A known issue. The reading that is sent is taken from another place in the record.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread() {
     replay_what_is_passed_round("time");
+}
+
+#[test]
+fn so_it_may_in_the_timed_waits_of_cpp() {
+    for wait in ["future", "condition", "predicate", "calendar", "nap"] {
+        replay_team_timers("timed_waits.cpp", wait, "");
+    }
+}
+
+#[test]
+fn a_timing_that_is_never_sent_is_right_after_such_a_replay() {
+    replay_team_timers("timed_waits.cpp", "unsent", "");
+}
+
+#[test]
+fn so_it_may_while_python_waits_for_its_global_lock() {
+    for wait in ["busy", "pool", "queue", "join"] {
+        let program = Program { args: wait.into(), ..Program::script("timed_waits.py") };
+        let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+        job.stop().assert_passed();
+    }
 }
 
 /// A known issue. The call is not recorded.

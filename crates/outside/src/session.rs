@@ -18,6 +18,9 @@ pub trait Recorder {
     /// In replay: the outcome that the next numbered call will find, if it has one. `None` if no later call has a receipt.
     fn peek(&self) -> Option<Option<Outcome>>;
 
+    /// In replay: shows `visit` the glances that have outcomes, from here to the next numbered call, while it asks for more.
+    fn peek_at_glances(&self, visit: &mut dyn FnMut(Call, Outcome) -> bool);
+
     /// The current call, and how many sends the rank has begun.
     fn position(&self) -> (Call, u64);
 

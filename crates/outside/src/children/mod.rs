@@ -135,6 +135,9 @@ pub fn is_unannounced(call: Syscall) -> bool {
 pub fn start(call: Syscall, stack: usize) -> Start {
     let flags = flags_of(call);
     if flags & CLONE_THREAD != 0 {
+        if !threads::is_inside() {
+            crate::time::note_thread();
+        }
         return Start::Unrecorded;
     }
     let mut errno = None;

@@ -131,6 +131,21 @@ impl Library {
     }
 }
 
+/// The code of whichever object has some at this address.
+pub fn text_around(address: usize) -> Option<Range<usize>> {
+    unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, text: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object that it has loaded, and `text` is the one below.
+        let (info, text) = unsafe { (&*info, &mut *text.cast::<Range<usize>>()) };
+        // SAFETY: as above.
+        let segments = unsafe { std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()) };
+        let library = Library::of(info.dlpi_addr as usize, segments);
+        library.filter(|it| it.text.contains(&text.start)).map(|it| *text = it.text).is_some().into()
+    }
+    let mut text = address..address;
+    // SAFETY: `visit` matches its argument.
+    (unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut text).cast()) } != 0).then_some(text)
+}
+
 fn has_syscall(code: &[u8]) -> bool {
     // No early exit, so that the compiler can compare many bytes at once.
     code.iter().zip(code.iter().skip(1)).fold(false, |any, (&a, &b)| any | (a == 0x0f) & (b == 0x05))

@@ -18,6 +18,8 @@ mod sites;
 
 pub use entry::entry;
 
+pub use library::text_around;
+
 use library::Library;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use sites::{JUMP_LEN, SYSCALL_LEN, Site};

@@ -1,5 +1,6 @@
 //! What the rank's children have used. The kernel knows only those of this incarnation.
 
+use super::places::Place;
 use super::readings::{Change, Glance};
 use crate::Session;
 use crate::syscall::Syscall;
@@ -61,7 +62,7 @@ impl Session<'_> {
     pub(super) fn read_usage_of_children(&mut self) -> Used {
         let known = self.outside.clocks.shown_of_children.max(self.outside.clocks.reaped);
         self.outside.clocks.shown_of_children = known;
-        if self.glance() == Glance::Live {
+        if self.glance(Place::default()) == Glance::Live {
             let used = known.max(Used::in_kernel());
             self.note_change((used != known).then_some(Change::Children(used)));
         }

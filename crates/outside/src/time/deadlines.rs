@@ -3,7 +3,7 @@
 
 use super::readings::Source;
 use super::waits::attempt;
-use super::{UPTIMES, machine_clock, source_of, timeline, timespec, unrecorded};
+use super::{UPTIMES, machine_clock, places, source_of, timeline, timespec, unrecorded};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
 use regrow_snapshot::{Attempt, running_time};
@@ -21,6 +21,13 @@ static REPLAYED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 static LAG: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 /// Counts the recorded thread's sleeps, and its waits that ran to their deadlines. The next reading must show each in full.
 static SLEEPS: AtomicU64 = AtomicU64::new(0);
+
+/// For each source: the deadline of that thread's latest wait for another that ran out, in nanoseconds.
+static MISSED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+pub fn latest_missed(source: Source) -> u64 {
+    MISSED[source as usize].load(Relaxed)
+}
 
 /// `lag` is `None` if the reading was replayed.
 pub fn note_reading(source: Source, time: u64, lag: Option<u64>) {
@@ -66,8 +73,12 @@ pub fn wait(call: Syscall) -> Option<Returned> {
             None => result = wait_for(call, left().min(whole.saturating_sub(running_time() - began))),
         }
     };
+    if is_recorded && call.number == libc::SYS_futex && !threads::is_inside() {
+        places::note_wait();
+    }
     if is_recorded && result == -Returned::from(libc::ETIMEDOUT) {
         SLEEPS.fetch_add(1, Relaxed);
+        MISSED[source as usize].store(deadline.saturating_sub(zero).as_nanos() as u64, Relaxed);
     }
     Some(result)
 }

@@ -6,6 +6,8 @@
 mod children;
 mod clock;
 mod deadlines;
+mod places;
+mod python;
 mod readings;
 mod teams;
 mod timeline;
@@ -15,6 +17,7 @@ mod waits;
 
 pub use children::Used;
 pub use deadlines::wait;
+pub use places::note_thread;
 pub use readings::Clocks;
 pub use timeline::{freeze, now_for_any_thread, thaw};
 pub use transfers::transfer_through_checkpoints;
@@ -24,8 +27,10 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
 use crate::{Session, identity};
+use places::Place;
 use readings::Source;
 use rustix::time::{ClockId, Timespec};
+use std::arch::naked_asm;
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -68,6 +73,7 @@ impl Session<'_> {
             [monotonic, raw, boot, Duration::from_secs(lead)]
         });
         UPTIMES.get_or_init(|| uptimes);
+        python::find();
     }
 }
 
@@ -96,8 +102,12 @@ fn source_of(clock: c_int) -> Option<(Source, Duration)> {
 
 /// The reading, for a caller that ignores what is finer than `grain`. `None` if the kernel's will do.
 fn read(clock: c_int, grain: Duration) -> Option<Duration> {
+    read_from(Place::default(), clock, grain)
+}
+
+fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
     let (source, zero) = source_of(clock)?;
-    let recorded = if_recorded(|session| session.read_clock(source, zero, grain));
+    let recorded = if_recorded(|session| session.read_clock_from(place, source, zero, grain));
     Some(zero + recorded.or_else(|| unrecorded::read(source))?)
 }
 
@@ -194,14 +204,55 @@ pub fn answer(call: Syscall) -> Option<Returned> {
 }
 
 /// Takes the place of the C library's function.
+#[unsafe(naked)]
 pub unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int {
-    let Some(now) = read(clock, Duration::ZERO) else {
+    naked_asm!(".cfi_startproc", "mov rdx, [rsp]", "mov rcx, rsp", "jmp {}", ".cfi_endproc", sym read_for)
+}
+
+unsafe extern "C" fn read_for(clock: c_int, time: *mut Timespec, caller: usize, stack: usize) -> c_int {
+    let for_wait = (places::has_threads() && threads::is_recorded_thread() && python::is_for_a_wait(caller))
+        .then(|| source_of(clock).filter(|(source, _)| source.is_elapsed_time()))
+        .flatten()
+        .map(|(source, zero)| {
+            deadlines::note_reading(source, 0, Some(0));
+            zero + timeline::now_for_any_thread()
+        });
+    let Some(now) = for_wait.or_else(|| read_from(Place::new(caller, stack), clock, Duration::ZERO)) else {
         // SAFETY: the caller passes what the system call expects.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, time) } as c_int;
     };
     // SAFETY: the caller passes room for the answer.
     unsafe { time.write(timespec(now)) };
     0
+}
+
+// C++ reads every clock from one place in libstdc++, so these two are replaced to learn who has called them.
+
+/// `std::chrono::steady_clock::now()`
+#[unsafe(naked)]
+#[unsafe(export_name = "_ZNSt6chrono3_V212steady_clock3nowEv")]
+extern "C" fn steady_clock() -> i64 {
+    naked_asm!(".cfi_startproc", "mov edi, {}", "mov rsi, rsp", "jmp {}", ".cfi_endproc", const libc::CLOCK_MONOTONIC, sym count_for)
+}
+
+/// `std::chrono::system_clock::now()`
+#[unsafe(naked)]
+#[unsafe(export_name = "_ZNSt6chrono3_V212system_clock3nowEv")]
+extern "C" fn system_clock() -> i64 {
+    naked_asm!(".cfi_startproc", "mov edi, {}", "mov rsi, rsp", "jmp {}", ".cfi_endproc", const libc::CLOCK_REALTIME, sym count_for)
+}
+
+/// In nanoseconds.
+unsafe extern "C" fn count_for(clock: c_int, stack: *const usize) -> i64 {
+    let mut now = Timespec::default();
+    // SAFETY: the caller's address is at the top of its stack. Where the C library is not patched, it is asked as usual.
+    unsafe {
+        match UPTIMES.get() {
+            Some(_) => read_for(clock, &raw mut now, *stack, stack as usize),
+            None => libc::clock_gettime(clock, (&raw mut now).cast()),
+        }
+    };
+    now.tv_sec * 1_000_000_000 + now.tv_nsec
 }
 
 // The next three go straight to the kernel's code, so the C library has no system call to patch.

@@ -1,6 +1,7 @@
 //! Recorded readings of clocks. Each one at which a clock advances is a receipt.
 
 use super::clock::{Advance, Clock, Look};
+use super::places::{Note, Place, Places};
 use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
@@ -41,6 +42,8 @@ pub(super) enum Change {
     Children(Used),
     /// Every glance in a parallel region has one of these, even if it found nothing new. See [`teams`].
     InRegion(Option<Box<Change>>),
+    /// So has one from another place than the last, or after a timed wait. See [`places`](super::places).
+    Placed(Note, Option<Box<Change>>),
 }
 
 impl Change {
@@ -54,7 +57,7 @@ impl Change {
         }
     }
 
-    fn decode(outcome: &Outcome) -> Option<Change> {
+    pub(super) fn decode(outcome: &Outcome) -> Option<Change> {
         match outcome {
             Outcome::Number(number) => {
                 let advance = Advance { time: number / SOURCES.len() as u64, system: 0 };
@@ -70,12 +73,15 @@ impl Change {
 pub(super) enum Glance {
     Live,
     Replayed,
+    /// Replay has added it, and has waited twice in a row for a time that the clock does not reach.
+    WaitingAgain,
 }
 
 pub struct Clocks {
     clocks: [Clock; SOURCES.len()],
     /// A glance that replay has taken too soon, in a parallel region, and how many more it has been asked for there.
     overrun: Option<(Call, u64)>,
+    pub(super) places: Places,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -88,6 +94,7 @@ impl Clocks {
         Clocks {
             clocks: Default::default(),
             overrun: None,
+            places: Places::default(),
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -103,29 +110,35 @@ impl Clocks {
     }
 
     /// Says whether the glance was taken in a parallel region.
-    fn replay(&mut self, outcome: &Outcome) -> bool {
-        let (change, was_in_region) = match Change::decode(outcome) {
-            Some(Change::InRegion(change)) => (change.map(|change| *change), true),
-            change => (change, false),
-        };
-        change.into_iter().for_each(|change| self.apply(change));
+    fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
+        let change = Change::decode(outcome);
+        let was_in_region = matches!(change, Some(Change::InRegion(_)));
+        change.into_iter().for_each(|change| self.apply(call, change));
         was_in_region
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, call: Call, change: Change) {
         match change {
             Change::Clock(source, advance) => self.clocks[source as usize].apply(advance),
             Change::Counters(counters) => self.counters = counters,
             Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
-            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(*change)),
+            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(call, *change)),
+            Change::Placed(note, change) => {
+                self.places.follow(call, note);
+                change.into_iter().for_each(|change| self.apply(call, *change))
+            }
         }
     }
 }
 
 impl Session<'_> {
+    pub(super) fn glance(&mut self, place: Place) -> Glance {
+        if teams::is_in_region() { self.glance_in_order() } else { self.glance_from(place) }
+    }
+
     /// Starts a glance, and applies what the receipts say up to it. The first after a parallel region gets the number that
     /// it had the first time, however many there have been in the region.
-    pub(super) fn glance(&mut self) -> Glance {
+    pub(super) fn glance_in_order(&mut self) -> Glance {
         let (is_in_region, latest) = (teams::is_in_region(), self.recorder.position().0);
         if let Some((call, more)) = self.outside.clocks.overrun.take().filter(|&(call, _)| call == latest) {
             self.outside.clocks.overrun = is_in_region.then_some((call, more + 1));
@@ -145,15 +158,17 @@ impl Session<'_> {
     }
 
     /// Says whether a predecessor took it in a parallel region. `None` if it is live.
-    fn take_glance(&mut self) -> Option<bool> {
+    pub(super) fn take_glance(&mut self) -> Option<bool> {
         let recalled = self.recorder.glance();
-        for (_, outcome) in self.recorder.take_skipped_glances() {
-            self.outside.clocks.replay(&outcome);
+        for (call, outcome) in self.recorder.take_skipped_glances() {
+            self.outside.clocks.replay(call, &outcome);
         }
         match recalled {
             Recalled::Live => None,
             Recalled::Missed => Some(false),
-            Recalled::Found(outcome) => Some(self.outside.clocks.replay(&outcome)),
+            Recalled::Found(outcome) => {
+                Some(self.outside.clocks.replay(self.recorder.position().0, &outcome))
+            }
         }
     }
 
@@ -166,17 +181,30 @@ impl Session<'_> {
 
     /// Ends a live glance.
     pub(super) fn note_change(&mut self, change: Option<Change>) {
-        let change =
-            if teams::is_in_region() { Some(Change::InRegion(change.map(Box::new))) } else { change };
+        let change = match self.outside.clocks.places.news() {
+            _ if teams::is_in_region() => Some(Change::InRegion(change.map(Box::new))),
+            Some(note) => Some(Change::Placed(note, change.map(Box::new))),
+            None => change,
+        };
         self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
-            self.outside.clocks.apply(change);
+            self.outside.clocks.apply(self.recorder.position().0, change);
         }
     }
 
     /// The caller will add `zero`, and then drop what is finer than `grain`.
     pub(super) fn read_clock(&mut self, source: Source, zero: Duration, grain: Duration) -> Duration {
-        let glance = self.glance();
+        self.read_clock_from(Place::default(), source, zero, grain)
+    }
+
+    pub(super) fn read_clock_from(
+        &mut self,
+        place: Place,
+        source: Source,
+        zero: Duration,
+        grain: Duration,
+    ) -> Duration {
+        let glance = self.glance(place);
         let clock = &mut self.outside.clocks.clocks[source as usize];
         let has_slept = clock.note_sleeps(deadlines::sleeps());
         let has_left_region = clock.note_region(teams::is_in_region());
@@ -192,8 +220,11 @@ impl Session<'_> {
             });
             self.note_change(advance.map(|advance| Change::Clock(source, advance)));
         }
-        let time = self.outside.clocks.clocks[source as usize].shown().time;
+        let mut time = self.outside.clocks.clocks[source as usize].shown().time;
         if source.is_elapsed_time() {
+            if glance == Glance::WaitingAgain {
+                time = time.max(deadlines::latest_missed(source));
+            }
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
                 timeline::reach(Duration::from_nanos(time));
@@ -211,7 +242,7 @@ impl Session<'_> {
 
     pub(super) fn read_usage(&mut self) -> Usage {
         let times = self.read_processor_time();
-        if self.glance() == Glance::Live {
+        if self.glance(Place::default()) == Glance::Live {
             let counters = usage().counters;
             self.note_change(
                 (counters != self.outside.clocks.counters).then_some(Change::Counters(counters)),

@@ -59,6 +59,12 @@ impl ReplayLog {
         }
     }
 
+    /// The receipts that may concern the current call or a later one.
+    pub fn ahead(&self) -> impl Iterator<Item = Receipt> {
+        let first = self.at(self.scout.max(self.head));
+        std::iter::successors(first, |&(_, next)| self.at(next)).map(|(receipt, _)| receipt)
+    }
+
     /// Whether the first execution had made other sends, when it had made as many.
     pub fn contradicts(&mut self, sends: Tally) -> bool {
         self.tally_scout = self.tally_scout.max(self.head);

@@ -68,6 +68,17 @@ impl<B: Buffer> Engine<B> {
         })
     }
 
+    /// The glances that have outcomes, from here to the next numbered call.
+    pub fn glances_ahead(&self) -> impl Iterator<Item = (Call, Outcome)> {
+        let decided = self.replay_log.ahead().filter_map(|receipt| match receipt {
+            Receipt::Decided { call, outcome } if call > self.call => Some((call, Some(outcome))),
+            Receipt::Missed { through: call } | Receipt::Acknowledged { call } => Some((call, None)),
+            _ => None,
+        });
+        let last = self.call | crate::receipt::GLANCE_BITS;
+        decided.take_while(move |it| it.0 <= last).filter_map(|(call, outcome)| Some((call, outcome?)))
+    }
+
     /// The current call, and how many sends have begun. Both are the same in replay.
     pub fn position(&self) -> (Call, u64) {
         (self.call, self.sends.count)

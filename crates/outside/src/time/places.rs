@@ -1,0 +1,173 @@
+//! Keeps replay's readings in step with the record, though the main thread waits for another with a time limit.
+//!
+//! Each such wait reads a clock before it, and some do after it, so the other thread decides how many readings there are.
+//! Once a rank has made a thread, receipts therefore say from which place in the program a reading was taken, and whether a wait
+//! came just before. Where replay is at another place than the record, it passes over readings that belong to waits, or keeps
+//! the recorded one for its own place. Where no wait explains the difference, readings are given in their order.
+
+use super::readings::{Change, Glance};
+use crate::Session;
+use regrow_protocol::receipt::{Call, GLANCE_BITS};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// A wait takes fewer readings than this in a row from one place.
+const LONGEST_RUN: usize = 16;
+
+static HAS_THREADS: AtomicBool = AtomicBool::new(false);
+/// Whether the recorded thread has made a timed wait for another since its last recorded reading.
+static HAS_WAITED: AtomicBool = AtomicBool::new(false);
+
+/// A digest of the caller's address and its stack pointer. The default is that of every function which no wait calls.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Place([u8; 4]);
+
+impl Place {
+    pub fn new(caller: usize, stack: usize) -> Place {
+        let mixed = ((caller ^ stack.rotate_left(32)) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if has_threads() { Place(((mixed >> 32) as u32).to_le_bytes()) } else { Place::default() }
+    }
+}
+
+/// Where a reading was taken. One with no such note is from the same place as the one before, with no wait between them.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Note {
+    place: Place,
+    is_after_wait: bool,
+}
+
+/// What has been seen of the readings from a place, from the surest sign of belonging to a wait to none.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    BeforeWait,
+    /// It may be the wait's own, or the program's next.
+    AfterWait,
+    Apart,
+}
+
+#[derive(Default)]
+pub(super) struct Places {
+    roles: BTreeMap<Place, Role>,
+    /// The program's latest reading, and whether the one before was the same in both respects.
+    latest: Note,
+    is_repeated: bool,
+    /// The place of the latest reading in the record, and the latest glance that has a note.
+    recorded: Place,
+    noted: Call,
+    /// A glance that replay has taken for a reading from another place.
+    held: Option<Call>,
+}
+
+impl Places {
+    fn role(&self, place: Place) -> Role {
+        self.roles.get(&place).copied().unwrap_or(Role::Apart)
+    }
+
+    fn learn(&mut self, before: Place, note: Note) {
+        for (place, role) in [(before, Role::BeforeWait), (note.place, Role::AfterWait)] {
+            if note.is_after_wait && place != Place::default() {
+                self.roles.insert(place, role.min(self.role(place)));
+            }
+        }
+    }
+
+    /// Takes in a note of the record's.
+    pub fn follow(&mut self, call: Call, note: Note) {
+        self.learn(self.recorded, note);
+        (self.recorded, self.noted) = (note.place, call);
+    }
+
+    /// What a live glance has to record.
+    pub fn news(&self) -> Option<Note> {
+        (self.latest.is_after_wait || self.latest.place != self.recorded).then_some(self.latest)
+    }
+}
+
+pub fn note_thread() {
+    HAS_THREADS.store(true, Relaxed);
+}
+
+pub(super) fn has_threads() -> bool {
+    HAS_THREADS.load(Relaxed)
+}
+
+pub(super) fn note_wait() {
+    HAS_WAITED.store(true, Relaxed);
+}
+
+impl Session<'_> {
+    /// Starts a glance from `place`, and applies what the receipts say up to the one that a predecessor took there.
+    pub(super) fn glance_from(&mut self, place: Place) -> Glance {
+        let latest = self.recorder.position().0;
+        let places = &mut self.outside.clocks.places;
+        let note = Note { place, is_after_wait: HAS_WAITED.load(Relaxed) && HAS_WAITED.swap(false, Relaxed) };
+        places.learn(places.latest.place, note);
+        places.is_repeated =
+            note.is_after_wait && places.latest.is_after_wait && places.latest.place == place;
+        places.latest = note;
+        if places.held.take() == Some(latest) {
+            if self.pass_on_to(place) {
+                return Glance::Replayed;
+            } else if self.outside.clocks.places.role(place) != Role::Apart || note.is_after_wait {
+                return self.hold();
+            }
+        }
+        match self.glance_in_order() {
+            Glance::Live => Glance::Live,
+            _ if !self.pass_on_to(place) => self.hold(),
+            _ if note.is_after_wait && self.outside.clocks.places.noted != self.recorder.position().0 => {
+                self.added()
+            }
+            glance => glance,
+        }
+    }
+
+    fn hold(&mut self) -> Glance {
+        self.outside.clocks.places.held = Some(self.recorder.position().0);
+        self.added()
+    }
+
+    /// For a reading that has none of its own in the record.
+    fn added(&self) -> Glance {
+        let places = &self.outside.clocks.places;
+        let is_stuck = places.is_repeated && places.latest.place != Place::default();
+        if is_stuck { Glance::WaitingAgain } else { Glance::Replayed }
+    }
+
+    /// Says whether the record is now at a reading from `place`.
+    fn pass_on_to(&mut self, place: Place) -> bool {
+        let (places, latest) = (&mut self.outside.clocks.places, self.recorder.position().0);
+        if places.recorded == place {
+            return true;
+        }
+        // A reading's role may show only in the note after it.
+        let (mut passed, mut found, mut run) = (vec![places.recorded], None, 0);
+        self.recorder.peek_at_glances(&mut |call, outcome| {
+            let Some(Change::Placed(note, _)) = Change::decode(&outcome) else {
+                run += 1;
+                return run < LONGEST_RUN;
+            };
+            let before = found.map_or(passed[passed.len() - 1], |_| place);
+            places.learn(before, note);
+            if found.is_some() || places.role(before) > places.role(place).min(Role::AfterWait) {
+                return false;
+            }
+            run = 0;
+            if note.place == place {
+                found = Some(call)
+            } else {
+                passed.push(note.place)
+            }
+            true
+        });
+        let Some(found) = found.filter(|_| passed.iter().all(|&it| places.role(it) <= places.role(place)))
+        else {
+            return false;
+        };
+        for _ in latest & GLANCE_BITS..found & GLANCE_BITS {
+            self.take_glance();
+        }
+        true
+    }
+}

@@ -1,0 +1,55 @@
+/* Each step times three tasks, with no call to MPI between them, and sends the readings on. The main thread waits for each task with
+ * a time limit, as often as timing says, in the way that the argument names. With `unsent` it only checks each timing.
+ *
+ * It goes on until there is a file called `stop`. */
+#include "testing.h"
+#include <atomic>
+#include <condition_variable>
+#include <future>
+#include <string>
+using namespace std::chrono;
+
+static const auto LIMIT = microseconds(300), SHORTEST = microseconds(500);
+
+static void run_task(const std::string &how) {
+    std::mutex lock;
+    std::condition_variable changed;
+    std::atomic<bool> is_done{false};
+    auto task = std::async(std::launch::async, [&] {
+        uint64_t luck = mix(__builtin_ia32_rdtsc(), 0);
+        if (how == "unsent" || luck % 4) usleep(SHORTEST.count() + luck % 2000);
+        std::lock_guard<std::mutex> held(lock);
+        is_done = true;
+        if (how != "nap") changed.notify_one();
+    });
+    if (mix(__builtin_ia32_rdtsc(), 1) % 4 == 0) usleep(1000);
+    if (how == "future" || how == "unsent") {
+        while (task.wait_for(LIMIT) != std::future_status::ready) {}
+        return;
+    }
+    std::unique_lock<std::mutex> held(lock);
+    while (!is_done) {
+        if (how == "condition") changed.wait_for(held, LIMIT);
+        if (how == "predicate") changed.wait_for(held, LIMIT, [&] { return is_done.load(); });
+        if (how == "calendar") changed.wait_until(held, system_clock::now() + LIMIT);
+        if (how == "nap") changed.wait_for(held, LIMIT, [] { return false; });
+    }
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent");
+    std::string how = argv[1];
+    uint64_t digest = 0;
+    for (int step = 0; step % 10 || !is_told("stop"); step++) {
+        for (int task = 0; task < 3; task++) {
+            auto began = steady_clock::now();
+            run_task(how);
+            auto ended = steady_clock::now();
+            if (how == "unsent") REQUIRE(ended - began >= SHORTEST, "a task was timed as shorter than its sleep");
+            else digest = mix(mix(digest, began.time_since_epoch().count()), ended.time_since_epoch().count());
+        }
+        digest = pass_round(how == "unsent" ? digest : mix(digest, bits_of(MPI_Wtime())));
+        if (rank == 0 && step == 100) puts("under way"), fflush(stdout);
+    }
+    return pass("timed waits");
+}
