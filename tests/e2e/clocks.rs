@@ -231,11 +231,23 @@ fn so_it_may_while_python_waits_for_its_global_lock() {
     }
 }
 
-/// A known issue. The call is not recorded.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn the_process_group_is_replayed() {
     replay_what_is_passed_round("group");
+}
+
+#[test]
+fn a_restarted_rank_keeps_its_group_its_session_and_its_start() {
+    let program = Program::new("passed_round.c", "identity");
+    for checkpoints in [0, 1] {
+        let every = ["1h", "500ms"][checkpoints];
+        let mut job = Job::run(&format!("-n 2 --machines 3 -k 2 --checkpoint-every {every}"), &program);
+        job.wait_for_line("under way")
+            .wait_for_checkpoints(checkpoints as _)
+            .kill_rank(0)
+            .wait_for_recovery();
+        job.stop().assert_passed();
+    }
 }
 
 fn replay_what_is_passed_round(what: &str) {

@@ -1,10 +1,12 @@
 /* Each step sends on a value that replay must repeat, or the job halts. With `time` it is a reading of the clock, taken after the main
  * thread has waited for another one with a time limit, as often as timing says. With `group` it is the process group.
+ * With `identity` it is also the session and the start in `/proc`, and those must never change.
  *
  * It goes on until there is a file called `stop`. */
 #define _GNU_SOURCE
 #include "testing.h"
 #include <pthread.h>
+#include <signal.h>
 #include <time.h>
 
 static void *work(void *unused) {
@@ -24,10 +26,26 @@ static uint64_t time_after_a_wait(void) {
     return bits_of(MPI_Wtime());
 }
 
+static uint64_t identity(void) {
+    static uint64_t first;
+    int pid = 0, group = 0, session = 0;
+    uint64_t started = 0;
+    FILE *file = fopen("/proc/self/stat", "r");
+    int found = fscanf(file, "%d %*s %*s %*s %d %d %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %" SCNu64, &pid, &group,
+                       &session, &started);
+    fclose(file);
+    REQUIRE(found == 4 && pid == getpid() && group == getpgrp() && group == getpgid(pid) && session == getsid(0), "its ids disagree");
+    REQUIRE(!kill(-group, 0) && !setpgid(0, group), "its group has gone");
+    uint64_t digest = mix(mix(group, session), started);
+    REQUIRE(digest == (first = first ? first : digest), "it has become another process");
+    return digest;
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "time|group");
+    start(&argc, &argv, 1, "time|group|identity");
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
+        if (!strcmp(argv[1], "identity")) digest = mix(digest, identity());
         digest = pass_round(mix(digest, strcmp(argv[1], "time") ? (uint64_t)getpgrp() : time_after_a_wait()));
         if (rank == 0 && step == 200) puts("under way"), fflush(stdout);
     }

@@ -1,4 +1,4 @@
-//! The rank keeps the process id that its first incarnation had.
+//! The rank keeps the process id that its first incarnation had, and the ids of its process group and its session.
 //!
 //! Programs put it in file names and seeds, and compare it to notice a fork. The C library goes on
 //! using the real one. Where the program hands its own back to the kernel, it is translated.
@@ -8,18 +8,90 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, real_pid};
 use regrow_snapshot::owners::present_tid;
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
 static PID: AtomicI32 = AtomicI32::new(0);
 static PARENT: AtomicI32 = AtomicI32::new(0);
+static GROUP: AtomicI32 = AtomicI32::new(0);
+static SESSION: AtomicI32 = AtomicI32::new(0);
+/// When the first incarnation started, in ticks since its machine did.
+static START: AtomicU64 = AtomicU64::new(0);
 
 impl Session<'_> {
     pub(crate) fn learn_identity(&mut self) {
-        let (pid, parent) = self.remember(Question::about(libc::SYS_getpid, 0), |_| {
-            (real_pid(), rustix::process::Pid::as_raw(rustix::process::getppid()))
-        });
+        let (pid, parent, [group, session], start) =
+            self.remember(Question::about(libc::SYS_getpid, 0), |_| {
+                (
+                    real_pid(),
+                    rustix::process::Pid::as_raw(rustix::process::getppid()),
+                    [libc::SYS_getpgid, libc::SYS_getsid].map(real),
+                    regrow_shm::start_of(real_pid() as u32),
+                )
+            });
         PID.store(pid, Relaxed);
         PARENT.store(parent, Relaxed);
+        GROUP.store(group, Relaxed);
+        SESSION.store(session, Relaxed);
+        START.store(start.unwrap_or(0), Relaxed);
+    }
+}
+
+/// Puts the first incarnation's ids and its start into the `len` bytes that have been read from `/proc/self/stat`, and returns
+/// their new length. By those a library such as psutil tells a process from another that has been given its id.
+pub fn disguise_status(buffer: &mut [u8], len: usize) -> Option<usize> {
+    let line = buffer[..len].strip_suffix(b"\n")?;
+    // The name is in brackets, and may contain anything.
+    let (from, to) = (line.iter().position(|&it| it == b' ')?, line.iter().rposition(|&it| it == b')')? + 1);
+    let mut fields = Vec::from_iter(str::from_utf8(&line[to..]).ok()?.split(' ').map(str::to_owned));
+    *fields.get_mut(20)? = START.load(Relaxed).to_string();
+    (fields[3], fields[4]) = (GROUP.load(Relaxed).to_string(), SESSION.load(Relaxed).to_string());
+    let line =
+        [PID.load(Relaxed).to_string().as_bytes(), &line[from..to], fields.join(" ").as_bytes(), b"\n"]
+            .concat();
+    buffer.get_mut(..line.len())?.copy_from_slice(&line);
+    Some(line.len())
+}
+
+/// What `getpgid` or `getsid` says of this process.
+fn real(number: i64) -> i32 {
+    Syscall { number, args: [0; 6] }.execute() as i32
+}
+
+/// The system calls that take or give the id of the rank's process group or its session.
+pub fn translate_group(call: Syscall) -> Option<Returned> {
+    let (pid, group) = (PID.load(Relaxed), GROUP.load(Relaxed));
+    let is_own = [0, pid].contains(&call.int(0));
+    let present = || real(libc::SYS_getpgid);
+    match call.number {
+        _ if threads::is_inside() => None,
+        libc::SYS_getpgrp => Some(group.into()),
+        libc::SYS_getpgid if is_own => Some(group.into()),
+        libc::SYS_getsid if is_own => Some(SESSION.load(Relaxed).into()),
+        libc::SYS_kill if group > 1 && call.int(0) == -group && group != present() => {
+            Some(call.with(0, 0).execute())
+        }
+        libc::SYS_setpgid if is_own => {
+            let wanted = if call.int(1) == 0 { pid } else { call.int(1) };
+            let meant = if wanted == pid {
+                real_pid()
+            } else if wanted == group {
+                present()
+            } else {
+                wanted
+            };
+            let result = call.with(0, 0).with(1, meant as usize).execute();
+            GROUP.store(if result == 0 { wanted } else { group }, Relaxed);
+            Some(result)
+        }
+        libc::SYS_setpgid if call.int(1) == group => Some(call.with(1, present() as usize).execute()),
+        libc::SYS_setsid => Some(match call.execute() {
+            failed @ ..0 => failed,
+            _ => {
+                [&GROUP, &SESSION].iter().for_each(|id| id.store(pid, Relaxed));
+                pid.into()
+            }
+        }),
+        _ => None,
     }
 }
 

@@ -112,7 +112,7 @@ const fn kind(number: i64) -> Option<Kind> {
             Kind::Identity
         }
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
-        SYS_timer_create | SYS_clock_getres => Kind::Identity,
+        SYS_getpgrp | SYS_setpgid | SYS_setsid | SYS_timer_create | SYS_clock_getres => Kind::Identity,
         SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
@@ -278,6 +278,7 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Descriptor if !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         Kind::Identity => children::address(call)
+            .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))
             .or_else(|| script::ids::check_in_rank(call, None)),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),

@@ -109,7 +109,7 @@ fn class_of(device: u64) -> usize {
 }
 
 /// When the process that has this id now was started. It allocates nothing, since a signal handler asks.
-fn start_of(pid: u32) -> Option<u64> {
+pub fn start_of(pid: u32) -> Option<u64> {
     /// Counted from the field after the name, which is in brackets and may contain anything.
     const FIELD: usize = 20;
     let (mut path, mut stat) = ([0; 32], [0; 512]);

@@ -171,7 +171,13 @@ impl Session<'_> {
                 // The kernel is not given that flag, by which the program may mean to see other machines' writes.
                 let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
             }
-            let result = session.read_despite_outage(fd, buffer, at);
+            let is_own_status = at.is_none() && start == 0 && found.at.path == b"/proc/self/stat";
+            let mut result = session.read_despite_outage(fd, buffer, at);
+            if is_own_status
+                && let Some(len) = crate::identity::disguise_status(buffer, result.max(0) as usize)
+            {
+                result = len as Returned;
+            }
             let len = result.max(0) as usize;
             if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
         });
