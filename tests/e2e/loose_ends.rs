@@ -1,7 +1,8 @@
 //! What a rank has open or running when an archive is taken, when it is stopped, and when it exits.
 
-use regrow_tests::{Job, Process, Program};
+use regrow_tests::{Job, Process, Program, repository, succeed};
 use rustix::process::Signal;
+use std::process::Command;
 use std::time::Duration;
 
 const ONE: &str = "-n 1 --checkpoint-every 1h";
@@ -67,7 +68,11 @@ fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
 
 /// The rank has run this command and exited, and the job has ended.
 fn leaving(options: &str, command: &str) -> Job {
-    let mut job = Job::init(options, &program("command"));
+    leaving_by(&program("command"), options, command)
+}
+
+fn leaving_by(program: &Program, options: &str, command: &str) -> Job {
+    let mut job = Job::init(options, program);
     std::fs::write(job.path("command"), command).unwrap();
     job.start_nodes(1).attach().wait_for_file("ready");
     job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
@@ -169,9 +174,11 @@ fn a_watchdog_is_left_asleep() {
     job.finish_with(1);
 }
 
+const PAUSING: &str =
+    "sh -c 'kill -STOP $$; echo result >log' & until grep -q stopped /proc/$!/status; do sleep 0.1; done";
+
 fn assert_paused_helper_finishes(options: &str) {
-    let paused = "until grep -q stopped /proc/$!/status; do sleep 0.1; done";
-    let job = leaving(options, &format!("sh -c 'kill -STOP $$; echo result >log' & {paused}"));
+    let job = leaving(options, PAUSING);
     assert!(job.finish().file("log").exists(), "the job has succeeded without the file");
 }
 
@@ -180,11 +187,35 @@ fn a_helper_that_is_paused_as_the_rank_exits_finishes_its_file() {
     assert_paused_helper_finishes(ONE);
 }
 
-/// A known issue. Nothing runs between the rank's exit and the kernel's `SIGHUP`.
 #[test]
-#[should_panic(expected = "the job has succeeded without the file")]
 fn so_does_a_paused_helper_with_protection_off() {
     assert_paused_helper_finishes("-n 1 --protection off");
+}
+
+/// `start` is given a static wrapper, which starts the program and waits for it.
+fn assert_it_finishes_under_a_wrapper(start: impl FnOnce(Program) -> Program) {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, source) =
+        (directory.path().join("wrapper"), repository().join("tests/programs/waiting_wrapper.c"));
+    succeed(Command::new("gcc").args(["-static", "-o"]).args([&path, &source]));
+    let args = format!("{} command", program("").path.display());
+    let job = leaving_by(&start(Program { path, args }), ONE, PAUSING);
+    assert!(job.finish().file("log").exists(), "the job has succeeded without the file");
+}
+
+#[test]
+fn so_does_one_under_a_static_wrapper() {
+    assert_it_finishes_under_a_wrapper(|wrapper| wrapper);
+}
+
+/// A known issue. A process that leads a group can no longer be given a session.
+#[test]
+#[should_panic(expected = "the job has succeeded without the file")]
+fn so_does_one_whose_rank_has_become_a_static_wrapper() {
+    assert_it_finishes_under_a_wrapper(|wrapper| Program {
+        path: "/usr/bin/env".into(),
+        args: format!("{} {}", wrapper.path.display(), wrapper.args),
+    });
 }
 
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.

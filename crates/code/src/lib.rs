@@ -29,7 +29,7 @@ mod server;
 mod store;
 
 pub use client::{Client, Launch};
-pub use form::{Form, is_go};
+pub use form::{Form, ignores_preload, is_go};
 pub use name::Name;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
 pub use server::{address, serve};

@@ -158,7 +158,7 @@ impl Traces<&File> {
                 let numbers = text.split_whitespace().skip(skipped).take(count);
                 numbers.filter_map(|it| it.parse::<u64>().ok()).sum()
             };
-            let has_own_session = field(&process, 3) != own_session;
+            let has_own_session = ![&own_session, &group].contains(&&field(&process, 3));
             let kind = match &*name {
                 _ if stat.starts_with(['T', 't']) => Kind::Worker,
                 "sleep" => Kind::Waiter,

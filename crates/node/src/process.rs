@@ -55,6 +55,8 @@ pub struct Process {
     is_muted: bool,
     /// Whether [`Process::reap`] has said how it ended.
     has_ended: bool,
+    /// It leads a session, and not just a process group.
+    has_session: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,7 +147,19 @@ impl Launcher {
         let inherited = inherited.into_iter().map(lift).collect::<io::Result<Vec<(OwnedFd, RawFd)>>>()?;
 
         let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
+        // As a group's leader exits, the kernel ends the others with `SIGHUP` if one is paused, unless the daemon is in another
+        // session. A process that is watched wakes them first.
+        let has_session = files.image.is_none()
+            && (!job.protection
+                || regrow_code::ignores_preload(
+                    job.cwd.join(&job.program).as_os_str().as_encoded_bytes(),
+                    4,
+                ));
         let prepare = move || {
+            match has_session {
+                true => drop(rustix::process::setsid()?),
+                false => rustix::process::setpgid(None, None)?,
+            }
             rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
             if rustix::process::getppid() != Some(daemon) {
                 return Err(io::ErrorKind::BrokenPipe.into());
@@ -171,7 +185,6 @@ impl Launcher {
         // SAFETY: `prepare` makes only system calls, which are safe between fork and exec.
         unsafe { command.pre_exec(prepare) };
         let child = command
-            .process_group(0)
             .stdin(files.input.map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from))
             .stdout(to_stdout)
             .stderr(to_stderr)
@@ -187,6 +200,7 @@ impl Launcher {
             pipes: pipes.map(File::from),
             is_muted: false,
             has_ended: false,
+            has_session,
         };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
@@ -279,11 +293,14 @@ impl Process {
 
     /// Says once how the process ended. If a signal ended it, so it does whatever it left running.
     pub fn reap(&mut self) -> Option<Death> {
-        self.child.as_ref().filter(|_| !self.has_ended)?;
+        let group = self.child.as_ref().filter(|_| !self.has_ended).map(Pid::from_child)?;
         // It stays a zombie for now, so that its group's number cannot go to a stranger before the kill.
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
         self.has_ended = true;
+        if self.has_session && status.exited() {
+            let _ = rustix::process::kill_process_group(group, Signal::CONT);
+        }
         status.exit_status().map(Death::Exited).or_else(|| {
             self.kill();
             status.terminating_signal().map(Death::Killed)

@@ -6,6 +6,7 @@ use super::{board, halt, history, lengths, turn};
 use crate::files::{Place, flags_of, path_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
+use regrow_code::ignores_preload;
 use regrow_shm::Turn;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use std::os::fd::RawFd;
@@ -160,24 +161,6 @@ fn check_write(call: Syscall) {
     if at + bytes.len() as u64 >= status.st_size as u64 {
         history::note_filled(fd);
     }
-}
-
-/// Whether the file, or the interpreter that it names, would run without this library whatever the environment says.
-fn ignores_preload(path: &[u8], interpreters: u32) -> bool {
-    let Ok(status) = rustix::fs::stat(path) else { return false };
-    let (user, group) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    let is_privileged = status.st_mode & libc::S_ISUID != 0 && status.st_uid != user
-        || status.st_mode & libc::S_ISGID != 0 && status.st_gid != group
-        || user != 0 && rustix::fs::getxattr(path, "security.capability", &mut [0; 0]).is_ok();
-    let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return true };
-    let mut head = [0; 4096];
-    let len = rustix::io::read(file, &mut head[..]).unwrap_or(0);
-    if let Some(line) = head[..len].strip_prefix(b"#!") {
-        let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty());
-        return interpreters > 0 && interpreter.is_some_and(|path| ignores_preload(path, interpreters - 1));
-    }
-    let is_static = !head[..len].windows(8).any(|part| part == b"ld-linux");
-    head.starts_with(b"\x7fELF") && (is_privileged || is_static || regrow_code::is_go(&head[..len]))
 }
 
 /// A program is watched only if it loads this library.
