@@ -760,11 +760,21 @@ fn a_rank_that_watches_a_script_by_its_id_waits_for_its_end() {
     assert_eq!(watched_by("watched-by-rank").stop().stdout, "found\n");
 }
 
-/// A known issue. Nothing sees the calls of such a program.
 #[test]
-#[should_panic(expected = "it was told too early")]
 fn so_does_a_program_that_cannot_be_watched() {
     assert!(watched_by("watched-unseen").stop().file("found").exists(), "it was told too early");
+}
+
+#[test]
+fn and_it_is_told_once_that_script_has_ended() {
+    assert_eq!(watched_by("watched-unseen-to-its-end").stop().read("all"), "part\n");
+}
+
+/// A known issue. `/proc` shows that what has the script's id is a zombie.
+#[test]
+#[should_panic(expected = "it was told too early")]
+fn so_does_one_that_looks_at_the_scripts_process() {
+    assert!(watched_by("watched-unseen-in-proc").stop().file("found").exists(), "it was told too early");
 }
 
 #[test]

@@ -179,7 +179,7 @@ int main(int argc, char **argv) {
         puts(access("part", F_OK) ? "missing" : "found");
         put("asked", "w", "");
         return 1;
-    } else if (is("watched") || is("watched-unseen")) {
+    } else if (is("watched") || !strncmp(what, "watched-unseen", 14)) {
         char pid[16];
         sprintf(pid, "%d\n", getppid());
         if (rank == 0) put("pid", "w", pid), gate();

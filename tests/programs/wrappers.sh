@@ -78,6 +78,20 @@ watched-unseen)
         env -u LD_PRELOAD sh -c 'kill -0 "$(cat pid)" 2>/dev/null && touch found; touch asked'
     fi
     ;;
+watched-unseen-to-its-end)
+    if "$@"; then
+        await asking; sleep 1; echo part >part
+    else
+        env -u LD_PRELOAD sh -c 'touch asking; while kill -0 "$(cat pid)" 2>/dev/null; do sleep 0.1; done; cat part >all; true'
+    fi
+    ;;
+watched-unseen-in-proc)
+    if "$@"; then
+        await asked
+    else
+        env -u LD_PRELOAD sh -c 'grep -qs . "/proc/$(cat pid)/cmdline" && touch found; touch asked'
+    fi
+    ;;
 signals-parent) trap : USR1; "$@"; true ;;
 doubled) : >input; ln input link; echo waiting; await go; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;

@@ -5,12 +5,14 @@ use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use regrow_job::Description;
-use regrow_shm::{RankEnd, RankFiles, Record, fd};
+use regrow_shm::{Board, RankEnd, RankFiles, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -57,6 +59,8 @@ pub struct Process {
     has_ended: bool,
     /// It leads a session, and not just a process group.
     has_session: bool,
+    /// The directory in which a rank notes the ids of its script.
+    claims: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -201,6 +205,7 @@ impl Launcher {
             is_muted: false,
             has_ended: false,
             has_session,
+            claims: OsString::from_vec(Board(files.board).claims()).into(),
         };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
@@ -332,10 +337,26 @@ impl Drop for Process {
     #[expect(clippy::disallowed_methods, reason = "the event loop drops it elsewhere")]
     fn drop(&mut self) {
         self.kill();
-        if let Some(mut child) = self.child.take() {
-            let _ = child.wait();
+        let Some(mut child) = self.child.take() else { return };
+        if self.inner.is_none() {
+            return drop(child.wait());
         }
+        let claims = std::mem::take(&mut self.claims);
+        let _ = crate::blocking::spawn("keeper of an id", move |blocking| keep_id(child, &claims, blocking));
     }
+}
+
+/// Leaves a script that has been killed a zombie until its successor has ended, wherever that runs. So the kernel itself
+/// tells any program that asks with `kill -0` that the script has not finished.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn keep_id(mut script: Child, claims: &Path, _: &Blocking) {
+    let host = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let note = claims.join(regrow_shm::note_of_script(regrow_shm::host_of(host.trim_ascii()), script.id()));
+    // A file server's error proves nothing.
+    while !matches!(note.try_exists(), Ok(false)) {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+    let _ = script.wait();
 }
 
 /// `regrow __restore`: becomes the rank in the image that this process inherited.

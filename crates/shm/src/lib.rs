@@ -34,7 +34,9 @@ mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
-pub use board::{Board, CODE_SERVER_AT, MOST_FORMER_IDS, MOST_WORDS, Turn, start_of};
+pub use board::{
+    Board, CODE_SERVER_AT, MOST_FORMER_IDS, MOST_WORDS, Turn, host_of, note_of_script, start_of,
+};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};

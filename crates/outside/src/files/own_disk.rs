@@ -54,7 +54,7 @@ pub fn this_host() -> u32 {
         let mut id = [0; 36];
         let _ = rustix::fs::open(c"/proc/sys/kernel/random/boot_id", OFlags::CLOEXEC, Mode::empty())
             .and_then(|file| rustix::io::read(file, &mut id));
-        HOST.store(crc32fast::hash(&id).max(1), Relaxed);
+        HOST.store(regrow_shm::host_of(&id), Relaxed);
     }
     HOST.load(Relaxed)
 }

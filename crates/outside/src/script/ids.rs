@@ -2,7 +2,8 @@
 //! it has another id. Whoever asks after the old one, as `kill -0` does, would be told that it has finished.
 //!
 //! So the job directory has a file for each such id, until the script goes on or its restored process has ended.
-//! Meanwhile `kill -0` succeeds, and any other question about the id halts the job.
+//! Meanwhile `kill -0` succeeds, and any other question about the id halts the job. For programs that cannot be watched,
+//! the daemon keeps the outermost script as a zombie for as long.
 
 use crate::Session;
 use crate::files::{Log, Place, this_host};
@@ -14,7 +15,7 @@ use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
 fn name(pid: u32) -> Vec<u8> {
-    format!("scripts/{:x}.{pid}", this_host()).into()
+    regrow_shm::note_of_script(this_host(), pid).into()
 }
 
 /// The file that says that somebody has been told of the end of that process.
@@ -88,7 +89,14 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
             super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));
         }
     }
-    if is_gone && is_noted() {
+    // The state follows the name, which is in brackets and may contain anything.
+    let is_zombie = || {
+        super::family::read(pid, "stat")
+            .rsplit(|&byte| byte == b')')
+            .next()
+            .is_some_and(|it| it.starts_with(b" Z"))
+    };
+    if (is_gone || is_zombie()) && is_noted() {
         if call.number == SYS_kill && call.int(1) == 0 {
             return Some(0);
         }
