@@ -205,13 +205,32 @@ fn so_is_what_a_child_of_vfork_runs_beside_threads_or_for_python() {
     }
 }
 
-/// A known issue. The words are put together in the child, which replay does not have.
-#[test]
-#[should_panic(expected = "replay went on with another command")]
-fn so_is_a_command_that_the_child_puts_together() {
-    let mut job = loose_end("random-child");
+fn assert_command_is_compared(what: &str) {
+    let mut job = loose_end(what);
     job.wait_for_file("ready").kill_rank(0);
     assert_halts_or(job, "replay went on with another command", |outcome| outcome.stdout == "there\n");
+}
+
+#[test]
+fn so_is_a_command_that_the_child_puts_together() {
+    assert_command_is_compared("random-child");
+    assert_command_is_compared("random-child-that-redirects");
+}
+
+/// A known issue. What the child was told of the file is not recorded, so its copy cannot go on.
+#[test]
+#[should_panic(expected = "replay went on with another command")]
+fn so_is_that_of_a_child_which_first_looks_at_a_file() {
+    assert_command_is_compared("random-child-that-looks");
+}
+
+#[test]
+fn to_compare_those_commands_changes_no_file_and_halts_no_sound_replay() {
+    let mut job = loose_end("steady-children");
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!(outcome.read("log"), "6\n");
+    assert!(outcome.read("made/log").ends_with("\nchild\n4\n5\n"), "{}", outcome.read("made/log"));
 }
 
 #[test]

@@ -210,9 +210,31 @@ int main(int argc, char **argv) {
         char *copy = strdup(text + 5), own[64];
         if (is("random-fork-from-the-heap") && fork() == 0) _exit(execlp("touch", "touch", copy, NULL));
         if (is("random-child") && fork() == 0) _exit(execlp("touch", "touch", strcpy(own, copy), NULL));
+        if (is("random-child-that-redirects") && fork() == 0) {
+            if (chdir(".") || dup2(open("log", O_CREAT | O_WRONLY | O_APPEND, 0644), 1) < 0) _exit(1);
+            _exit(execlp("touch", "touch", strcpy(own, copy), NULL));
+        }
+        if (is("random-child-that-looks") && fork() == 0) _exit(access("draft", F_OK) || execlp("touch", "touch", strcpy(own, copy), NULL));
         wait(NULL);
         gate();
-        if (is("random-child")) puts(access(text + 5, F_OK) ? "missing" : "there");
+        if (!strncmp(what, "random-child", 12)) puts(access(text + 5, F_OK) ? "missing" : "there");
+    } else if (is("steady-children")) {
+        /* Each makes a command with something that is its own, or changes a file before it. The last never runs one. */
+        for (int which = 0; which < 8; which++) {
+            char own[64];
+            if (fork() != 0) {
+                wait(NULL);
+                continue;
+            }
+            long number = which == 1 ? getpid() : which == 2 ? (long)__rdtsc() : which == 3 ? time(NULL) : which;
+            if (which == 4) put("log", "a", "child\n");
+            if (which == 5) execlp("no such program", "first", NULL);
+            if (which == 6) close(open("log", O_CREAT | O_WRONLY, 0644)), mkdir("made", 0755), rename("log", "made/log");
+            for (volatile long turn = 0; which == 7 && turn < 1000000000; turn++) {}
+            sprintf(own, "echo %ld >>log", number);
+            _exit(which == 7 || execlp("sh", "sh", "-c", own, NULL));
+        }
+        gate();
     } else if (is("frozen")) {
         put("log", "a", "last\n");
         gate();

@@ -180,6 +180,9 @@ pub fn route_own(call: Syscall, stack: usize) -> Routed {
 
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(call: Syscall, stack: usize) -> Routed {
+    if children::rehearsal::is_copy() {
+        return children::rehearsal::answer(call).map_or(Routed::Unwatched, Routed::Answered);
+    }
     // A capture closes its own files through the C library, and nothing below may run while memory is being copied.
     let Some(kind) = kind(call.number).filter(|_| !regrow_snapshot::is_copying()) else {
         return Routed::Unwatched;

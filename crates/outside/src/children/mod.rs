@@ -13,6 +13,7 @@ mod inherited;
 mod memory;
 pub mod pipes;
 mod printing;
+pub mod rehearsal;
 mod relay;
 mod variables;
 mod waiting;
@@ -168,6 +169,7 @@ fn start_in_turn(call: Syscall, stack: usize, is_watched: bool, errno: &mut Opti
         };
         match threads::enter(Patience::Endless, start) {
             None => return Start::Unrecorded,
+            Some(Some(Start::Replayed(pid))) => return Start::Replayed(rehearsal::rehearse(call, pid)),
             Some(Some(start)) => return start,
             Some(None) => rustix::thread::sched_yield(),
         }
@@ -390,7 +392,7 @@ impl Session<'_> {
         UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
         if let Some(words) = &child.words {
-            self.compare_words(question, child.lent.family, words);
+            self.compare_words(question, pid, child.lent.family, words);
         }
         self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
         self.take_back_descriptors(question, child.offsets.as_ref());

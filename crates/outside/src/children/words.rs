@@ -1,7 +1,8 @@
 //! Compares in replay what a child of `fork` or `vfork` ran, though replay has no such child.
 //!
 //! At its `exec` the child notes where each word lies, and its digest. Those that the rank finds in its own memory become
-//! a receipt, and replay must have the same. A word that the child has put together itself is not compared.
+//! a receipt, and replay must have the same. What a child of `fork` puts together itself is compared by a
+//! [`rehearsal`](super::rehearsal).
 //!
 //! After `vfork` that is done at once, while the caller still has every word. So replay may have them anywhere, as it does
 //! if threads or an interpreter have used the heap otherwise. After `fork` it is done when the child is waited for.
@@ -17,6 +18,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The family of the child that is being started, if its words are wanted. A new program starts with zero.
 static FAMILY: AtomicU64 = AtomicU64::new(0);
+
+/// In a child: one more than the digest of the first command that it has tried.
+static FIRST_COMMAND: AtomicU64 = AtomicU64::new(0);
 
 /// The child's own frames lie within this much below the rank's.
 const CHILDS_STACK: usize = 64 << 20;
@@ -37,6 +41,7 @@ impl Words {
     /// Call as a child is started, or was the first time. Replay has no family.
     pub fn watch(family: u64, stack: usize) -> Words {
         FAMILY.store(family, Relaxed);
+        FIRST_COMMAND.store(0, Relaxed);
         Words {
             frames: Frames::above(stack),
             is_rest_steady: super::variables::is_alone() && !crate::is_interpreter(),
@@ -112,15 +117,29 @@ pub fn end_watch() {
     FAMILY.store(0, Relaxed);
 }
 
+/// Where the arguments of an `execve` lie.
+fn arguments(call: Syscall) -> impl Iterator<Item = usize> {
+    let slot = move |index| call.with(0, call.args[1] + index * size_of::<usize>()).input::<usize>(0);
+    (0..).take_while(move |_| call.args[1] != 0).map_while(slot).take_while(|&address| address != 0)
+}
+
+/// Of all those arguments.
+pub fn digest(call: Syscall) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for address in arguments(call) {
+        hasher.update(call.with(0, address).path(0));
+        hasher.update(&[0]);
+    }
+    hasher.finalize()
+}
+
 /// In a child, before its `execve`.
 pub fn note(call: Syscall) {
     let family @ 1.. = FAMILY.load(Relaxed) else { return };
-    let slot = |index| call.with(0, call.args[1] + index * size_of::<usize>()).input::<usize>(0);
-    let arguments = (0..).take_while(|_| call.args[1] != 0).map_while(slot);
     let mut note = [[0; 2]; regrow_shm::MOST_WORDS];
-    for (room, address) in
-        note.iter_mut().zip([call.args[0]].into_iter().chain(arguments).take_while(|&it| it != 0))
-    {
+    let _ = FIRST_COMMAND.compare_exchange(0, u64::from(digest(call)) + 1, Relaxed, Relaxed);
+    note[0] = [FIRST_COMMAND.load(Relaxed), 0];
+    for (room, address) in note[1..].iter_mut().zip([call.args[0]].into_iter().chain(arguments(call))) {
         let call = call.with(0, address);
         *room =
             [address as u64, (call.path(0).len() as u64) << 32 | u64::from(crc32fast::hash(call.path(0)))];
@@ -130,13 +149,17 @@ pub fn note(call: Syscall) {
 
 impl Session<'_> {
     /// A child of `fork` has ended.
-    pub(super) fn compare_words(&mut self, question: Question, family: u64, words: &Words) {
+    pub(super) fn compare_words(&mut self, question: Question, pid: i32, family: u64, words: &Words) {
         let mut is_replayed = true;
-        let found: Vec<Word> = self.remember(question, |_| {
+        let (found, command): (Vec<Word>, Option<u64>) = self.remember(question, |_| {
             is_replayed = false;
-            noted(family).filter(|word| words.is_steady(word) && words.has(word)).collect()
+            let command = Board(borrow(fd::BOARD)).words(family).and_then(|note| note[0][0].checked_sub(1));
+            (noted(family).filter(|word| words.is_steady(word) && words.has(word)).collect(), command)
         });
-        if is_replayed && !found.iter().all(|word| words.has(word)) {
+        let is_another = super::rehearsal::take_command(pid)
+            .zip(command)
+            .is_some_and(|(now, first)| u64::from(now) != first);
+        if is_replayed && (is_another || !found.iter().all(|word| words.has(word))) {
             self.diverge_in_words();
         }
     }

@@ -33,6 +33,8 @@ pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 pub use waiting::{die_with_parent, drops_interrupt};
 
+pub use family::name as name_of;
+
 use crate::Outside;
 use crate::files::Place;
 use crate::syscall::{Returned, Syscall, failure};
