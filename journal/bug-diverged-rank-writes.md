@@ -22,6 +22,13 @@ when `rdtsc` says so prints the same bytes at other places in replay. It survive
 diverged, and the same holds for flushes by other threads and by handlers, which had to be left out. Each print would also make the next send wait for the loggers.
 So the change was undone: it halts a job that would have been right, to spare one that halts anyway a file that `regrow resume` takes back.
 
+## Why no rule can do it
+
+Take the test's program, and a sound one that had kept the line in a buffer of its own, and whose predecessor flushed that early because of `rdtsc`, a handler or another thread. Both predecessors leave the same receipts and the same output.
+Both successors then make the same calls, up to and including the write, and have printed nothing. Whatever Regrow does at that write, it does for both. If it lets the write through, the first has written its file. If it halts, it halts the sound one.
+If it holds the write until the line has been printed, the sound one hangs whenever it prints only after another rank or a child has read that file. A look into the C library's buffer does not help, since Fortran, Python and C++ have their own.
+So the write can be prevented only at the price of sound jobs. The job does halt, with code 70, at the first byte that differs.
+
 ## Test
 
 `limits/diverged-rank-writes-before-the-halt`, which is [expected to fail](../tests/README.md#known-issues).

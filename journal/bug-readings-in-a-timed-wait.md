@@ -5,21 +5,32 @@
 An independent review killed one rank of programs that reduce the time of each step. The job halted, since its replay had diverged, if the main thread waited in a loop around `future::wait_for`, or in `condition_variable::wait_for`.
 So did a Python program with a `ThreadPoolExecutor`, and in about half of the runs one whose second thread only slept. It survived without that thread, and halts at 7481b8d too.
 
-The review also found that `getpgrp` is not replayed, and that psutil takes a restarted rank's own process for another one.
+It could also give a wrong answer with exit code 0. A timing that had not yet left the rank was simply wrong after the replay: a task was timed as shorter than its own sleep.
+
+The review also found that [the process group was not replayed](bug-process-group.md).
 
 ## Cause
 
-Each timed wait reads a clock, and so does Python's wait for its global lock. How often depends on the other thread. Presumably the readings that follow are then taken from another place in the record,
+Each timed wait reads a clock, and so does Python's wait for its global lock. How often depends on the other thread. Replay gave out the readings since the last other call in their order, so the program's own were taken from another place in the record,
 as they once were [after a parallel region](bug-readings-in-a-region.md).
 
 ## Fix
 
-There is none yet, and none has been tried.
+Once a rank has made a thread, a receipt says from which place a reading was taken, by the caller's address and its stack pointer, and whether a timed wait came just before (`outside/src/time/places.rs`). The two `now` functions of libstdc++ are replaced so that their callers are known.
+Where replay is at another place than the record, it passes over readings that lie next to a wait, or it keeps the recorded reading for its own place. If no wait explains the difference, readings are given out in their order as before.
+An added wait that runs out twice in a row is shown its deadline, since it would otherwise wait for ever for a clock that stands still.
+
+Python reads a clock from the same place for all its code. So what it reads without its global lock, or in the modules `threading`, `queue` and `concurrent.futures._base`, is not recorded at all (`python.rs`). The program never sees those readings.
+
+**Still open:** one function of the program's that reads the clock both for the wait and for a timing, at the same depth of the stack. Nothing then tells the two apart but the rest of the stack, and to unwind that at each reading would take the loader's lock and several microseconds.
+That includes a loop of Python code that works out its own limits, and may include a program with libstdc++ linked statically. Nor does replay stay in step beyond 65,535 readings between two other calls.
 
 ## Cost
 
-None.
+In a rank with threads, a reading from another place than the last has a receipt that is about 8 bytes longer, and has one even if the clock has not moved. Python with threads looks up the name of the running module at each reading. Neither was measured. There is a new kind of receipt.
+A reading that replay adds shows the time of the next recorded one, or the deadline of its wait, which the next may be earlier than.
 
 ## Test
 
-`clocks::replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread` and `clocks::the_process_group_is_replayed` are expected to fail.
+In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay` and `so_it_may_while_python_waits_for_its_global_lock`.
+`so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing` is expected to fail.

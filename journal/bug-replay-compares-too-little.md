@@ -21,11 +21,15 @@ What a child of `fork` or `vfork` runs is decided in that child, which replay do
 the rank finds in its own memory when it waits become a receipt, and replay must have the same there (`outside/src/children/words.rs`). The caller's frames are compared as they were at the fork.
 After `vfork` that is [done at once](bug-vfork-stores.md), and a word may have moved.
 
-Still open, after `fork`: a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
+After `fork`, a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
 A conservative rule was built and tried: if a word is not found, replay must have the same digest of all the rank's writable memory at the fork. It halted sound replays of a program whose child makes its command with `sprintf`.
 That happened in 4 runs of 4 from the start, where the stack differs. From a checkpoint it happened in 3 of 3 with an OpenMP loop, and in 3 of 3 with a receive pending, whose buffer fills when timing decides. Only without either did such a replay pass.
 Each `fork` would also have waited about half a second for each gigabyte. So it was taken out.
-The other way is for replay to run the child as far as its `exec`, with every call before that made harmless. That has not been tried. It would not cover a child that first asks for its id, the time or a file, since a child's calls are not recorded.
+
+Instead, replay now lets a copy of the rank go as far as its first `exec`, and compares the digest of all its arguments with the first child's (`outside/src/children/rehearsal.rs`). A filter in the kernel lets the copy change only its own descriptors, signals and memory.
+`chdir`, `setpgid`, `setsid` and the opening of a file for output seem to succeed. Any other call ends it, and so do a look at the processor's counter and a second of work. Each replayed `fork` therefore costs a real one, and up to that second.
+
+Still open: nothing more is compared if the copy was ended, or if the system allows no such filter. That is so for a child that first asks for its id, the time or a file, as Python's does. A child's calls are not recorded, so its copy cannot be given the same answers.
 
 A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
@@ -42,8 +46,8 @@ In `unrecorded`: `a_replay_that_would_have_made_another_change_or_run_another_co
 `a_server_that_was_not_there_is_not_there_in_replay`.
 
 An independent review tried name lookups, and commands with process ids, times and temporary names, which all survive a failure. One with the id of the
-process group or the session halts, since those are not recorded. For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
-`so_is_a_command_that_the_child_puts_together` is expected to fail.
+process group or the session halted, until [those were kept](bug-process-group.md). For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
+For their copies: `so_is_a_command_that_the_child_puts_together` and `to_compare_those_commands_changes_no_file_and_halts_no_sound_replay`. `so_is_that_of_a_child_which_first_looks_at_a_file` is expected to fail.
 
 For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_do_datagrams_from_two_other_threads`.
 A second review ran commands whose words lay on the heap, in a large array and in a plugin, and sent to `syslog` and to a port. It found [needless halts](bug-marks-halt-needlessly.md) with datagrams.

@@ -18,17 +18,20 @@ halts the job if it finds such an id gone.
 Ranks were left out at first. A restored rank's signal to its first parent also went to whoever had that id. It now halts the job if that parent was a
 script, and otherwise goes to the present one.
 
-This does not cover a watcher that is static, that reads a whole listing of processes, or that has moved to another computer. Only the kernel answers the
-first two, and no process can be given a chosen id without privilege. Halting whenever such a program runs beside a restored script would halt for any static tool.
-A zombie in the script's place would answer a static `kill -0`, but not after the loss of its machine, and the daemon would have to adopt orphans and keep them until a rank elsewhere had ended. That was considered and not built.
+Only the kernel answers a static watcher, and no process can be given a chosen id without privilege. So the daemon leaves the outermost script, which is its own child, a zombie for as long as that id is noted (`keep_id` in `node/src/process.rs`).
+The kernel then lets any `kill -0` succeed, and gives the id to no stranger. Programs that are watched take such a zombie for gone, so their other questions halt the job as before.
+
+This does not cover a static watcher that looks in `/proc` or at a listing of processes, or that asks about a script inside another, or whose script's daemon has been lost while its own has not. Nor does it cover a watcher that has moved to another computer.
+Halting whenever a static program runs beside a restored script would halt for any static tool. To keep inner scripts too, the daemon would have to adopt orphans, which was not tried.
 Believing the ids of every computer would make a script wait for a stranger whenever its own helper had the same number.
 
 ## Cost
 
 One file for each process of a script. If the kernel gives a lost script's id to another process, whoever watches that one waits for the script too.
+Each zombie has a thread of the daemon's, which looks at the job directory twice a second.
 
 ## Test
 
 `scripts::a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_has_been_restarted`,
 `a_rank_that_watches_a_script_by_its_id_waits_for_its_end` and `a_restored_rank_does_not_signal_whoever_has_its_scripts_id`.
-`so_does_a_program_that_cannot_be_watched` is expected to fail.
+For static watchers: `so_does_a_program_that_cannot_be_watched` and `and_it_is_told_once_that_script_has_ended`. `so_does_one_that_looks_at_the_scripts_process` is expected to fail.

@@ -231,6 +231,13 @@ fn so_it_may_while_python_waits_for_its_global_lock() {
     }
 }
 
+/// A known issue. Nothing tells the wait's readings from the one that is sent.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing() {
+    replay_what_is_passed_round("time-from-one-place");
+}
+
 #[test]
 fn the_process_group_is_replayed() {
     replay_what_is_passed_round("group");

@@ -14,16 +14,20 @@ static void *work(void *unused) {
     return unused;
 }
 
-static uint64_t time_after_a_wait(void) {
+__attribute__((noipa)) static void read_clock(struct timespec *time) { REQUIRE(!clock_gettime(CLOCK_MONOTONIC, time), "no clock"); }
+
+static uint64_t time_after_a_wait(int is_from_one_place) {
     pthread_t worker;
     struct timespec limit;
     REQUIRE(!pthread_create(&worker, NULL, work, NULL), "no thread");
     do {
-        clock_gettime(CLOCK_MONOTONIC, &limit);
+        read_clock(&limit);
         limit.tv_nsec += 200000;
         limit.tv_sec += limit.tv_nsec / 1000000000, limit.tv_nsec %= 1000000000;
     } while (pthread_clockjoin_np(worker, NULL, CLOCK_MONOTONIC, &limit));
-    return bits_of(MPI_Wtime());
+    if (!is_from_one_place) return bits_of(MPI_Wtime());
+    read_clock(&limit);
+    return limit.tv_nsec;
 }
 
 static uint64_t identity(void) {
@@ -42,11 +46,11 @@ static uint64_t identity(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "time|group|identity");
+    start(&argc, &argv, 1, "time|time-from-one-place|group|identity");
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
         if (!strcmp(argv[1], "identity")) digest = mix(digest, identity());
-        digest = pass_round(mix(digest, strcmp(argv[1], "time") ? (uint64_t)getpgrp() : time_after_a_wait()));
+        digest = pass_round(mix(digest, strncmp(argv[1], "time", 4) ? (uint64_t)getpgrp() : time_after_a_wait(argv[1][4])));
         if (rank == 0 && step == 200) puts("under way"), fflush(stdout);
     }
     return pass("passed round");
