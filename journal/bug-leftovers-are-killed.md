@@ -80,14 +80,14 @@ and `a_watchdog_is_left_asleep`. `a_helper_that_does_not_end_is_neither_waited_f
 
 - A server that has work left after 10 s of idleness (`a_job_does_not_succeed_while_a_server_has_yet_to_finish_its_file`). That test and the one of a server that must not be waited for run the same program, so no rule can pass both.
   A file that is open for writing would not tell them apart: servers keep logs and locks open, and this one has closed its file.
-- A paused helper under a first process that turns into a static wrapper, as the next section says.
+- A paused helper under a script that has a process in the background as it turns into a static wrapper, as the next section says.
 
 ## A paused helper that nobody watches
 
 With protection off, or under a static wrapper, nothing of Regrow's runs as the first process exits, and the kernel sends its `SIGHUP` before the daemon hears of that. It sends none if the process's parent is in another session.
-So such a process is now started in a session of its own, as MPICH starts every rank, and the daemon sends `SIGCONT` to its group once it has exited.
+So such a process is now started in a session of its own, as MPICH starts every rank, and the daemon sends `SIGCONT` to its group once it has exited. A watched first process takes a session just before it turns into one that is not (`leave_session`).
 
 **The cost** is that such a rank ignores `SIGTSTP` unless it has a handler, and that a kernel with `sched_autogroup_enabled` shares out the cores by rank. That was not measured. It is why ranks that are watched stay in their daemon's session.
-So one whose first process later turns into a static wrapper by `exec` still has the bug: a process that leads a group cannot be given a session. What is left to try is a session for every rank, or a daemon that adopts orphans.
+So a script that has a process in the background at that `exec` still has the bug: the kernel gives no session to a process while others are in its group. What is left to try is a session for every rank, or a daemon that adopts orphans.
 
-The tests are `so_does_a_paused_helper_with_protection_off` and `so_does_one_under_a_static_wrapper`. `so_does_one_whose_rank_has_become_a_static_wrapper` is expected to fail.
+The tests are `so_does_a_paused_helper_with_protection_off` and `so_does_one_under_a_static_wrapper`. `so_does_one_whose_script_had_started_another_before_that_wrapper` is expected to fail.

@@ -192,30 +192,34 @@ fn so_does_a_paused_helper_with_protection_off() {
     assert_paused_helper_finishes("-n 1 --protection off");
 }
 
-/// `start` is given a static wrapper, which starts the program and waits for it.
-fn assert_it_finishes_under_a_wrapper(start: impl FnOnce(Program) -> Program) {
+/// The job's command is a file with this text, where WRAPPER stands for a static one that starts the program and waits for it.
+fn assert_it_finishes_under_a_wrapper(script: &str) {
     let directory = tempfile::tempdir().unwrap();
-    let (path, source) =
-        (directory.path().join("wrapper"), repository().join("tests/programs/waiting_wrapper.c"));
-    succeed(Command::new("gcc").args(["-static", "-o"]).args([&path, &source]));
+    let [wrapper, path] = ["wrapper", "script"].map(|name| directory.path().join(name));
+    let source = repository().join("tests/programs/waiting_wrapper.c");
+    succeed(Command::new("gcc").args(["-static", "-o"]).args([&wrapper, &source]));
+    let script = script.replace("WRAPPER", wrapper.to_str().unwrap());
+    succeed(
+        Command::new("sh").args(["-c", r#"printf '%s\n' "$0" >"$1"; chmod +x "$1""#, &script]).arg(&path),
+    );
     let args = format!("{} command", program("").path.display());
-    let job = leaving_by(&start(Program { path, args }), ONE, PAUSING);
+    let job = leaving_by(&Program { path, args }, ONE, PAUSING);
     assert!(job.finish().file("log").exists(), "the job has succeeded without the file");
 }
 
 #[test]
 fn so_does_one_under_a_static_wrapper() {
-    assert_it_finishes_under_a_wrapper(|wrapper| wrapper);
+    assert_it_finishes_under_a_wrapper("#!WRAPPER /bin/sh\nexec \"$@\"");
+    assert_it_finishes_under_a_wrapper("#!/bin/sh\nexec WRAPPER \"$@\"");
 }
 
-/// A known issue. A process that leads a group can no longer be given a session.
+/// A known issue. A process cannot be given a session while others are in its group.
 #[test]
 #[should_panic(expected = "the job has succeeded without the file")]
-fn so_does_one_whose_rank_has_become_a_static_wrapper() {
-    assert_it_finishes_under_a_wrapper(|wrapper| Program {
-        path: "/usr/bin/env".into(),
-        args: format!("{} {}", wrapper.path.display(), wrapper.args),
-    });
+fn so_does_one_whose_script_had_started_another_before_that_wrapper() {
+    assert_it_finishes_under_a_wrapper(
+        "#!/bin/sh\nuntil [ -e stop ] || [ ! -e \"$PWD\" ]; do sleep 0.1; done &\nexec WRAPPER \"$@\"",
+    );
 }
 
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.

@@ -57,8 +57,6 @@ pub struct Process {
     is_muted: bool,
     /// Whether [`Process::reap`] has said how it ended.
     has_ended: bool,
-    /// It leads a session, and not just a process group.
-    has_session: bool,
     /// The directory in which a rank notes the ids of its script.
     claims: PathBuf,
 }
@@ -204,7 +202,6 @@ impl Launcher {
             pipes: pipes.map(File::from),
             is_muted: false,
             has_ended: false,
-            has_session,
             claims: OsString::from_vec(Board(files.board).claims()).into(),
         };
         for pipe in &process.pipes {
@@ -303,7 +300,7 @@ impl Process {
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
         self.has_ended = true;
-        if self.has_session && status.exited() {
+        if status.exited() {
             let _ = rustix::process::kill_process_group(group, Signal::CONT);
         }
         status.exit_status().map(Death::Exited).or_else(|| {

@@ -192,6 +192,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Unwatched;
     }
     regrow_snapshot::note_call(call.number, &call.args);
+    if call.number == SYS_execve {
+        crate::signals::leave_session(call);
+    }
     if let Some(result) = code::route(call) {
         return Routed::Answered(result);
     }

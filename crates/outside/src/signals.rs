@@ -308,6 +308,22 @@ pub fn wake_group() {
     }
 }
 
+/// Comes before an `execve`. If the first process turns into a program that cannot do the same, it needs a session of its own, in
+/// which the kernel sends no such signal. It is given one only from outside its group, and only if that is then empty.
+pub fn leave_session(call: Syscall) {
+    let own = threads::real_pid();
+    if execute(SYS_getpgid, [0; 4]) == own.into()
+        && Board::inherited()
+            .is_some_and(|board| board.first_process().is_none_or(|first| first == own as u32))
+        && crate::script::cannot_be_watched(call)
+    {
+        let daemons = execute(SYS_getpgid, [execute(SYS_getppid, [0; 4]) as usize, 0, 0, 0]);
+        if execute(SYS_setpgid, [0, daemons as usize, 0, 0]) == 0 && execute(SYS_setsid, [0; 4]) < 0 {
+            execute(SYS_setpgid, [0; 4]);
+        }
+    }
+}
+
 fn note_terminator() {
     if let Some(board) = Board::inherited().or_else(Board::lent) {
         board.set_terminator(threads::real_pid() as u32);
