@@ -18,6 +18,7 @@ as they once were [after a parallel region](bug-readings-in-a-region.md).
 
 Once a rank has made a thread, a receipt says from which place a reading was taken, by the caller's address and its stack pointer, and whether a timed wait came just before (`outside/src/time/places.rs`). The two `now` functions of libstdc++ are replaced so that their callers are known.
 Where replay is at another place than the record, it passes over readings that lie next to a wait, or it keeps the recorded reading for its own place. If no wait explains the difference, readings are given out in their order as before.
+If the record ends in a wait that replay does not need, the next reading is live. The first version lacked that, and repeated kills showed it.
 An added wait that runs out twice in a row is shown its deadline, since it would otherwise wait for ever for a clock that stands still.
 
 Python reads a clock from the same place for all its code. So what it reads without its global lock, or in the modules `threading`, `queue` and `concurrent.futures._base`, is not recorded at all (`python.rs`). The program never sees those readings.
@@ -32,5 +33,6 @@ A reading that replay adds shows the time of the next recorded one, or the deadl
 
 ## Test
 
-In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay` and `so_it_may_while_python_waits_for_its_global_lock`.
+In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay`,
+`a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again` and `so_it_may_while_python_waits_for_its_global_lock`.
 `so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing` is expected to fail.

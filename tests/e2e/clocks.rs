@@ -217,6 +217,15 @@ fn so_it_may_in_the_timed_waits_of_cpp() {
 }
 
 #[test]
+fn a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again() {
+    let mut job =
+        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("timed_waits.cpp", "cut"));
+    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
 fn a_timing_that_is_never_sent_is_right_after_such_a_replay() {
     replay_team_timers("timed_waits.cpp", "unsent", "");
 }

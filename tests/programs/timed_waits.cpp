@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <future>
 #include <string>
+#include <sys/syscall.h>
 using namespace std::chrono;
 
 static const auto LIMIT = microseconds(300), SHORTEST = microseconds(500);
@@ -36,15 +37,29 @@ static void run_task(const std::string &how) {
     }
 }
 
+/* The first incarnation is left in this wait, and its successors do not have to wait with a limit at all. */
+static void run_endless_task() {
+    bool is_first = syscall(SYS_getpid) == getpid();
+    auto task = std::async(std::launch::async, [&] {
+        if (is_first) usleep(100000);
+        puts("waiting"), fflush(stdout);
+        while (is_first) pause();
+    });
+    if (!is_first) task.wait();
+    while (task.wait_for(LIMIT) != std::future_status::ready) {}
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent");
+    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut");
     std::string how = argv[1];
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
         for (int task = 0; task < 3; task++) {
             auto began = steady_clock::now();
-            run_task(how);
+            bool is_cut = how == "cut" && rank == 0 && step == 90 && task == 0;
+            is_cut ? run_endless_task() : run_task(how == "cut" ? "future" : how);
             auto ended = steady_clock::now();
+            if (is_cut) REQUIRE(ended - began >= milliseconds(100), "a task has ended before the failure that interrupted it");
             if (how == "unsent") REQUIRE(ended - began >= SHORTEST, "a task was timed as shorter than its sleep");
             else digest = mix(mix(digest, began.time_since_epoch().count()), ended.time_since_epoch().count());
         }

@@ -19,7 +19,8 @@ pub trait Recorder {
     fn peek(&self) -> Option<Option<Outcome>>;
 
     /// In replay: shows `visit` the glances that have outcomes, from here to the next numbered call, while it asks for more.
-    fn peek_at_glances(&self, visit: &mut dyn FnMut(Call, Outcome) -> bool);
+    /// Says whether it always did.
+    fn peek_at_glances(&self, visit: &mut dyn FnMut(Call, Outcome) -> bool) -> bool;
 
     /// The current call, and how many sends the rank has begun.
     fn position(&self) -> (Call, u64);

@@ -43,8 +43,8 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.engine.peek()
     }
 
-    fn peek_at_glances(&self, visit: &mut dyn FnMut(Call, Outcome) -> bool) {
-        self.engine.glances_ahead().all(|(call, outcome)| visit(call, outcome));
+    fn peek_at_glances(&self, visit: &mut dyn FnMut(Call, Outcome) -> bool) -> bool {
+        self.engine.glances_ahead().all(|(call, outcome)| visit(call, outcome))
     }
 
     fn position(&self) -> (Call, u64) {

@@ -107,19 +107,23 @@ impl Session<'_> {
             note.is_after_wait && places.latest.is_after_wait && places.latest.place == place;
         places.latest = note;
         if places.held.take() == Some(latest) {
-            if self.pass_on_to(place) {
-                return Glance::Replayed;
+            if let Some(glance) = self.pass_on_to(place) {
+                return glance;
             } else if self.outside.clocks.places.role(place) != Role::Apart || note.is_after_wait {
                 return self.hold();
             }
         }
-        match self.glance_in_order() {
-            Glance::Live => Glance::Live,
-            _ if !self.pass_on_to(place) => self.hold(),
-            _ if note.is_after_wait && self.outside.clocks.places.noted != self.recorder.position().0 => {
+        if self.glance_in_order() == Glance::Live {
+            return Glance::Live;
+        }
+        match self.pass_on_to(place) {
+            None => self.hold(),
+            Some(Glance::Replayed)
+                if note.is_after_wait && self.outside.clocks.places.noted != self.recorder.position().0 =>
+            {
                 self.added()
             }
-            glance => glance,
+            Some(glance) => glance,
         }
     }
 
@@ -135,15 +139,18 @@ impl Session<'_> {
         if is_stuck { Glance::WaitingAgain } else { Glance::Replayed }
     }
 
-    /// Says whether the record is now at a reading from `place`.
-    fn pass_on_to(&mut self, place: Place) -> bool {
+    /// Goes on to the record's reading from `place`, or to a live one if the predecessor failed in a wait. `None` if something
+    /// else comes first.
+    fn pass_on_to(&mut self, place: Place) -> Option<Glance> {
         let (places, latest) = (&mut self.outside.clocks.places, self.recorder.position().0);
         if places.recorded == place {
-            return true;
+            return Some(Glance::Replayed);
         }
         // A reading's role may show only in the note after it.
         let (mut passed, mut found, mut run) = (vec![places.recorded], None, 0);
-        self.recorder.peek_at_glances(&mut |call, outcome| {
+        let mut last = latest;
+        let is_at_end = self.recorder.peek_at_glances(&mut |call, outcome| {
+            last = call;
             let Some(Change::Placed(note, _)) = Change::decode(&outcome) else {
                 run += 1;
                 return run < LONGEST_RUN;
@@ -161,13 +168,12 @@ impl Session<'_> {
             }
             true
         });
-        let Some(found) = found.filter(|_| passed.iter().all(|&it| places.role(it) <= places.role(place)))
-        else {
-            return false;
-        };
-        for _ in latest & GLANCE_BITS..found & GLANCE_BITS {
+        let most = places.role(place).min(Role::AfterWait);
+        let end = found.or((is_at_end && self.recorder.peek().is_none()).then_some(last));
+        let end = end.filter(|_| passed.iter().all(|&it| places.role(it) <= most))?;
+        for _ in latest & GLANCE_BITS..end & GLANCE_BITS {
             self.take_glance();
         }
-        true
+        Some(if found.is_some() { Glance::Replayed } else { self.glance_in_order() })
     }
 }
