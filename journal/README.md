@@ -246,13 +246,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
 | [Replay forgot a child's stores to the C library, and those of a child of `clone`](bug-children-in-shared-memory.md) | the digest left out the one, and was not taken for the other |
 | [A script that ran again saw its later lines through a descriptor](bug-script-looks-through-a-descriptor.md) | only a file's own name was followed, and only written files got new times |
-| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | still open: replay reads the clock more or less often |
+| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
+| [A restarted rank had another process group](bug-process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |
 | [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
 | [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
 | [A stop was refused as MPI deleted a file](bug-stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
 | [A race to rename a new file refused a resume](bug-race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |
-| [A resume changes which file is the newest](bug-times-after-a-resume.md) | still open: the times of directories and the order of times of change are not put back |
-| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
-| [A restarted rank had another process group](bug-process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |
-| [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | still open: the loser takes the file for an old one |
-| [A writable shared mapping halted a replay](bug-writable-mapping.md) | stores pass no call, so nothing recorded or fenced them |
