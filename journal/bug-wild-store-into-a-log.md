@@ -20,9 +20,9 @@ One more CRC-32 of each byte at each end, with protection off too. A ping-pong b
 2.0 in place of 1.1 for 4 KiB, and 150 in place of 80 for 1 MiB. Those are the best of 20 rounds on a busy computer. The figures in `docs/performance.md` have not been measured again.
 The envelope keeps its 24 bytes, in a new layout.
 
-A program that changes a buffer while it is being sent, which MPI forbids, may now halt the job with no failure. Before, its receiver got a mixture of old and new bytes.
+A program that changes a buffer of [over 4 KiB](bug-flag-set-during-a-send.md) while it is being sent, which MPI forbids, may now halt the job with no failure. Before, its receiver got a mixture of old and new bytes.
 
-An independent tester read the change for truncated, cancelled and unexpected messages and for restarts in the middle of one, ran it under failures, and found nothing.
+An independent tester read the change for truncated, cancelled and unexpected messages and for restarts in the middle of one, ran it under failures, and found nothing. Another found that it [halted a job that sends a flag](bug-flag-set-during-a-send.md).
 
 ## Test
 

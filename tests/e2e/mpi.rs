@@ -158,3 +158,10 @@ fn so_has_a_struct_of_alike_members_that_are_not_aligned() {
 fn so_have_empty_indexed_blocks_duplicated_members_and_a_marker_of_length_0() {
     ["indexed 8 12", "duplicate 0 9", "marker 0 9"].into_iter().for_each(assert_bounds_of_mpich);
 }
+
+#[test]
+fn a_flag_that_a_signal_handler_sets_can_be_broadcast() {
+    let mut job = Job::run("-n 2 --checkpoint-every 200ms", &Program::new("alarm_flag.c", ""));
+    job.wait_for_checkpoints(10).tell("stop");
+    job.finish().assert_passed();
+}

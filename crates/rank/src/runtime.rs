@@ -273,6 +273,12 @@ impl Runtime {
 
     pub fn send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Option<Request> {
         self.prepare_to_communicate();
+        // Programs send flags that a signal handler may set meanwhile. The checksum must be of the bytes that go.
+        let mut room = [const { std::mem::MaybeUninit::uninit() }; 4096];
+        let payload = match room.get_mut(..payload.len()) {
+            Some(room) => std::hint::black_box(room.write_copy_of_slice(payload)),
+            None => payload,
+        };
         let mut sending = self.engine.start_send(address, payload, synchronous);
         self.drive(|engine, link| engine.poll_send(link, &mut sending, payload));
         sending.request
