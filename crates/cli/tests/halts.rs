@@ -10,10 +10,17 @@ use std::path::{Path, PathBuf};
 /// What halts a job, when it is called or constructed.
 const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 /// Functions that compose a message for a halt elsewhere. All of their sentences count.
-const COMPOSERS: [&str; 6] =
-    ["obstacle", "report_no_connections", "report_no_quorum", "diverged", "complaint", "wait_out"];
+const COMPOSERS: [&str; 7] = [
+    "obstacle",
+    "report_damaged_message",
+    "report_no_connections",
+    "report_no_quorum",
+    "diverged",
+    "complaint",
+    "wait_out",
+];
 /// Functions that only hand on a message that is found elsewhere.
-const RELAYS: &str = "await_lease_keeping flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone unless_repeating wait_out";
+const RELAYS: &str = "await_lease_keeping finish_recall flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone stalled unless_repeating wait_out";
 const NOT_SHIPPED: [&str; 3] = ["sim", "model", "garbage"];
 
 #[derive(Default)]

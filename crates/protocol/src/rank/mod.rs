@@ -109,12 +109,16 @@ impl Stall {
         match self {
             Stall::Pending => unreachable!("this call waits for nothing"),
             Stall::Diverged(how) => crate::machine::diverged(how),
-            Stall::Damaged(source) => format!(
-                "a message from rank {source} does not fit its checksum. That rank has overwritten it, by a wild \
-                 pointer or during the send, or else its replay has diverged. Check the program's bounds"
-            ),
+            Stall::Damaged(source) => report_damaged_message(source),
         }
     }
+}
+
+fn report_damaged_message(source: Rank) -> String {
+    format!(
+        "a message from rank {source} does not fit its checksum. That rank has overwritten it, by a wild \
+         pointer or during the send, or else its replay has diverged. Check the program's bounds"
+    )
 }
 
 /// What a rank tells its daemon, in order with what it appends to the sender log.
