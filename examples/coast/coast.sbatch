@@ -11,7 +11,8 @@ job=$SLURM_JOB_NAME                           # the job directory, which every n
 store=$(mktemp -u -t regrow-store-XXXXXXXX)   # on each node's own disk
 options=(--spares 2 --store "$store" --archive-every "${ARCHIVE_EVERY:-1h}")
 
-[ -f "$job/started" ] && rm -r "$job"   # its first start was called off, at the end of this script
+called_off="Regrow has called off the first start of this job."   # the end of this script may have left that mark
+[ -f "$job/started" ] && [ "$(<"$job/started")" = "$called_off" ] && rm -r "$job"
 
 # After a requeue, nodes that another allocation had lent take some minutes to give up.
 while regrow resume --check "$job"; state=$?; ((state == 2 && SLURM_RESTART_COUNT && SECONDS < 900)); do
@@ -56,7 +57,7 @@ if ((code == 137)); then   # only the launcher was killed, and the job goes on i
     if ((state == 0)); then
         regrow status "$job" --json | grep -q '"state":"starting"'
     elif [ ! -e "$job/history.jsonl" ] && rmdir "$job/started" 2>/dev/null; then
-        : >"$job/started"   # no daemon had left its mark there, and now none can start the job
+        echo "$called_off" >"$job/started"   # no daemon had left its mark there, and now none can start the job
     else
         rmdir "$job" 2>/dev/null || [ ! -e "$job" ]
     fi && scontrol requeue "$SLURM_JOB_ID" && exit $code

@@ -135,3 +135,16 @@ fn a_first_leg_whose_launcher_was_killed_before_any_daemon_had_started_is_starte
 fn one_whose_daemons_are_coming_is_left_to_them() {
     assert_eq!(after_a_first_launcher("mv made job; touch job/started/m0"), "attach\n");
 }
+
+#[test]
+fn the_script_removes_no_directory_of_the_users_that_has_the_jobs_name() {
+    let job = Job::init("-n 1 --machines 1", &Program::coast(""));
+    fs::create_dir(job.path("tide")).unwrap();
+    ["tide/started", "tide/results"].iter().for_each(|name| fs::write(job.path(name), "").unwrap());
+    let mut bash = Command::new("bash");
+    bash.args(["-c", r#"regrow() { return 1; }; export -f regrow; bash "$0""#]);
+    bash.arg(repository().join("examples/coast/coast.sbatch")).current_dir(job.path(""));
+    let code = output_of(bash.env("SLURM_JOB_NAME", "tide")).status.code();
+    assert!(job.path("tide/results").exists(), "the user's file has been deleted");
+    assert_eq!(code, Some(2));
+}
