@@ -17,10 +17,12 @@ told a batch script to start afresh. After eight such seconds another console ga
 
 Under Slurm that was not enough. The launcher's exit ended the batch script, and with it the allocation and the healthy job. So rank 0's machine now changes `sign-of-life` also while it has no console,
 and a console that runs in an allocation guesses at no end while that file changes.
+Nor does it while it can read neither the job's key nor its description, since a machine that is cut off usually loses its file server too, and could then see no sign.
 
 ## Cost
 
-Daemons that are paused on other machines stay until they wake. A default store is then left behind. A batch script still ends its allocation if its machine is cut off from the job directory too, or if a firewall rejects its calls before the first sign has come.
+Daemons that are paused on other machines stay until they wake. A default store is then left behind. A batch script still ends its allocation if a firewall rejects all its calls, before the first sign has come or while the job directory is out of reach.
+If the daemons and the file server all fall silent, it keeps the allocation until the server is back or the time is up.
 
 ## Test
 
@@ -30,3 +32,4 @@ The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_i
 Another review ran the audit's scenarios in which machines are lost before a resume, or an old run is out of reach or wakes.
 A third found that the console's guess could hide a daemon's own farewell with the same roster, and with it the reason for the halt, by the order in which the directory listed them. The daemon's now comes first
 (`a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more` in `crates/job/tests/directory.rs`). One with an older roster still gives way, since the job had gone on without that daemon.
+An independent tester added `faults::network::and_for_as_long_as_it_cannot_see_the_job_directory_either` and its fix, which have not been tried under a real Slurm, and only read the order of farewells.

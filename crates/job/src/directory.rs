@@ -124,6 +124,11 @@ impl JobDir {
             && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
     }
 
+    /// Whether this machine has lost its way to the directory, which then shows nothing of how the job is.
+    pub fn is_out_of_reach(&self) -> bool {
+        [KEY, DESCRIPTION].iter().all(|name| fs::read(self.leg_path.join(name)).is_err())
+    }
+
     /// Fails unless the directory at this one's path is still this job's. Whoever may rename in the one above can swap it.
     pub fn require_own(&self) -> std::io::Result<()> {
         let is_trusted = ownership::check_job_directory(&self.path);

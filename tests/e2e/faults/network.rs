@@ -167,6 +167,19 @@ fn under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life() {
 }
 
 #[test]
+fn and_for_as_long_as_it_cannot_see_the_job_directory_either() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 5s");
+    cluster.lose_console().attach_under_slurm().wait_for_progress();
+    cluster.shell_on_console("mount -t tmpfs none job");
+    cluster.isolate_console();
+    // It would give up after 13 s.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    assert!(!cluster.has_ended(), "the console has given up");
+    cluster.crash(&["m0", "m1", "m2", "m3", "m4"]).shell_on_console("umount --lazy job");
+    cluster.wait("the console to give up", |job| job.has_ended().then_some(()));
+}
+
+#[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");
     let mut cluster = Cluster::init("-n 16 --slots 8 --machines 5", &torrent);

@@ -55,9 +55,18 @@ impl Cluster {
 
     /// Attaches a console that takes itself to be part of a batch script.
     pub fn attach_under_slurm(&mut self) -> &mut Cluster {
-        let mut attach = self.job.workspace.regrow("attach job");
+        let workspace = &self.job.workspace;
+        let mut attach = workspace.command("unshare");
+        attach.arg("--mount").arg(workspace.build.join("bin/regrow")).args(["attach", "job"]);
         self.job.console = Some(self.job.workspace.spawn("console", attach.env("SLURM_JOB_ID", "1")));
         self
+    }
+
+    /// Runs `commands` among the mounts that such a console alone sees.
+    pub fn shell_on_console(&self, commands: &str) {
+        let console = self.job.console.as_ref().unwrap().id();
+        let directory = self.job.workspace.directory.display();
+        self.shell(&format!("nsenter --mount --target {console} env --chdir {directory} {commands}"));
     }
 
     /// The machine keeps its connections, and accepts others, but can open none.

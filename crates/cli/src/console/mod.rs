@@ -265,16 +265,24 @@ impl Console {
                 self.verdict.read(self.now, farewell);
                 self.sources.note_view();
             }
-            if self.holds_allocation
-                && let Some(sign) = self.job.sign_of_life()
-                && self.sign_of_life.replace(sign.clone()).is_some_and(|last| last != sign)
-            {
+            if self.holds_allocation && self.may_be_running() {
                 self.verdict.note_sign_of_life(self.now);
             }
         } else {
             self.sign_of_life = None;
         }
         self.take_over();
+    }
+
+    /// Whether the job has given a new sign of life, or this machine could not see one and has no proof of its end.
+    fn may_be_running(&mut self) -> bool {
+        match self.job.sign_of_life() {
+            Some(sign) => self.sign_of_life.replace(sign.clone()).is_some_and(|last| last != sign),
+            None => {
+                self.job.is_out_of_reach()
+                    && !self.contacts.all_refuse(&self.verdict.view().roster, &self.known)
+            }
+        }
     }
 
     fn take_over(&mut self) {

@@ -68,7 +68,7 @@ impl Verdict {
         self.started.get_or_insert(now);
     }
 
-    /// The job directory shows that the job has a quorum, though this machine cannot reach it.
+    /// The job directory shows that the job has a quorum, though this machine cannot reach it. Or that is out of reach too.
     pub fn note_sign_of_life(&mut self, now: Time) {
         self.last_sign = Some(now);
     }
