@@ -51,9 +51,12 @@ The tests are `limits::a_file_that_a_command_has_written_to_the_lost_machines_ow
 Before a program that cannot be watched starts, each of its arguments that could name a new file on that disk is listed too, at the cost of a look-up for each: `limits::so_does_one_that_an_unwatched_program_was_told_to_make`.
 
 What it wrote to its working directory, or to a file or a directory that was there already, was still lost with exit code 0. So those places are listed with the time, if they are on that disk: its working directory, each argument that exists, and each file
-that it inherits for writing below descriptor 10. After the child the rank counts every file of the user's in them that has changed since (`changed_within`). It searches four levels and 10,000 names in each, and passes over the job directory, other mounts, and names that begin with `regrow-`.
+that it inherits for writing below descriptor 10. After the child the rank counts every file of the user's in them that has changed since (`changed_within`). It searches four levels and 10,000 names in each, and passes over the job directory, other mounts, and the names that a daemon gives to files in its store.
 That costs a look at each name, which was not measured. What another process changes there meanwhile counts too, and may halt the job needlessly if the machine is lost.
 The tests are `limits::a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job`, `so_does_one_below_its_directory_or_one_that_it_was_given` and `one_that_it_has_only_read_does_not`.
+
+An independent tester found that the search at first passed over every name that begins with `regrow-`, so that a user's file of such a name was lost with exit code 0, and that it counted the checkpoints in a store which the user had chosen, so that the job halted
+(`so_does_one_whose_name_begins_like_regrows_own`, `a_checkpoint_in_a_store_that_lies_there_does_not`). Arguments in `/dev`, `/proc` and `/sys`, a deleted working directory, a temporary file and `ldconfig` did no harm. With `/tmp` as an argument, other processes' files halted the job.
 
 **Still open:** what such a program writes elsewhere on that disk is not counted (`a_file_that_an_unwatched_program_has_left_anywhere_else_on_that_disk_halts_the_job`), and what it deletes still is. Short of searching the whole disk, nothing tells its `rm` from its `gzip`, or shows what it has made.
 Such a search would take minutes after each command, and count the temporary files of every other rank. The kernel reports changes to a whole file system only to root.

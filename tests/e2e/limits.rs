@@ -116,6 +116,19 @@ fn so_does_one_below_its_directory_or_one_that_it_was_given() {
 }
 
 #[test]
+fn so_does_one_whose_name_begins_like_regrows_own() {
+    let mut job = moved_while_doing("unwatched-namesake");
+    job.tell("stop");
+    job.assert_halts(&["/regrow-run/left to the own disk of a lost machine"]);
+}
+
+/// The command stands in for a daemon that writes a checkpoint while it runs.
+#[test]
+fn a_checkpoint_in_a_store_that_lies_there_does_not() {
+    moved_while_doing("unwatched-store").stop();
+}
+
+#[test]
 fn one_that_it_has_only_read_does_not() {
     moved_while_doing("unwatched-reader").stop();
 }

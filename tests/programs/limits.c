@@ -72,6 +72,8 @@ static void begin(const char *what) {
         {"unwatched-changed", AWAY "sh -c 'touch $HERE/left'", AWAY "truncate -s 1 $HERE/left"},
         {"unwatched-output", AWAY "sh -c 'touch $HERE/left'", AWAY "echo result >>$HERE/left"},
         {"unwatched-reader", AWAY "sh -c 'mkdir $HERE/d; touch $HERE/d/input; sleep 0.1'", "cd d; env -u LD_PRELOAD cat input"},
+        {"unwatched-namesake", "mkdir d", AWAY "sh -c 'mkdir $0/regrow-run; touch $0/regrow-run/left' $HERE/d"},
+        {"unwatched-store", "mkdir -p d/m1", AWAY "sh -c 'touch $0/m1/rank-1-0-2-77.checkpoint' $HERE/d"},
         {"unwatched-elsewhere", AWAY "sh -c 'touch $HERE/left'", "true"},
         {"unwatched-clear", "touch left", "env -u LD_PRELOAD rm left"},
         {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},

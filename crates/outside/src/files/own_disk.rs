@@ -158,6 +158,16 @@ pub(super) fn changed_by_child(rank: u32) -> Vec<u8> {
     format!("changed-{rank}").into()
 }
 
+/// Whether a daemon gives such a name to what it keeps in its store, which may lie anywhere.
+fn is_of_a_store(name: &[u8]) -> bool {
+    let parts = str::from_utf8(name).ok().and_then(|name| name.strip_prefix("rank-")?.split_once('.'));
+    name == b"regrow-kept-code"
+        || parts.is_some_and(|(numbers, extension)| {
+            ["partial", "checkpoint", "tails", "blank"].contains(&extension)
+                && numbers.split('-').map(|number| number.parse::<u64>().is_ok()).eq([true; 4])
+        })
+}
+
 /// The user's files in `place` that have changed `since` then, other than those in the directory `job`.
 fn changed_within(place: Vec<u8>, since: (i64, u32), job: &[u8]) -> Vec<Vec<u8>> {
     let (job, user) = (examine(CWD, job).ok().map(|it| inode_of(&it)), rustix::process::getuid().as_raw());
@@ -181,8 +191,7 @@ fn changed_within(place: Vec<u8>, since: (i64, u32), job: &[u8]) -> Vec<Vec<u8>>
                 {
                     let name = entry.file_name().to_bytes();
                     room -= 1;
-                    // A job's store has such a name, unless the user has chosen one.
-                    if !matches!(name, b"." | b"..") && !name.starts_with(b"regrow-") {
+                    if !matches!(name, b"." | b"..") && !is_of_a_store(name) {
                         queue.push_back((join(&path, name), depth + 1));
                     }
                 }
