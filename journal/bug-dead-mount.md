@@ -22,3 +22,4 @@ Each look by a relative path saves a `readlink`, which was not measured.
 ## Test
 
 `faults::outages::an_outage_of_two_minutes_is_waited_out_at_the_first_look_too`. `a_mount_that_has_never_answered_gives_the_program_its_error` and `a_dead_mount_behind_a_symbolic_link_gives_the_program_its_error` are expected to fail.
+An independent tester saw a rank wait at a dead FUSE mount, name the path, and move after five minutes.

@@ -18,10 +18,18 @@ If a second machine has the same trouble within a day, it is the server or the p
 ## Cost
 
 In an outage of the server, the ranks of one machine are restarted before the job halts. If no other machine uses the server, the halt comes later, and may say that the rank could not be started.
-The machine stays in the job, and may be given ranks again, which then lose five more minutes. The ledger has one more field.
+The machine stays in the job, and for a day the ranks of a lost one are packed onto the others before it is given any. The ledger has one more field. A restarted rank looks once more at each file that it had open.
 
 ## Test
 
 `faults::outages::a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good`, which waits for the five minutes, and `ranks_leave_one_machine_whose_mount_fails_and_a_second_halts_the_job` in `crates/control/tests/rules/ranks.rs`.
 The first one's program made other calls on the bad machine than elsewhere, so that no replay could have agreed, and now makes the same. `so_does_one_that_has_a_write_under_way` is expected to fail.
 With the wait cut to 12 s, ten ranks read and wrote through a FUSE mount on each of six machines. With one mount killed, with and without the job directory on it, output and files were right. With all killed, the job halted.
+
+## The machine looked like a spare
+
+An independent tester put a dead FUSE mount over one machine's directory, let its rank move, and killed another machine. The empty machine was chosen before a healthy spare. The successor waited twice for five minutes, took the outage for
+the deletion of its open file, and halted the job. So did one on a spare whose mount was dead.
+
+That machine is now the last choice (`that_machine_is_not_taken_for_a_spare_at_the_next_failure`). And before a successor does anything live, it waits until the path of each open file gives an answer, or else asks to be restarted elsewhere (`await_server`).
+It has written nothing by then, so that is always safe. The test is `faults::outages::a_successor_moves_on_from_a_spare_whose_mount_is_dead`. The files of a restored script were not tried.

@@ -89,6 +89,27 @@ static int append_in_vain(void) {
     return pass("outage");
 }
 
+/* Keeps a file open until there is one called `stop`. On a machine where `server` is a mount, no path leads anywhere. */
+static int hold_open(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[2])),
+        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_PATH, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, has_mount() ? SECCOMP_RET_ERRNO | ENOTCONN : SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    int file = open("shared/log", O_WRONLY | O_CREAT, 0666);
+    DO(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    DO(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules}));
+    puts("holding"), fflush(stdout);
+    do {
+        DO(pwrite(file, "line\n", 5, 0));
+        usleep(10000);
+    } while (access("stop", F_OK));
+    return pass("outage");
+}
+
 /* Looks for a file many times. On a machine where `server` is a mount, that fails for good, after one answer if it `has_lived`. */
 static int look_in_vain(int has_lived) {
     struct stat status;
@@ -113,10 +134,11 @@ static int look_first(const char *path, int seconds) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|first-look|linked");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|first-look|linked");
     const char *what = argv[1];
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
+    if (!strcmp(what, "hold")) return hold_open();
     if (!strcmp(what, "dying-append")) return append_in_vain();
     if (!strcmp(what, "dead") || !strcmp(what, "dying")) return look_in_vain(!strcmp(what, "dying"));
     char seen[16] = "";

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 /// What halts a job, when it is called or constructed.
 const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 /// Functions that compose a message for a halt elsewhere. All of their sentences count.
-const COMPOSERS: [&str; 7] = [
+const COMPOSERS: [&str; 8] = [
     "obstacle",
     "report_damaged_message",
     "report_no_connections",
@@ -18,6 +18,7 @@ const COMPOSERS: [&str; 7] = [
     "diverged",
     "complaint",
     "wait_out",
+    "waited_in_vain",
 ];
 /// Functions that only hand on a message that is found elsewhere.
 const RELAYS: &str = "await_lease_keeping finish_recall flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone stalled unless_repeating wait_out";

@@ -23,6 +23,10 @@ pub(crate) fn outage_of(result: Returned) -> Option<Errno> {
     errno.filter(|&errno| is_outage(errno) && errno != Errno::INTR)
 }
 
+pub(crate) fn waited_in_vain(doing: &str, errno: Errno) -> String {
+    format!("it could not {doing} for {} s: {errno}{SEE_TO_SERVER}", LONGEST_OUTAGE.as_secs())
+}
+
 impl Session<'_> {
     /// The same, with a warning if it takes long. `doing` follows "cannot".
     pub(crate) fn patiently<T>(
@@ -72,10 +76,7 @@ impl Session<'_> {
         match self.patiently(doing, action) {
             Ok(result) => result,
             Err(errno) if is_outage(errno) => {
-                let reason = format!(
-                    "it could not {doing} for {} s: {errno}{SEE_TO_SERVER}",
-                    LONGEST_OUTAGE.as_secs()
-                );
+                let reason = waited_in_vain(doing, errno);
                 // It may be only this machine's mount. But that could yet deliver writes which it has not synced.
                 if self.outside.files.has_settled() {
                     self.recorder.leave_machine(reason)

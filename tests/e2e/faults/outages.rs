@@ -78,6 +78,26 @@ fn a_rank_moves_to_a_spare_if_its_machines_mount_gives_errors_for_good() {
     assert_ne!(outcome.status.ranks[0].machine.as_deref(), Some("m0"));
 }
 
+/// This waits for five minutes too.
+#[test]
+fn a_successor_moves_on_from_a_spare_whose_mount_is_dead() {
+    let options = "-n 1 --machines 3 --spares 1 -k 2 --checkpoint-every 1h";
+    let mut cluster = Cluster::init(options, &Program::new("outage.c", "hold"));
+    cluster.shell("mkdir shared server && mount -t ramfs shared shared");
+    cluster.boot_all().give_cores_back();
+    cluster.wait_for_line("holding");
+    ["m1", "m2", "m3"].iter().for_each(|name| _ = cluster.shell_on(name, "mount -t ramfs server server"));
+    cluster.crash(&["m0"]).wait("a warning", |job| {
+        let said = std::fs::read_to_string(job.path("console.err")).unwrap();
+        (said.contains("will try for up to five minutes") || job.has_ended()).then_some(())
+    });
+    ["m1", "m2", "m3"].iter().for_each(|name| _ = cluster.shell_on(name, "umount server"));
+    cluster.may_restart([0]);
+    cluster.tell("stop");
+    let outcome = cluster.finish();
+    assert!(outcome.stdout.contains("holding") && outcome.status.ranks[0].incarnation == 2);
+}
+
 /// A known issue. The mount might yet deliver the write, after a successor has gone further.
 #[test]
 #[should_panic(expected = "one machine's mount has halted the job")]

@@ -31,7 +31,7 @@ impl<'a> Loads<'a> {
         let candidate = |&id| Candidate {
             id,
             machine: &ledger.roster.machines[&id],
-            doubted: doubted.contains(&id),
+            doubted: doubted.contains(&id) || ledger.blamed_mount() == Some(id),
             has_returned: lost.contains(ledger.roster.name(id)),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };

@@ -307,10 +307,15 @@ impl Ledger {
         }
     }
 
+    /// The machine whose mount has lately given a rank only errors.
+    pub(super) fn blamed_mount(&self) -> Option<MachineId> {
+        self.bad_mount.filter(|&(_, at)| self.unix_ms < at + MOUNT_BLAMED_MS).map(|(machine, _)| machine)
+    }
+
     /// A rank cannot tell its machine's mount from the server. A second machine with the same trouble settles that.
     fn blame_mount(&mut self, rank: Rank, reason: &str) {
         let (home, now) = (self.home(rank), self.unix_ms);
-        let is_second = self.bad_mount.is_some_and(|(other, at)| other != home && now < at + MOUNT_BLAMED_MS);
+        let is_second = self.blamed_mount().is_some_and(|other| other != home);
         let is_alone = self.roster.machines.values().filter(|machine| !machine.lost).count() < 2;
         if is_second || is_alone {
             return self.halt_for(rank, reason);

@@ -84,6 +84,18 @@ fn ranks_leave_one_machine_whose_mount_fails_and_a_second_halts_the_job() {
 }
 
 #[test]
+fn that_machine_is_not_taken_for_a_spare_at_the_next_failure() {
+    let mut job = Job::on(7);
+    let reason = format!("it could not read{}", regrow_protocol::roster::SEE_TO_SERVER);
+    let bad = job.rank(0).machine;
+    for rank in Vec::from_iter(job.0.roster().ranks.on(bad)) {
+        job.propose(rank, |incarnation_id| Proposal::Unfit { incarnation_id, reason: reason.clone() });
+    }
+    job.repair().silence([3]);
+    assert_eq!((job.lost(), job.0.roster().ranks.on(bad).count()), (vec![3], 0));
+}
+
+#[test]
 fn an_exited_rank_is_restarted_for_its_log_and_keeps_its_code() {
     let mut job = Job::on(5);
     job.propose(7, |incarnation_id| Proposal::Exited { incarnation_id, code: 9, finish: Finish::default() });

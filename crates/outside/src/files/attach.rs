@@ -6,6 +6,7 @@ use super::read::Asked;
 use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
+use crate::outage::{is_outage, waited_in_vain};
 use crate::syscall::borrow;
 use libc::AT_FDCWD;
 use regrow_code::{Client, Name};
@@ -124,6 +125,7 @@ impl Session<'_> {
     fn attach_all(&mut self) {
         let _lifted = crate::lift_limits();
         self.require_children();
+        self.await_server();
         self.require_unchanged_system();
         self.report_left_behind();
         self.attach_mappings();
@@ -138,6 +140,19 @@ impl Session<'_> {
         // Closing any descriptor of a file drops its locks, so these come after all the opening.
         self.retake_locks();
         self.require_no_handler_news();
+    }
+
+    /// A file that is out of reach would be taken for one that has been deleted. This process has written nothing
+    /// yet, so it is free to try another machine.
+    fn await_server(&mut self) {
+        for fd in self.outside.files.table.select(|file| file.state == State::Detached) {
+            let path = self.outside.files.table[fd].found.at.path.clone();
+            let doing = format!("open {} again", super::show(&path));
+            let look = || open_path(CWD, &path).err().filter(|&errno| is_outage(errno)).map_or(Ok(()), Err);
+            if let Err(errno) = self.patiently(&doing, |_| look()) {
+                self.recorder.leave_machine(waited_in_vain(&doing, errno))
+            }
+        }
     }
 
     /// Returns a number for [`Session::last_known`].
