@@ -177,6 +177,16 @@ fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
 }
 
 #[test]
+fn it_does_not_halt_one_that_polls_it_in_a_second_thread_or_until_an_alarm() {
+    let (mut job, pipe) =
+        Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "watching"));
+    job.wait_for_line("started");
+    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    job.finish();
+    drop(pipe);
+}
+
+#[test]
 fn but_not_one_whose_poll_something_else_will_end() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "passing"));

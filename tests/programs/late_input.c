@@ -3,14 +3,17 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <sys/select.h>
 #include <sys/stat.h>
 
 static void ring(int number) {}
 
+static void *watch(void *unused) { return poll(&(struct pollfd){0, POLLIN}, 1, -1), unused; }
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|selects|passing|alarmed|restarted|beside|after");
+    start(&argc, &argv, 1, "never|itself|child|unwatched|polls|among|second|awaits|selects|passing|watching|alarmed|restarted|beside|after");
     if (rank == 0) {
         struct stat status;
         REQUIRE(fstat(0, &status) == 0 && !S_ISREG(status.st_mode), "its stdin claims to have a size");
@@ -41,6 +44,14 @@ int main(int argc, char **argv) {
             poll(&(struct pollfd){0, POLLIN}, 1, 2500);
             poll((struct pollfd[]){{0, POLLIN}, {fileno(child), POLLIN}}, 2, -1);
             pclose(child);
+            MPI_Barrier(MPI_COMM_WORLD);
+            return MPI_Finalize();
+        }
+        if (!strcmp(argv[1], "watching")) {
+            pthread_t watcher;
+            pthread_create(&watcher, NULL, watch, NULL);
+            sleep(4);
+            signal(SIGALRM, ring), alarm(4), watch(NULL);
             MPI_Barrier(MPI_COMM_WORLD);
             return MPI_Finalize();
         }

@@ -92,6 +92,11 @@ fn awaited_by(thread: &Path) -> Option<Vec<u64>> {
     };
     match (number.parse().ok()?, *args.first_chunk::<5>()?) {
         (libc::SYS_read | libc::SYS_readv | libc::SYS_splice, [fd, ..]) => Some(vec![fd]),
+        (libc::SYS_poll | libc::SYS_ppoll | libc::SYS_select | libc::SYS_pselect6, _)
+            if !is_held_by_a_poll(thread) =>
+        {
+            None
+        }
         (libc::SYS_poll, [entries, count, timeout, ..]) if (timeout as i32) < 0 => polled(entries, count),
         (libc::SYS_ppoll, [entries, count, 0, ..]) => polled(entries, count),
         (libc::SYS_select | libc::SYS_pselect6, [count @ ..=MOST, read, write, except, 0]) => {
@@ -104,4 +109,12 @@ fn awaited_by(thread: &Path) -> Option<Vec<u64>> {
         }
         _ => None,
     }
+}
+
+/// A second thread often watches stdin only in case something comes, and an alarm is a timeout too.
+fn is_held_by_a_poll(thread: &Path) -> bool {
+    let status = fs::read_to_string(thread.join("status")).unwrap_or_default();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    let caught = field("SigCgt:").and_then(|mask| u64::from_str_radix(mask, 16).ok());
+    field("Pid:") == field("Tgid:") && caught.is_some_and(|mask| mask >> (libc::SIGALRM - 1) & 1 == 0)
 }
