@@ -10,7 +10,7 @@ A rank that [its own script ends](bug-script-ends-its-rank.md) has not failed, a
 
 ## Fix
 
-A script's handlers of `USR1`, `USR2`, `ALRM`, `URG` and `XCPU` are wrapped too, and note on the board a signal from outside the job. If that script exits and its program has not called `MPI_Finalize`, the job halts in place of exiting with 0.
+A script's handlers of other signals, apart from `CHLD` and those of a crash, are wrapped too, and note on the board a signal from outside the job. If that script exits and its program has not called `MPI_Finalize`, the job halts in place of exiting with 0.
 Any other code stays, since batch scripts act on it. So does the 0 of a program that was asked to end, and did so in order.
 
 ## Cost
@@ -20,3 +20,6 @@ One more word on the board. A program that never calls `MPI_Finalize` halts at i
 ## Test
 
 `loose_ends::a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program`.
+
+The first fix listed five signals. An independent tester still got 0 from traps for `TSTP` and `CONT`, which Slurm sends when it suspends or preempts a job, and for `PWR`, `XFSZ` and `RTMIN`. The test now has three of those.
+A trap that only exits, one that does no harm, a signal to `timeout`, and protection off all gave the right result.

@@ -32,8 +32,6 @@ const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, 
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// These end a daemon too.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
-/// Batch systems give notice of a limit with these, and a script's trap may then end the program before it is done.
-const NOTICES: [i32; 5] = [SIGUSR1, SIGUSR2, SIGALRM, SIGURG, SIGXCPU];
 /// These ask nothing of the program. They come with a pause of its machine, with a shutdown, or from a terminal.
 const UNMARKED: [i32; 3] = [SIGTSTP, SIGCONT, SIGWINCH];
 /// A mark needs more room than a program may have given its alternate stack.
@@ -88,7 +86,8 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
             admit_termination(signal, sender)
         }
-        Some((pid, _)) if NOTICES.contains(&signal) && script::is_watched() && !threads::is_rank() => {
+        // A batch system may give notice with any signal, and a trap may then end the program before it is done.
+        Some((pid, _)) if is_wrapped_in_script(signal) && script::is_watched() && !threads::is_rank() => {
             if let Some(board) = Board::inherited().filter(|board| !is_of_job(board, pid)) {
                 board.note_script_signalled();
             }
@@ -339,7 +338,7 @@ fn slot(signal: i32) -> Option<&'static (AtomicUsize, AtomicBool)> {
 }
 
 pub fn is_wrapped_in_script(signal: i32) -> bool {
-    ENDING.contains(&signal) || NOTICES.contains(&signal)
+    signal != SIGCHLD && slot(signal).is_some()
 }
 
 /// `rt_sigaction`, in the rank, and for a signal that [`is_wrapped_in_script`].
