@@ -91,3 +91,12 @@ So such a process is now started in a session of its own, as MPICH starts every 
 So a script that has a process in the background at that `exec` still has the bug: the kernel gives no session to a process while others are in its group. What is left to try is a session for every rank, or a daemon that adopts orphans.
 
 The tests are `so_does_a_paused_helper_with_protection_off` and `so_does_one_under_a_static_wrapper`. `so_does_one_whose_script_had_started_another_before_that_wrapper` is expected to fail.
+
+## A helper that has closed every descriptor
+
+An independent tester got code 0 and no file from a helper that Python's `subprocess` had started, with protection off or from a Python that could not be watched. Nothing then keeps it from closing the descriptors that show it. MPICH does not wait for it either.
+With protection off the daemon now also waits for every living process in the rank's group (`has_group`), at the cost of a thread and a listing of `/proc` at each rank's exit. The test is `a_helper_that_has_closed_all_descriptors_is_waited_for_with_protection_off`.
+
+**Still open** with protection on (`so_is_one_that_a_program_which_cannot_be_watched_has_started`). Regrow's own processes may then be in that group, such as the one that feeds a late stdin, and nothing yet tells them from a user's. No fix has been tried.
+
+That tester also tried helpers under `timeout`, with an empty environment and with a session of their own, and `tail -f` with a long interval, which all held. An orphaned `sleep` that is killed does set off whatever waits for its end, by a pipe or by `tail --pid`.

@@ -222,6 +222,29 @@ fn so_does_one_whose_script_had_started_another_before_that_wrapper() {
     );
 }
 
+/// Python's `subprocess` closes the descriptors by which the daemon would know of the helper. That ends once the daemon waits for it.
+fn assert_waits_for_popen(options: &str, python: &str) {
+    let helper = "until [ -e more ] || grep -q waits.for console.err; do sleep 0.1; done; echo result >log";
+    let popen = format!(r#"Popen("{helper}", shell=True, stdout=DEVNULL, stderr=DEVNULL)"#);
+    let mut job = leaving(options, &format!("{python} -c 'from subprocess import *; {popen}'"));
+    let is_whole = job.path("log").exists();
+    job.tell("more");
+    job.finish();
+    assert!(is_whole, "the job has succeeded without the file");
+}
+
+#[test]
+fn a_helper_that_has_closed_all_descriptors_is_waited_for_with_protection_off() {
+    assert_waits_for_popen("-n 1 --protection off", "python3");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the job has succeeded without the file")]
+fn so_is_one_that_a_program_which_cannot_be_watched_has_started() {
+    assert_waits_for_popen(ONE, "env -u LD_PRELOAD python3");
+}
+
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.
 #[test]
 fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
@@ -520,7 +543,7 @@ fn a_trap_that_asks_the_program_to_end_still_runs() {
 
 #[test]
 fn a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program() {
-    for signal in [Signal::USR1, Signal::USR2] {
+    for signal in [Signal::USR1, Signal::USR2, Signal::CONT, Signal::TSTP, Signal::POWER] {
         let job = signalled_within("warned", signal);
         assert_eq!(job.assert_halts(&["its script another signal", "its code was 0"]).read("log"), "done\n");
     }

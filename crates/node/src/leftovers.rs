@@ -43,6 +43,8 @@ pub enum Report {
 pub struct Traces<F> {
     pub pipes: [F; 2],
     pub board: F,
+    /// Nothing keeps a process from closing them, so that only its group shows it.
+    pub may_be_closed: bool,
 }
 
 impl Traces<&File> {
@@ -60,9 +62,9 @@ impl Traces<&File> {
     pub fn watch(&self, patience: Duration) -> io::Result<Receiver<Report>> {
         let (pipes, board) =
             ([self.pipes[0].try_clone()?, self.pipes[1].try_clone()?], self.board.try_clone()?);
-        let (sender, reports) = mpsc::channel();
+        let ((sender, reports), may_be_closed) = (mpsc::channel(), self.may_be_closed);
         blocking::spawn("leftovers", move |blocking| {
-            let traces = Traces { pipes: pipes.each_ref(), board: &board };
+            let traces = Traces { pipes: pipes.each_ref(), board: &board, may_be_closed };
             let (idle, busy) = (patience.max(LEAST_PATIENCE), patience.max(LONGEST_WAIT));
             let _ = sender.send(traces.wait(idle, busy, &sender, blocking));
         })?;
@@ -112,15 +114,30 @@ impl Traces<&File> {
     }
 
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
-    fn are_gone_within(&self, time: Duration, _: &Blocking) -> bool {
+    fn are_gone_within(&self, time: Duration, blocking: &Blocking) -> bool {
         let began = Instant::now();
-        while self.are_held() {
+        while self.are_held() || self.may_be_closed && self.has_group(blocking) {
             if began.elapsed() > time {
                 return false;
             }
             std::thread::sleep(NAP);
         }
         true
+    }
+
+    /// Whether any process of the rank's group still lives.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    #[expect(unsafe_code, reason = "the `getpgid` of `rustix` cannot give a group that is zero")]
+    fn has_group(&self, blocking: &Blocking) -> bool {
+        let Some(group) = regrow_shm::Board(self.board).first_process() else { return false };
+        let lives = |process: &fs::DirEntry| {
+            let pid = process.file_name().to_str()?.parse().ok()?;
+            // SAFETY: it is given no memory.
+            (unsafe { libc::getpgid(pid) } == group as i32).then_some(())?;
+            let stat = read(&process.path().join("stat"), blocking);
+            stat.rsplit(')').next()?.split_whitespace().next().filter(|&state| state != "Z").map(drop)
+        };
+        fs::read_dir("/proc").into_iter().flatten().flatten().any(|process| lives(&process).is_some())
     }
 
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
@@ -246,7 +263,7 @@ mod tests {
         let mut unseen = command.args(["-c", script]).process_group(0).spawn().unwrap();
         let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
         regrow_shm::Board(&board).set_first_process(unseen.id());
-        let traces = Traces { pipes: [&pipe; 2], board: &board };
+        let traces = Traces { pipes: [&pipe; 2], board: &board, may_be_closed: false };
         let (awaited, _kept) = mpsc::channel();
         let report = traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, &Blocking::outside_the_loop());
         let _ = unseen.kill();
@@ -262,7 +279,8 @@ mod tests {
         let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
         let (sender, reports) = mpsc::channel();
         let wait = move |blocking: &Blocking| {
-            let (traces, (awaited, _kept)) = (Traces { pipes: [&pipe; 2], board: &board }, mpsc::channel());
+            let (traces, (awaited, _kept)) =
+                (Traces { pipes: [&pipe; 2], board: &board, may_be_closed: false }, mpsc::channel());
             let _ = sender.send(traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, blocking));
         };
         blocking::spawn("leftovers", wait).unwrap();

@@ -234,7 +234,7 @@ impl RankProcess {
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process: None,
-            lingering: lingering::Lingering::new(job.wait_for_machines),
+            lingering: lingering::Lingering::new(job.wait_for_machines, job.protection),
             starting,
             _parent,
             slow_start: slow_start::SlowStart::new(spawn_config.now),
