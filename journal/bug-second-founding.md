@@ -31,3 +31,7 @@ With copies of the job directory it halts so if any one founder never comes, or 
 in `crates/job/tests/directory.rs`. With copies, `nor_do_most_of_all_founders` and the next, and `faults::returning::most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory`.
 With a launcher, `nor_do_all_machines_of_a_job_that_had_a_launcher`. Without one, `nor_does_every_one_of_them` is expected to fail.
 An independent review read the first two rules, and ran the simulator with the real control plane on 4,500 new seeds.
+
+An independent tester killed a founder during the start of five daemons. With a shared directory, or once the voters had heard it, the job ran. Otherwise it halted, even if that daemon was started again at once.
+That is the cost above, and is now a known issue (`with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard`). A second mark, made when a daemon first hears of the start, could mend it for a daemon that comes back. That was not tried.
+`nor_do_most_whose_shared_directory_has_been_put_back` is the test that `nor_do_most_of_all_founders` was before it was given copies, and is still expected to fail.

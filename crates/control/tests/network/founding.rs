@@ -134,6 +134,26 @@ fn nor_does_every_one_of_them() {
     cluster.run(70 * SECOND);
 }
 
+/// A known issue, likewise. The directory that they share has been put back to before the start.
+#[test]
+#[should_panic(expected = "disagrees about version 1")]
+fn nor_do_most_whose_shared_directory_has_been_put_back() {
+    let mut cluster = Cluster::new(1, 5, 1, 3).started();
+    cluster.isolate(&[0, 1, 2]);
+    (0..3).for_each(|machine| cluster.boot_as(machine, true));
+    cluster.run(70 * SECOND);
+}
+
+/// A known issue. The others know exactly what they do in `nor_all_but_one_after_a_power_cut`.
+#[test]
+#[should_panic(expected = "the job has not started")]
+fn with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard() {
+    let mut cluster = with_copies();
+    (0..5).for_each(|machine| cluster.boot_as(machine, machine < 4));
+    cluster.run(100 * SECOND);
+    assert!(cluster.machines[0].view.roster.version > 0, "the job has not started");
+}
+
 #[test]
 fn with_copies_the_start_waits_for_a_founder_that_is_very_late() {
     let mut cluster = with_copies();
