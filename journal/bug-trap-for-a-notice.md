@@ -21,5 +21,5 @@ One more word on the board. A program that never calls `MPI_Finalize` halts at i
 
 `loose_ends::a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program`.
 
-The first fix listed five signals. An independent tester still got 0 from traps for `TSTP` and `CONT`, which Slurm sends when it suspends or preempts a job, and for `PWR`, `XFSZ` and `RTMIN`. The test now has three of those.
+The first fix listed five signals. An independent tester still got 0 from traps for `TSTP` and `CONT`, which Slurm sends when it suspends or preempts a job, and for `RTMIN`, in a script that also traps `TERM` or `USR1`. Without such a second trap the rank was restarted, and finished. The test now has `TSTP`, `CONT` and `PWR`.
 A trap that only exits, one that does no harm, a signal to `timeout`, and protection off all gave the right result.
