@@ -4,6 +4,7 @@ use regrow_tests::{Job, Outcome, Program, repository, succeed};
 use std::process::Command;
 
 const LAYER: &str = "mpicc.mpich -shared -fPIC $S/layer.c -o liblayer.so";
+const LINK: &str = "-Wl,--no-as-needed,-rpath,$PWD -L. -llayer";
 const MPICH: &str = "$(pkg-config --variable=libdir mpich)";
 
 /// Runs `build` in a shell, where `$S` is the directory of the sources, and then its `program` on four ranks.
@@ -49,19 +50,79 @@ fn neither_stubs_nor_another_mpi_are_taken_for_a_layer() {
     );
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the world has another size")]
 fn a_layer_in_c_wraps_the_calls_of_fortran() {
     assert_size("2", "mpicc.mpich -c $S/layer.c; mpifort.mpich $S/world_size.f90 layer.o -o program", "");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the world has another size")]
 fn a_layer_that_looks_mpi_up_for_itself_wraps_the_calls() {
     let build = format!("{LAYER} -DBY_NEXT -D_GNU_SOURCE; mpicc.mpich $S/world_size.c -o program");
     assert_size("2", &build, "--env LD_PRELOAD=$PWD/liblayer.so");
+}
+
+#[test]
+fn so_does_one_that_is_linked_or_asks_by_a_handle_or_defines_both_names() {
+    for how in ["BY_NEXT", "BY_HANDLE", "BOTH_NAMES"] {
+        for program in ["mpicc.mpich $S/world_size.c", "mpifort.mpich $S/world_size.f90"] {
+            assert_size("2", &format!("{LAYER} -D{how} -D_GNU_SOURCE; {program} {LINK} -o program"), "");
+        }
+    }
+}
+
+#[test]
+fn two_such_layers_take_their_turns() {
+    let build = format!(
+        "{LAYER} -DBY_NEXT -D_GNU_SOURCE; cp liblayer.so other.so; mpicc.mpich $S/world_size.c -o program"
+    );
+    assert_size("1", &build, "--env LD_PRELOAD=$PWD/liblayer.so:$PWD/other.so");
+}
+
+#[test]
+fn a_layer_may_wrap_both_languages() {
+    assert_size(
+        "2",
+        &format!("{LAYER} -DFORTRAN_TOO; mpifort.mpich $S/world_size.f90 {LINK} -o program"),
+        "",
+    );
+}
+
+#[test]
+fn one_that_is_linked_after_mpich_has_no_effect_as_under_mpich() {
+    assert_size("4", &format!("{LAYER}; mpicc.mpich $S/world_size.c -lmpich {LINK} -o program"), "");
+}
+
+fn loaded(link: &str, options: &str) -> String {
+    format!(
+        "{LAYER}; mpicc.mpich -shared -fPIC $S/world_size.c -o early.so
+        mpicc.mpich -shared -fPIC $S/world_size.c {link} -o model.so; cc $S/loader.c -DHERE=\\\"$PWD\\\" {options} -o program"
+    )
+}
+
+#[test]
+fn a_layer_that_dlopen_loads_wraps_the_calls() {
+    assert_size("2", &loaded(LINK, ""), "");
+    assert_size("2", &loaded("", "-DGLOBAL"), "");
+}
+
+/// A known issue. Each call would have to be told apart by the library that makes it.
+#[test]
+#[should_panic(expected = "the world has another size")]
+fn so_does_one_that_is_loaded_after_another_user_of_mpi() {
+    assert_size("2", &loaded(LINK, "-DEARLY"), "");
+}
+
+/// Every call has a wrapper in C, which only jumps on.
+#[test]
+fn fortrans_arguments_pass_through_wrappers_in_c() {
+    for source in ["mpif_h.f", "use_mpi.f90", "use_mpi_f08.f90"] {
+        let build = format!(
+            r"nm -D {MPICH}/libmpich.so | sed -n 's/.* T PMPI_\([A-Z][a-z].*\)/.globl MPI_\1; .type MPI_\1, @function; MPI_\1: jmp PMPI_\1@PLT/p' >all.s
+            grep -q MPI_Send all.s; cc -shared -Wl,-z,noexecstack all.s -o liblayer.so
+            mpifort.mpich -w $S/mpi/{source} {LINK} -o program"
+        );
+        run(&build, "", 0);
+    }
 }
 
 #[test]

@@ -10,6 +10,22 @@ int MPI_Comm_size(MPI_Comm comm, int *size) {
     int code = next(comm, size);
     return *size /= 2, code;
 }
+#elif defined BY_HANDLE
+#include <dlfcn.h>
+static int (*next)(MPI_Comm, int *);
+__attribute__((constructor)) static void find(void) { next = dlsym(dlopen("libmpich.so.12", RTLD_LAZY), "MPI_Comm_size"); }
+int MPI_Comm_size(MPI_Comm comm, int *size) {
+    int code = next(comm, size);
+    return *size /= 2, code;
+}
+#elif defined BOTH_NAMES
+#include <dlfcn.h>
+int PMPI_Init(int *argc, char ***argv) { return ((int (*)(int *, char ***))dlsym(RTLD_NEXT, "PMPI_Init"))(argc, argv); }
+int PMPI_Comm_size(MPI_Comm comm, int *size) {
+    int code = ((int (*)(MPI_Comm, int *))dlsym(RTLD_NEXT, "PMPI_Comm_size"))(comm, size);
+    return *size /= 2, code;
+}
+int MPI_Comm_size(MPI_Comm comm, int *size) { return PMPI_Comm_size(comm, size); }
 #else
 static MPI_Comm pair;
 
@@ -21,4 +37,10 @@ int MPI_Init(int *argc, char ***argv) {
 }
 
 int MPI_Comm_size(MPI_Comm comm, int *size) { return PMPI_Comm_size(comm == MPI_COMM_WORLD ? pair : comm, size); }
+
+#ifdef FORTRAN_TOO
+void pmpi_comm_size_(int *comm, int *size, int *error);
+void mpi_init_(int *error) { *error = MPI_Init(0, 0); }
+void mpi_comm_size_(int *comm, int *size, int *error) { pmpi_comm_size_(*comm == MPI_COMM_WORLD ? &pair : comm, size, error); }
+#endif
 #endif

@@ -13,7 +13,7 @@ enum Binding {
 }
 
 pub fn rust(sections: &[Section]) -> String {
-    let mut text = String::new();
+    let (mut text, mut bodies) = (String::new(), Vec::new());
     for section in sections {
         for call in &section.calls {
             let classic = call.width == Width::Classic;
@@ -23,12 +23,26 @@ pub fn rust(sections: &[Section]) -> String {
                 (Binding::F08, call.in_f08),
             ] {
                 if present {
-                    Entry { call, home: &section.home, binding }.write(&mut text);
+                    let entry = Entry { call, home: &section.home, binding };
+                    entry.write(&mut text);
+                    bodies.push(entry.symbols());
                 }
             }
         }
     }
+    write_unwrapped(&mut text, &bodies);
     text
+}
+
+/// Finds a call's body by any of its names. A table of addresses would have to be relocated in every process.
+fn write_unwrapped(text: &mut String, bodies: &[Vec<String>]) {
+    let lines = Vec::from_iter(bodies.iter().map(|symbols| symbols.join(" "))).join("\n");
+    emit!(text, "pub fn unwrapped(name: &str) -> Option<usize> {{");
+    emit!(text, "Some(match {lines:?}.lines().position(|line| line.split(' ').any(|it| it == name))? {{");
+    for (index, symbols) in bodies.iter().enumerate() {
+        emit!(text, "{index} => body_of_{} as *const () as usize,", symbols[0]);
+    }
+    emit!(text, "_ => return None }}) }}");
 }
 
 /// Every name that a Fortran compiler may give `MPI_name` and `PMPI_name`.
@@ -42,6 +56,17 @@ pub fn fortran_manglings(name: &str) -> Vec<String> {
 
 /// Exports one body under several names. They are real functions because a cdylib does not export aliases.
 pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], output: &str, body: &str) {
+    export_with(text, symbols, inputs, output, body, false);
+}
+
+fn export_with(
+    text: &mut String,
+    symbols: &[String],
+    inputs: &[(String, &str)],
+    output: &str,
+    body: &str,
+    may_be_wrapped: bool,
+) {
     let names: Vec<_> = inputs.iter().map(|(name, _)| name.as_str()).collect();
     let inputs: Vec<_> = inputs.iter().map(|(name, rust)| format!("{name}: {rust}")).collect();
     let (signature, names) = (format!("({}) -> {output}", inputs.join(", ")), names.join(", "));
@@ -50,9 +75,8 @@ pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], 
     for symbol in symbols {
         emit!(text, "#[unsafe(no_mangle)]");
         emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
-        if *symbol == symbols[0] && symbol.to_lowercase().starts_with("mpi_") {
-            emit!(text, "static WRAPPER: layers::Wrapper = layers::Wrapper::of(c{symbol:?});");
-            emit!(text, "if let Some(wrapper) = WRAPPER.address() {{");
+        if may_be_wrapped {
+            emit!(text, "if let Some(wrapper) = layers::wrapper({symbol:?}) {{");
             emit!(
                 text,
                 "return std::mem::transmute::<_, unsafe extern \"C\" fn{signature}>(wrapper)({names}); }}"
@@ -71,16 +95,112 @@ struct Entry<'a> {
 
 impl Entry<'_> {
     fn write(&self, text: &mut String) {
+        let plain = |output, body| (output, self.through_c(output, body));
         let (output, body) = match (&self.call.returns, self.binding) {
-            (Returns::Value(Kind::Double), _) => ("f64", self.invocation()),
-            (Returns::Value(kind), _) => (self.integer(kind).rust(), format!("{}.into()", self.invocation())),
-            (Returns::Nothing, _) => ("i32", format!("{}; 0", self.invocation())),
+            (Returns::Value(Kind::Double), _) => plain("f64", self.invocation()),
+            (Returns::Value(kind), _) => {
+                plain(self.integer(kind).rust(), format!("{}.into()", self.invocation()))
+            }
+            (Returns::Nothing, _) => plain("i32", format!("{}; 0", self.invocation())),
             (Returns::ErrorCode, Binding::C) => ("i32", self.checked_invocation()),
             (Returns::ErrorCode, _) => {
                 ("()", format!("fortran::report({{ {} }}, ierror)", self.with_sections()))
             }
         };
-        export(text, &self.symbols(), &self.inputs(), output, &body);
+        export_with(text, &self.symbols(), &self.inputs(), output, &body, true);
+    }
+
+    /// Like MPICH's, a Fortran binding calls C's name if something wraps that, and is `otherwise` on its own. The calls that
+    /// get and set attributes never do, and `mpi_f08` uses the `PMPI_` name unless the call has a buffer.
+    fn through_c(&self, output: &str, otherwise: String) -> String {
+        let has = |is_meant: fn(&Kind) -> bool| self.call.parameters.iter().any(|it| is_meant(&it.kind));
+        let has_attribute = has(|it| matches!(it, Kind::Attribute { .. }));
+        if !self.in_fortran()
+            || !self.call.in_c
+            || has(|it| matches!(it, Kind::Texts(_)))
+            || has_attribute && !self.has_callback()
+        {
+            return otherwise;
+        }
+        let is_direct =
+            self.binding == Binding::F08 && !has(|it| matches!(it, Kind::Buffer | Kind::Location));
+        let c = Entry { binding: Binding::C, ..*self };
+        let (mut before, mut after) = (String::new(), String::new());
+        let arguments = self.call.parameters.iter().map(|it| self.for_c(&c, it, &mut before, &mut after));
+        let arguments = Vec::from_iter(arguments).join(", ");
+        let types = Vec::from_iter(c.inputs().into_iter().map(|(_, rust)| rust)).join(", ");
+        let mut wrapper = format!("layers::wrapper_for_fortran({:?})", c.symbols()[usize::from(is_direct)]);
+        match self.call.name.as_str() {
+            // A wrapper in C may call Fortran's, to have that language's constants set up.
+            "Init" | "Init_thread" => {
+                wrapper += ".filter(|_| { static ONCE: std::sync::OnceLock<()> = std::sync::OnceLock::new(); ONCE.set(()).is_ok() })";
+            }
+            // C's length counts the NUL.
+            "Info_get_string" => {
+                before += "let len = p_buflen.cast::<i32>(); let given = *len; if given > 0 { *len = given.saturating_add(1) }";
+                after += "*len = if result == 0 && *p_flag.cast::<i32>() != 0 { *len - 1 } else { given };";
+            }
+            _ => {}
+        }
+        format!(
+            "if let Some(wrapper) = {wrapper} {{ {before} \
+             let result = std::mem::transmute::<usize, unsafe extern \"C\" fn({types}) -> {output}>(wrapper)({arguments}); \
+             {after} result }} else {{ {otherwise} }}"
+        )
+    }
+
+    fn has_callback(&self) -> bool {
+        self.call.parameters.iter().any(|it| matches!(it.kind, Kind::Function(_)))
+    }
+
+    /// One of Fortran's arguments as `c` takes it. Adds what has to be done before and after that call.
+    fn for_c(&self, c: &Entry, parameter: &Parameter, before: &mut String, after: &mut String) -> String {
+        let (raw, copy) = (format!("p_{}", parameter.name), format!("c_{}", parameter.name));
+        let (own, theirs) = (self.integer(&parameter.kind).rust(), c.integer(&parameter.kind).rust());
+        let mut copied = |value: String| {
+            emit!(before, "let mut {copy} = {value};");
+            format!("{copy}.as_mut_ptr().cast()")
+        };
+        match &parameter.kind {
+            Kind::OnlyC(_) => "std::ptr::null_mut()".into(),
+            Kind::Buffer | Kind::Location => format!("{}.address()", self.argument(parameter)),
+            Kind::Status => format!("to_c::status({raw})"),
+            Kind::Weights => format!("sentinel::weights_in_c({raw})"),
+            Kind::Text if parameter.written => {
+                emit!(after, "to_c::return_text(&{copy}, {raw}, {raw}_len);");
+                copied(format!("to_c::room_for_text({raw}_len)"))
+            }
+            Kind::Text => copied(format!("to_c::text({raw}, {raw}_len)")),
+            Kind::Address if self.binding == Binding::Fortran && self.call.name == "Buffer_detach" => {
+                copied("[0_i64]".into())
+            }
+            Kind::Attribute { .. } => {
+                emit!(before, "let word = {}; to_c::LANGUAGE.set(word.language);", self.argument(parameter));
+                emit!(after, "to_c::LANGUAGE.set(Language::C);");
+                "word.value".into()
+            }
+            Kind::Index => {
+                let count = if parameter.array { "*p_outcount.cast()" } else { "1" };
+                let has_indices = "result == 0 || result == crate::constants::ERR_IN_STATUS";
+                let has_indices = if parameter.array { has_indices } else { "true" };
+                emit!(after, "if {has_indices} {{ to_c::count_from_one({raw}, {count}) }}");
+                if !parameter.array {
+                    emit!(before, "*{raw}.cast::<i32>() = crate::constants::UNDEFINED;");
+                }
+                raw
+            }
+            _ if c.by_value(parameter) => format!("{raw}.cast::<{own}>().read_unaligned().into()"),
+            _ if own == theirs => raw,
+            _ => {
+                if parameter.written {
+                    emit!(after, "*{raw}.cast::<i32>() = {copy}[0] as i32;");
+                }
+                copied(format!(
+                    "to_c::widen({raw}, {})",
+                    if parameter.array { "*p_count.cast()" } else { "1" }
+                ))
+            }
+        }
     }
 
     fn symbols(&self) -> Vec<String> {
@@ -127,14 +247,14 @@ impl Entry<'_> {
     fn with_sections(&self) -> String {
         let buffers: Vec<_> = self.call.parameters.iter().filter(|p| p.kind == Kind::Buffer).collect();
         if self.binding != Binding::F08 || buffers.is_empty() {
-            return self.checked_invocation();
+            return self.through_c("i32", self.checked_invocation());
         }
         let mut body = String::new();
         for Parameter { name, written, .. } in &buffers {
             emit!(body, "let (p_{name}, section_{name}) = Section::of(p_{name}, {written});");
         }
         let request = self.call.parameters.iter().find(|p| p.kind == Kind::Handle("Request"));
-        emit!(body, "let code = {};", self.checked_invocation());
+        emit!(body, "let code = {};", self.through_c("i32", self.checked_invocation()));
         for Parameter { name, .. } in &buffers {
             let request =
                 request.map_or("None".into(), |p| format!("(code == 0).then(|| {})", self.argument(p)));
@@ -223,6 +343,7 @@ impl Entry<'_> {
         };
         let ints = format!("Ints::of_{}({raw})", integer.rust());
         let language = match (self.binding, &parameter.kind) {
+            (Binding::C, _) if self.has_callback() => "to_c::LANGUAGE.replace(Language::C)",
             (Binding::C, _) => "Language::C",
             (_, Kind::Attribute { fortran: Integer::Int }) => "Language::Fortran77",
             _ => "Language::Fortran",

@@ -1,92 +1,196 @@
-//! Shared libraries that wrap MPI's calls, and pass them on under their `PMPI_` names.
+//! Code that wraps MPI's calls, and passes them on under their `PMPI_` names or through `dlsym`.
 //!
 //! This library is preloaded, so that it comes before an MPICH that the program's search path leads to. That puts it
-//! before such a layer too. So each `MPI_` name goes on to the layer's wrapper, if there is one.
+//! before such a layer too. So each name goes on to the wrapper that the loader would have found before MPICH's.
 
-use libc::{Dl_info, RTLD_LAZY, RTLD_NEXT, RTLD_NOLOAD, c_int, c_void, dl_phdr_info};
-use std::ffi::{CStr, CString};
+use super::objects::{self, Object};
+use libc::{RTLD_DEFAULT, RTLD_LAZY, RTLD_NEXT, RTLD_NOLOAD, c_char, c_void};
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Where each layer is loaded. They are looked for at the program's first call.
-static LAYERS: OnceLock<Vec<usize>> = OnceLock::new();
+/// In the loader's order. They are looked for at the program's first call.
+static LAYERS: OnceLock<Vec<Layer>> = OnceLock::new();
 
-pub struct Wrapper {
-    name: &'static CStr,
-    address: OnceLock<Option<usize>>,
+struct Layer {
+    place: Range<usize>,
+    /// It comes before this library, as the executable does, so the loader has given it its turn.
+    is_ahead: bool,
+    wrappers: BTreeMap<&'static [u8], usize>,
 }
 
-impl Wrapper {
-    pub const fn of(name: &'static CStr) -> Self {
-        Self { name, address: OnceLock::new() }
-    }
-
-    #[inline]
-    pub fn address(&self) -> Option<usize> {
-        if LAYERS.get().is_some_and(Vec::is_empty) { None } else { self.find() }
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn find(&self) -> Option<usize> {
-        let layers = Some(LAYERS.get_or_init(layers)).filter(|layers| !layers.is_empty())?;
-        let in_a_layer = |(address, object)| layers.contains(&object).then_some(address);
-        *self.address.get_or_init(|| look_up(RTLD_NEXT, self.name).and_then(in_a_layer))
-    }
+/// Where a call to one of this library's names has to go.
+#[inline]
+pub fn wrapper(name: &str) -> Option<usize> {
+    if LAYERS.get().is_some_and(Vec::is_empty) { None } else { find(name, false) }
 }
 
-/// A symbol's address, and that of the object which defines it.
-fn look_up(handle: *mut c_void, name: &CStr) -> Option<(usize, usize)> {
-    // SAFETY: the handle is valid, and `dlerror` only clears an error that the program must not find.
-    let address = unsafe { (libc::dlsym(handle, name.as_ptr()), libc::dlerror()).0 } as usize;
-    Some((address, object_at(address)?))
+/// Where a Fortran binding's call to one of C's names has to go.
+#[inline]
+pub fn wrapper_for_fortran(name: &str) -> Option<usize> {
+    if LAYERS.get().is_some_and(Vec::is_empty) { None } else { find(name, true) }
 }
 
-fn object_at(address: usize) -> Option<usize> {
-    // SAFETY: zeros are valid for this type, and the call only fills it.
-    unsafe {
-        let mut info: Dl_info = std::mem::zeroed();
-        (libc::dladdr(address as *const c_void, &mut info) != 0).then_some(info.dli_fbase as usize)
-    }
+#[cold]
+#[inline(never)]
+fn find(name: &str, from_the_start: bool) -> Option<usize> {
+    let layers = LAYERS.get_or_init(layers).iter();
+    layers
+        .filter(|it| from_the_start || !it.is_ahead)
+        .find_map(|it| it.wrappers.get(name.as_bytes()).copied())
 }
 
-/// Those that name a `PMPI_` call, which a library of stubs for serial runs does not, and that are no MPI themselves.
-fn layers() -> Vec<usize> {
-    let mut naming: Vec<(CString, usize)> = Vec::new();
-    // SAFETY: `note` takes its argument for what it is here.
-    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut naming).cast()) };
-    let layer = |(path, address): (CString, usize)| {
-        let object =
-            object_at(address).filter(|&object| Some(object) != object_at(&raw const LAYERS as usize))?;
-        // SAFETY: this loads nothing, and runs no constructor.
-        let handle = unsafe { libc::dlopen(path.as_ptr(), RTLD_LAZY | RTLD_NOLOAD) };
-        let defines = |name| look_up(handle, name).is_some_and(|(_, owner)| owner == object);
-        (!handle.is_null() && !defines(c"PMPI_Init") && !defines(c"pmpi_init_")).then_some(object)
-    };
-    naming.into_iter().filter_map(layer).collect()
-}
-
-/// Adds a shared library's path, and an address in it, if its table of names has that of a `PMPI_` call.
-unsafe extern "C" fn note(info: *mut dl_phdr_info, _: usize, naming: *mut c_void) -> c_int {
-    const STRTAB: usize = 5;
-    const STRSZ: usize = 10;
-    // SAFETY: the loader describes an object that it has mapped, whose dynamic section ends with a tag of zero.
-    unsafe {
-        let (info, path) = (&*info, CStr::from_ptr((*info).dlpi_name));
-        let headers = std::slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into());
-        let dynamic = headers.iter().find(|it| it.p_type == libc::PT_DYNAMIC && !path.is_empty());
-        let Some(dynamic) = dynamic.map(|it| (info.dlpi_addr + it.p_vaddr) as *const [usize; 2]) else {
-            return 0;
-        };
-        let value =
-            |tag| (0..).map(|at| *dynamic.add(at)).take_while(|it| it[0] != 0).find(|it| it[0] == tag);
-        // The vdso's addresses have not been relocated.
-        let table = value(STRTAB).filter(|it| it[1] >= info.dlpi_addr as usize);
-        if let (Some([_, start]), Some([_, len])) = (table, value(STRSZ)) {
-            let names = std::slice::from_raw_parts(start as *const u8, len).split(|&byte| byte == 0);
-            if names.filter_map(|name| name.get(..4)).any(|start| start.eq_ignore_ascii_case(b"pmpi")) {
-                (*naming.cast::<Vec<(CString, usize)>>()).push((path.into(), start));
-            }
+fn layers() -> Vec<Layer> {
+    let objects = objects::loaded();
+    let own = objects.iter().position(|it| it.place.contains(&(&raw const LAYERS).addr())).unwrap_or(0);
+    let order = Order { objects: &objects };
+    let layer = |(index, object): (usize, &Object)| {
+        let is_ahead = index < own;
+        // A library of stubs for serial runs has no way to pass a call on.
+        if index == own
+            || object.functions.is_empty()
+            || object.is_mpi
+            || !is_ahead && !object.passes_calls_on
+        {
+            return None;
         }
+        let mut wrappers = BTreeMap::from_iter(object.functions.iter().copied());
+        let precedes = [false, true].map(|in_c| is_ahead || order.precedes_mpi(index, in_c));
+        wrappers.retain(|name, _| precedes[usize::from(is_in_c(name))]);
+        if wrappers.is_empty() {
+            return None;
+        } else if !is_ahead {
+            // SAFETY: this loads nothing, and runs no constructor. It keeps the library from being unloaded.
+            unsafe { libc::dlopen(object.path.as_ptr(), RTLD_LAZY | RTLD_NOLOAD) };
+        }
+        Some(Layer { place: object.place.clone(), is_ahead, wrappers })
+    };
+    objects.iter().enumerate().filter_map(layer).collect()
+}
+
+/// Fortran's names are all in one case.
+fn is_in_c(name: &[u8]) -> bool {
+    name.iter().any(u8::is_ascii_lowercase) && name.iter().any(u8::is_ascii_uppercase)
+}
+
+/// The order in which the loader would have searched, had this library not been preloaded.
+struct Order<'a> {
+    objects: &'a [Object],
+}
+
+/// The index of the object that asks for a library, and the library's place among those that it asks for.
+type Turn = (usize, usize);
+
+impl Order<'_> {
+    fn first_need(&self, is_meant: impl Fn(&[u8]) -> bool) -> Option<Turn> {
+        let place = |object: &Object| object.needed.iter().position(|name| is_meant(name));
+        self.objects.iter().enumerate().find_map(|(index, object)| Some((index, place(object)? + 1)))
     }
-    0
+
+    /// `None` if it was preloaded, or named in a call to `dlopen`.
+    fn turn(&self, index: usize) -> Option<Turn> {
+        self.first_need(|name| self.objects[index].is_called(name)).filter(|turn| turn.0 < index)
+    }
+
+    fn precedes_mpi(&self, index: usize, in_c: bool) -> bool {
+        let need = |stems: [&[u8]; 2]| self.first_need(|name| stems.iter().any(|it| name.starts_with(it)));
+        let (c, fortran) =
+            (need([b"libmpi.so", b"libmpich.so"]), need([b"libmpifort.so", b"libmpichfort.so"]));
+        // MPICH's library for Fortran asks for the one for C.
+        let implied = fortran.map(|(by, _)| (by, usize::MAX));
+        let mpi = if in_c { c.into_iter().chain(implied).min() } else { fortran.or(c) };
+        let object = &self.objects[index];
+        let preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+        let c_library = self.objects.iter().position(|it| it.is_called(b"libc.so.6")).unwrap_or(0);
+        if preloaded.as_encoded_bytes().split(|byte| b": ".contains(byte)).any(|name| object.is_called(name))
+            || index < c_library && self.turn(index).is_none()
+        {
+            return true;
+        }
+        // What `dlopen` has loaded is seen by what came with it, and by the rest only if it was made global.
+        let root = |index| (c_library + 1..=index).rfind(|&index| self.turn(index).is_none());
+        // SAFETY: the name is from a table of strings, where a NUL follows it. `dlerror` only clears an error that the
+        // program must not find.
+        let is_global = || unsafe {
+            !(libc::dlsym(RTLD_NEXT, object.functions[0].0.as_ptr().cast()), libc::dlerror()).0.is_null()
+        };
+        mpi.is_none_or(|mpi| self.turn(index).unwrap_or((index, 0)) < mpi)
+            && (mpi.is_some_and(|mpi| root(mpi.0) == root(index)) || is_global())
+    }
+}
+
+type LookUp = unsafe extern "C" fn(*mut c_void, *const c_char) -> *mut c_void;
+
+/// A layer that asks for the next definition of a call would not find this library, which comes before it. Any other
+/// question goes on by a jump, since the answer depends on the address to which it returns.
+#[unsafe(no_mangle)]
+#[unsafe(naked)]
+unsafe extern "C" fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "mov rdx, [rsp]",
+        "sub rsp, 24",
+        ".cfi_adjust_cfa_offset 24",
+        "mov [rsp], rdi",
+        "mov [rsp + 8], rsi",
+        "call {answer}",
+        "mov rdi, [rsp]",
+        "mov rsi, [rsp + 8]",
+        "add rsp, 24",
+        ".cfi_adjust_cfa_offset -24",
+        "test rax, rax",
+        "jnz 2f",
+        "jmp rdx",
+        "2: ret",
+        ".cfi_endproc",
+        answer = sym answer,
+    )
+}
+
+/// Comes back in `rax` and `rdx`.
+#[repr(C)]
+struct Answer {
+    /// Or zero.
+    address: usize,
+    otherwise: LookUp,
+}
+
+/// A sanitizer calls this before the C library is ready, so other names than MPI's must need nothing of that.
+unsafe extern "C" fn answer(handle: *mut c_void, name: *const c_char, caller: usize) -> Answer {
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    // SAFETY: both addresses are of a `dlsym`, and the name is the caller's string.
+    unsafe {
+        if NEXT.load(Relaxed) == 0 {
+            let real = libc::dlvsym(RTLD_NEXT, c"dlsym".as_ptr(), c"GLIBC_2.2.5".as_ptr());
+            let next = std::mem::transmute::<*mut c_void, LookUp>(real)(RTLD_NEXT, c"dlsym".as_ptr());
+            NEXT.store(next.addr(), Relaxed);
+        }
+        let otherwise = std::mem::transmute::<usize, LookUp>(NEXT.load(Relaxed));
+        let is_meant = handle != RTLD_DEFAULT && !name.is_null() && objects::is_of_mpi(name);
+        let address = is_meant.then(|| for_a_layer(handle, CStr::from_ptr(name), caller, otherwise));
+        Answer { address: address.flatten().unwrap_or(0), otherwise }
+    }
+}
+
+/// A layer is never given one of this library's own names, which would lead back to it.
+unsafe fn for_a_layer(handle: *mut c_void, name: &CStr, caller: usize, look_up: LookUp) -> Option<usize> {
+    if objects::is_own(caller) {
+        return None;
+    }
+    // A constructor may ask before the program has loaded all of its layers.
+    let early = LAYERS.get().is_none().then(layers);
+    let layers = early.as_ref().or(LAYERS.get())?;
+    let index = layers.iter().position(|it| it.place.contains(&caller)).filter(|&it| !layers[it].is_ahead)?;
+    let own = || super::exports::unwrapped(name.to_str().ok()?);
+    if handle == RTLD_NEXT {
+        // SAFETY: the caller's name.
+        let plain =
+            || Some(unsafe { look_up(RTLD_DEFAULT, name.as_ptr()) }.addr()).filter(|&it| objects::is_own(it));
+        let next = layers[index + 1..].iter().find_map(|it| it.wrappers.get(name.to_bytes()).copied());
+        return next.or_else(own).or_else(plain);
+    }
+    // SAFETY: the caller's handle and name.
+    objects::is_own(unsafe { look_up(handle, name.as_ptr()) }.addr()).then(own)?
 }

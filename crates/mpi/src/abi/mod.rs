@@ -12,10 +12,12 @@ mod extensions;
 mod fortran;
 mod integers;
 mod layers;
+mod objects;
 mod section;
 pub mod sentinel;
 mod statuses;
 mod text;
+mod to_c;
 
 pub use buffer::Buffer;
 pub use callback::{Callback, Language, OutWord, Word};

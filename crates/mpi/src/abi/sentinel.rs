@@ -90,3 +90,9 @@ pub unsafe fn weights(address: *mut u8) -> Option<Ints> {
     // SAFETY: the caller's promise.
     (!unweighted.contains(&address)).then(|| unsafe { Ints::of_i32(address) })
 }
+
+/// The weights of a graph's edges, with C's `MPI_UNWEIGHTED` in place of that of `mpi_f08`.
+pub fn weights_in_c(address: *mut u8) -> *mut u8 {
+    let is_unweighted = address == integer!(__mpi_f08_link_constants_MOD_mpi_unweighted[0]);
+    if is_unweighted { integer!(mpifcmb5_[0]) } else { address }
+}
