@@ -283,3 +283,22 @@ fn stop_after_a_deletion(which: &str) {
     job.resume("").wait_for_line("deleted");
     job.stop().assert_passed();
 }
+
+#[test]
+fn a_resume_refuses_to_take_away_what_another_job_has_added() {
+    let mut job = Job::run("-n 1", &Program::new("after_archive.c", "share"));
+    fs::write(job.path("data"), "old\n").unwrap();
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.resume("").wait_for_line("changed").cut_all_power();
+    let own = fs::read_to_string(job.path("data")).unwrap();
+    assert_eq!(own, "old\nrank\nrank\nchild\nchild\n");
+    fs::write(job.path("data"), format!("{own}B\n")).unwrap();
+    job.assert_refuses("resume job", "seems to have appended to");
+    fs::write(job.path("data"), own).unwrap();
+    fs::write(job.path("results/B"), "B\n").unwrap();
+    job.assert_refuses("resume job", "results/B, which is set aside");
+    fs::remove_file(job.path("results/B")).unwrap();
+    job.regrow("resume job --no-start");
+    assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
+}

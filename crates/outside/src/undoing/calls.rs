@@ -8,9 +8,14 @@ use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// For a change to a file's length or attributes alone.
 const NO_BYTES: Range<u64> = 0..0;
+/// Counting an append costs a rename, which a child that makes more than this would feel. A rank's own are all counted.
+const MOST_COUNTED: u64 = 1000;
+
+static APPENDS: AtomicU64 = AtomicU64::new(0);
 
 pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
     if call.number == SYS_openat2 {
@@ -20,7 +25,20 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(keeper, call, place);
     }
-    changed_through_descriptor(call).map_or(Ok(()), |(fd, range)| keeper.before_writing(borrow(fd), range))
+    let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
+    match appended(call).filter(|_| range.is_empty() && APPENDS.fetch_add(1, Relaxed) < MOST_COUNTED) {
+        Some(len) => keeper.before_appending(borrow(fd), len),
+        None => keeper.before_writing(borrow(fd), range),
+    }
+}
+
+/// How much a call adds, if it is an append.
+fn appended(call: Syscall) -> Option<u64> {
+    match call.number {
+        SYS_write | SYS_pwrite64 => Some(call.args[2] as u64),
+        SYS_writev | SYS_pwritev | SYS_pwritev2 => Some(parts(call).map(|part| part.len() as u64).sum()),
+        _ => None,
+    }
 }
 
 /// Which file the call changes, and which of its bytes. An append has none.

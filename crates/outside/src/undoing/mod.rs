@@ -63,9 +63,13 @@ impl Session<'_> {
         self.await_lease_keeping(|keeper| calls::keep_for(keeper, call));
     }
 
-    /// The same for writing `range` of a file. An append has an empty one.
+    /// The same for writing `range` of a file.
     pub(crate) fn await_lease_to_write(&mut self, fd: RawFd, range: Range<u64>) {
         self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
+    }
+
+    pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, len: u64) {
+        self.await_lease_keeping(|keeper| keeper.before_appending(borrow(fd), len));
     }
 
     /// Makes a resume refuse, because of a change that no record can take back.

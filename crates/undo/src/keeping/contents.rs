@@ -24,7 +24,7 @@ fn blocks_in(range: &Range<u64>, len: u64) -> Range<u64> {
 }
 
 /// NFS and FUSE hide a file that is deleted while it is open under such a name, until it is closed.
-fn is_hidden(path: &[u8]) -> bool {
+pub fn is_hidden(path: &[u8]) -> bool {
     let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
     let number = name.strip_prefix(b".nfs").or(name.strip_prefix(b".fuse_hidden")).unwrap_or_default();
     number.len() >= 16 && number.iter().all(u8::is_ascii_hexdigit)
@@ -41,7 +41,9 @@ impl Keeper {
         let is_kept = |device| {
             let id = self.volumes.get(&device)?.identify(file).ok()?;
             let has = |record: Record| self.present.contains(&record.key());
-            let mut blocks = blocks_in(&range, self.files.get(&id)?.unwrap_or(0));
+            let Some(len) = *self.files.get(&id)? else { return Some(true) };
+            self.is_within_share(id, len, &range).then_some(())?;
+            let mut blocks = blocks_in(&range, len);
             Some(blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it))))
         };
         match glance(file) {
@@ -76,7 +78,7 @@ impl Keeper {
     fn keep_change(&mut self, seen: Option<Seen>, range: Range<u64>) -> Result<()> {
         let Some(seen) = seen else { return Ok(()) };
         match seen.kind {
-            FileType::RegularFile => self.keep_range(&seen, range).map(drop),
+            FileType::RegularFile => self.keep_growth(&seen, range),
             FileType::CharacterDevice | FileType::BlockDevice => Ok(()),
             _ if !range.is_empty() => Ok(()),
             _ => self.locate(&seen)?.map_or(Ok(()), |path| self.keep_every_name(&seen, &path)),

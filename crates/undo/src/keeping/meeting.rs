@@ -81,12 +81,12 @@ impl Keeper {
         Ok(self.read_mark(slot, "new")? == Some(text))
     }
 
-    fn path_of_mark(&self, key: Key, kind: &str) -> PathBuf {
+    pub(super) fn path_of_mark(&self, key: Key, kind: &str) -> PathBuf {
         self.shelf.marks().join(format!("{key:032x}.{kind}"))
     }
 
     /// Says whether it is new.
-    fn mark(&self, key: Key, kind: &str, text: &[u8]) -> Result<bool> {
+    pub(super) fn mark(&self, key: Key, kind: &str, text: &[u8]) -> Result<bool> {
         match fs::symlink(text, self.path_of_mark(key, kind)) {
             Err(Errno::EXIST) => Ok(false),
             made => made.map(|()| true),

@@ -11,8 +11,9 @@ mod contents;
 mod looking;
 mod meeting;
 mod names;
+pub(crate) mod shares;
 
-pub(crate) use contents::cut_short;
+pub(crate) use contents::{cut_short, is_hidden};
 pub use looking::At;
 pub(crate) use looking::{Seen, found, look, refresh, through};
 pub use names::Move;
@@ -43,6 +44,7 @@ pub struct Keeper {
     names: BTreeMap<Vec<u8>, Was>,
     /// The length that each had at the cut. `None` for one that needs no records.
     files: BTreeMap<Id, Option<u64>>,
+    shares: BTreeMap<Id, shares::Share>,
     /// Records whose presence is all that matters.
     present: BTreeSet<Key>,
     /// The names on which each thread has left its mark.
@@ -86,7 +88,7 @@ impl Keeper {
     /// Runs `keep` apart from the program, and makes sure that all the records which it made or relied on will last.
     fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
         if self.names.len() + self.files.len() + self.present.len() + self.marked.len() > MOST_REMEMBERED {
-            (self.names, self.files, self.present, self.marked) = Default::default();
+            (self.names, self.files, self.present, self.marked, self.shares) = Default::default();
         }
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {

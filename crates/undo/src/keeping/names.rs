@@ -6,6 +6,7 @@
 use super::Keeper;
 use super::contents::ALL;
 use super::looking::{At, Reach, follow, found, look};
+use super::shares::{BROUGHT, MADE};
 use crate::attributes::Attributes;
 use crate::directory::{list, open_unnoticed};
 use crate::record::{Record, Times, Was, ancestors, digest_of_names, key_of_name, key_of_times, parent};
@@ -147,6 +148,9 @@ impl Keeper {
             self.keep_range(&replaced, ALL)?;
         }
         self.keep_name(to, Fate::Made)?;
+        if source.as_ref().is_none_or(|it| it.kind.is_dir()) {
+            self.mark_name(to, BROUGHT)?;
+        }
         let Some(source) = source else {
             // What is supplied may be a directory, with names that get no record here. They are known to be new only if
             // the one that it replaces has been listed.
@@ -207,6 +211,7 @@ impl Keeper {
         let seen = look(path)?;
         match self.reach_of(path)? {
             Reach::Within if self.was_at(path)?.is_none() => {}
+            Reach::Within if fate == Fate::Made => return self.mark_name(path, MADE),
             Reach::Beyond => return self.note_on_own_disk(path, seen.is_some(), fate),
             _ => return Ok(()),
         }

@@ -2,16 +2,21 @@
 //!
 //! Each roll-back has a numbered directory in `JOB/set-aside`, with a list of where each thing came from.
 
+use crate::record::BLOCK;
+use crate::shelf::read_at;
 use crate::{Error, step, sync};
+use rustix::fs::SeekFrom;
+use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 pub const TOP: &str = "set-aside";
 const LIST: &str = "where-from.txt";
+const LONGEST_NAME: usize = 255;
 
 pub struct Aside {
     top: PathBuf,
@@ -37,6 +42,30 @@ impl Aside {
         }
     }
 
+    /// Copies what the file has from `start` on. Holes stay holes.
+    pub fn copy_end(&mut self, path: &Path, start: u64) -> Result<(), Error> {
+        let mut copy = || {
+            let from = File::open(path)?;
+            let mut name = path.as_os_str().to_owned();
+            name.push(format!(".from-byte-{start}"));
+            let to = File::create_new(self.place_for(name.as_ref())?)?;
+            let (mut at, len) = (start, from.metadata()?.len());
+            while at < len {
+                at = match rustix::fs::seek(&from, SeekFrom::Data(at)) {
+                    Err(Errno::NXIO) => break,
+                    data => data.unwrap_or(at),
+                };
+                to.write_all_at(&read_at(&from, at, BLOCK)?, at - start)?;
+                at += BLOCK;
+            }
+            to.set_len(len.saturating_sub(start)).and_then(|()| to.sync_all())
+        };
+        match copy() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            copied => copied.map_err(Error::io("set aside the end of", path)),
+        }
+    }
+
     /// Says where things are, if there are any.
     pub fn finish(self) -> Result<Option<PathBuf>, Error> {
         let Some((directory, list)) = self.opened else { return Ok(None) };
@@ -53,7 +82,11 @@ impl Aside {
         let count = self.names.entry(name.into()).or_default();
         let place = loop {
             *count += 1;
-            let place = directory.join(if *count == 1 { name.into() } else { numbered(name.into(), *count) });
+            let place = directory.join(if *count == 1 && name.len() <= LONGEST_NAME {
+                name.into()
+            } else {
+                numbered(name.into(), *count)
+            });
             if fs::symlink_metadata(&place).is_err() {
                 break place;
             }

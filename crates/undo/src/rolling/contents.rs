@@ -24,6 +24,8 @@ impl Rolling<'_> {
             if !is_remade && (found.len() != file.original.len || self.differs(file, path)) {
                 if found.len() <= LARGEST_COPIED_ASIDE {
                     self.aside.copy(path)?;
+                } else if found.len() > file.original.len {
+                    self.aside.copy_end(path, file.original.len)?;
                 }
                 // What it held at the cut may have been private.
                 let _ = fs::set_permissions(

@@ -15,6 +15,7 @@ mod names;
 mod past;
 mod report;
 mod search;
+mod shares;
 
 pub use doubts::OnDoubt;
 pub use report::Report;

@@ -26,10 +26,10 @@ impl Report {
         }
         if let Some(directory) = self.set_aside_in.as_ref().map(|it| it.display()) {
             let what = match self.set_aside.is_empty() {
-                true => "the later versions of small files".into(),
+                true => "the later versions of small files, or the ends of large ones,".into(),
                 false => format!("what was made after the archive ({})", some_paths(&self.set_aside)),
             };
-            lines.push(format!("set aside {what} in {directory}, which you may delete"));
+            lines.push(format!("set aside {what} in {directory}, which you may delete unless others have written to those files too"));
         }
         if !self.doubts.is_empty() {
             lines.push(format!(

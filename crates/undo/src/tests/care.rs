@@ -2,6 +2,7 @@
 
 use super::Change::{Move, *};
 use super::*;
+use std::io::Write as _;
 
 #[test]
 fn an_append_or_a_new_file_needs_one_record_and_a_new_directory_one_for_all_in_it() {
@@ -151,10 +152,53 @@ fn what_is_in_the_way_is_set_aside_and_other_files_are_left_alone() {
     fs::write(world.path("e/notes"), "mine").unwrap();
     fs::write(world.path("plot"), "mine").unwrap();
     let later = fs::read(world.path("a")).unwrap();
-    let aside = world.roll_back(1).unwrap().set_aside_in.unwrap();
+    assert_refused(&mut world, "/e/notes, which is set aside with the job's new directory");
+    let aside = world.undo().roll_back(1, OnDoubt::GoOn).unwrap().set_aside_in.unwrap();
     assert_eq!(fs::read(aside.join("e/notes")).unwrap(), b"mine");
     assert_eq!(fs::read(aside.join("a")).unwrap(), later);
     assert_eq!(fs::read(world.path("plot")).unwrap(), b"mine");
+}
+
+fn append_as_another_job(world: &World, name: &str) {
+    OpenOptions::new().append(true).open(world.path(name)).unwrap().write_all(b"theirs").unwrap();
+}
+
+#[test]
+fn what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is() {
+    let (mut world, _) = model(false);
+    world.run(&[Resize("a", 20 << 20)]);
+    world.pass_cut();
+    world.run(&[Append("a", 10), Append("a", 10)]);
+    world.pass_cut();
+    world.run(&[Append("a", 10)]);
+    world.undo().check(2, OnDoubt::Refuse).unwrap();
+    append_as_another_job(&world, "a");
+    world.run(&[Append("a", 10)]);
+    let later = fs::read(world.path("a")).unwrap();
+    assert!(world.undo().check(2, OnDoubt::Refuse).unwrap_err().to_string().contains("appended to"));
+    let aside = world.undo().roll_back(2, OnDoubt::GoOn).unwrap().set_aside_in.unwrap();
+    assert_eq!(fs::read(aside.join("a.from-byte-20971520")).unwrap(), later[20 << 20..]);
+}
+
+fn assert_nothing_of_theirs_is_taken(mut world: World, changes: &[Change], name: &str) {
+    world.run(changes);
+    append_as_another_job(&world, name);
+    let _ = world.roll_back(1);
+    assert!(fs::read(world.path(name)).is_ok_and(|it| it.ends_with(b"theirs")), "their lines have gone");
+}
+
+/// A known issue. The file is set aside whole.
+#[test]
+#[should_panic(expected = "their lines have gone")]
+fn another_jobs_lines_stay_in_a_file_that_this_one_made_after_its_archive() {
+    assert_nothing_of_theirs_is_taken(model(false).0, &[Append("c", 10)], "c");
+}
+
+/// A known issue. Only appends are counted.
+#[test]
+#[should_panic(expected = "their lines have gone")]
+fn so_do_they_in_one_that_it_has_lengthened_otherwise() {
+    assert_nothing_of_theirs_is_taken(model(false).0, &[Write("a", 100, 10)], "a");
 }
 
 #[test]

@@ -150,7 +150,7 @@ impl World {
             Change::Hold(name) => self.held = self.open(keeper, name, false)?,
             Change::Append(name, len) => {
                 let Some(mut file) = self.open(keeper, name, true)? else { return Ok(()) };
-                keeper.before_writing(file.as_fd(), 0..0)?;
+                keeper.before_appending(file.as_fd(), len as u64)?;
                 file.write_all(&self.bytes(len)).unwrap();
             }
             Change::Resize(name, len) => {

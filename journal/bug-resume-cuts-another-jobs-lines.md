@@ -1,0 +1,37 @@
+# A resume cut off another job's lines
+
+## How it showed
+
+An independent tester of the operator's tools ran two jobs that append to one file of results. The first was ended by `SIGTERM`, the second ran to its end, and the first was resumed.
+Both exited with 0, and the second's lines were gone. The file had 18 MB, so no copy was set aside either. Likewise a directory that the first had made was set aside with the second's file in it.
+
+## Cause
+
+An append is recorded only by the file's old length, and a new directory only by its name. So a roll-back took all that had been added for the job's.
+
+## Fix
+
+- The end that is cut off a large file is set aside, as a small file is whole.
+- Before each append, a process renames a mark whose name counts its bytes (`undo/src/keeping/shares.rs`). Each name in a new directory gets a mark too.
+  A resume is refused if a file has grown by more than the marks allow, or if a new directory has a file with no mark.
+
+Taking out only the job's own lines was not tried. A file server's client does not learn where its bytes have landed.
+
+## What is still open
+
+Nothing is refused, and the other's bytes are only in `JOB/set-aside`, in these cases:
+
+- The job has made the file since the archive. To count there would cost a rename for each append to nearly all output.
+- The job has changed the file's length or attributes by any other call, or one child has made over 1,000 appends.
+- The job directory is on a computer's own disk, and the file on another file system. A power cut could then lose the marks and keep the bytes, which would refuse ordinary resumes.
+
+## Cost
+
+After an archive, one rename for each append to a file that is older than it, and one symbolic link for each name in a new directory. A roll-back lists the new directories, and copies the ends of large files into the job directory.
+A resume is now refused for a user's own notes in a directory that the job has made since its archive, and for what a program has added there by its own system calls.
+Marks are not synced. They precede their changes on a file server and in the journal of ext4 or XFS. Elsewhere a power cut may lose one, which causes a needless refusal.
+
+## Test
+
+`undoing::a_resume_refuses_to_take_away_what_another_job_has_added`, and in `crates/undo` `what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is`. The two after that are expected to fail.
+`what_is_in_the_way_is_set_aside_and_other_files_are_left_alone` now expects the refusal first, and accepts it.
