@@ -253,4 +253,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
 | [A stop was refused as MPI deleted a file](bug-stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
 | [A race to rename a new file refused a resume](bug-race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |
+| [A resume missed four kinds of change](bug-changes-that-a-resume-missed.md) | `mremap`, `fexecve`, `futimesat` and a rank's own `exec` kept no record |
+| [A stop confirmed an archive that no resume could use](bug-archives-that-could-not-be-resumed.md) | checks that are meant for replay were applied to a resume, which replays nothing |
+| [A resume took back the work of a process that was no longer waited for](bug-dismissed-process-after-an-archive.md) | nobody did that work again |
 | [A resume cut off another job's lines](bug-resume-cuts-another-jobs-lines.md) | nothing told the job's share of a file or a directory from another's; partly open |

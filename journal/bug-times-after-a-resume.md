@@ -16,7 +16,7 @@ Setting a new file aside modifies its directory, whose time had no record. A fil
   The note is found by the inode and the real time, so it ceases to apply when the file next changes.
 
 Touching the files in their old order was considered. It would have to touch files that the job has never changed, in any directory, and wait for a tick of the clock for each.
-A program that cannot be watched, or that asks by its own `syscall` instruction, still sees the time of the resume.
+A program that cannot be watched, or that asks by its own `syscall` instruction, still sees the time of the resume. That is a known issue: `a_program_that_cannot_be_watched_sees_the_old_time_of_change_too` and the next are expected to fail.
 
 ## Cost
 

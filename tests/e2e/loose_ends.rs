@@ -96,6 +96,21 @@ fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
     assert_eq!(outcome.read("packed"), "first\nsecond\n");
 }
 
+#[test]
+fn what_it_changes_after_a_later_archive_refuses_a_resume_and_is_left_as_it_is() {
+    let mut job = Job::init("-n 2 --wait-for-machines 1h", &Program::new("after_archive.c", "leave"));
+    std::fs::write(job.path("command"), SERVER).unwrap();
+    job.start_nodes(1).attach().wait_for_warning("is no longer waited for");
+    job.wait("the exit", |job| job.regrow("status job").find("exited 0"));
+    assert_eq!(job.command("stop job").0, 75);
+    let is_whole = |job: &Job| std::fs::read(job.path("packed")).unwrap() == b"first\nsecond\n";
+    // This waits for the helper to end.
+    job.tell("more").end_leg(75);
+    job.assert_refuses("resume job --no-start", "which a rank had left running as it exited, changed files");
+    job.regrow("resume job --no-start --accept-wrong-files");
+    assert!(is_whole(&job));
+}
+
 /// A known issue. Nothing tells it from a server that never ends.
 #[test]
 #[should_panic(expected = "the file is not whole")]

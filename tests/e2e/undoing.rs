@@ -294,11 +294,145 @@ fn a_resume_refuses_to_take_away_what_another_job_has_added() {
     let own = fs::read_to_string(job.path("data")).unwrap();
     assert_eq!(own, "old\nrank\nrank\nchild\nchild\n");
     fs::write(job.path("data"), format!("{own}B\n")).unwrap();
-    job.assert_refuses("resume job", "seems to have appended to");
+    job.assert_refuses("resume job --check", "seems to have appended to");
     fs::write(job.path("data"), own).unwrap();
     fs::write(job.path("results/B"), "B\n").unwrap();
-    job.assert_refuses("resume job", "results/B, which is set aside");
+    job.assert_refuses("resume job --no-start", "results/B, which is set aside");
     fs::remove_file(job.path("results/B")).unwrap();
     job.regrow("resume job --no-start");
     assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
+}
+
+/// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.
+fn stopped(options: &str, way: &str) -> Job {
+    let mut job = Job::init(&format!("{options} --machines 5"), &Program::new("after_archive.c", way));
+    fs::write(job.path("data"), vec![0; 16 << 20]).unwrap();
+    job.start_nodes(5).attach();
+    job.wait_for_line("ready").stop_with_archive();
+    job
+}
+
+fn sum_of_data(job: &Job) -> u64 {
+    fs::read(job.path("data")).unwrap().into_iter().map(u64::from).sum()
+}
+
+fn assert_stores_are_taken_back(way: &str, last_line: &str) {
+    let mut job = stopped("-n 1", way);
+    job.resume("").tell("go").wait_for_line(last_line).cut_all_power();
+    assert_eq!(sum_of_data(&job), 2);
+    job.regrow("resume job --no-start");
+    assert_eq!(sum_of_data(&job), 0);
+}
+
+#[test]
+fn what_is_stored_in_a_mapping_that_has_grown_is_taken_back() {
+    assert_stores_are_taken_back("grow", "changed");
+}
+
+#[test]
+fn so_it_is_if_that_is_made_writable_only_afterwards() {
+    assert_stores_are_taken_back("grow-protected", "changed");
+}
+
+#[test]
+fn so_it_is_if_a_child_has_made_it_grow() {
+    assert_stores_are_taken_back("grow-child", "changed");
+    assert_stores_are_taken_back("grow-inherited", "changed");
+}
+
+#[test]
+fn so_it_is_if_a_script_has_made_it_grow() {
+    assert_stores_are_taken_back("script", "grown");
+}
+
+#[test]
+fn a_program_that_is_started_by_its_descriptor_is_refused_if_it_cannot_be_watched() {
+    let mut job = stopped("-n 1", "fexecve");
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.assert_refuses("resume job --check", "/true, whose changes to files cannot be seen");
+
+    let mut job = stopped("-n 1", "fexecve-watched");
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.regrow("resume job --no-start");
+}
+
+#[test]
+fn so_is_one_that_the_rank_itself_becomes() {
+    let mut job = stopped("-n 1", "exec");
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.assert_refuses("resume job --check", "/bin/sh, whose changes to files cannot be seen");
+}
+
+#[test]
+fn a_time_that_futimesat_has_set_is_taken_back() {
+    let mut job = stopped("-n 1", "futimesat");
+    let time = |job: &Job| job.path("data").metadata().unwrap().modified().unwrap();
+    let before = time(&job);
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job.regrow("resume job --no-start");
+    assert_eq!(time(&job), before);
+}
+
+#[test]
+fn a_mapping_can_be_made_writable_after_a_resume() {
+    assert_stores_are_taken_back("protect", "changed");
+}
+
+#[test]
+fn a_job_is_resumed_whose_ranks_write_to_a_large_file_that_another_has_mapped() {
+    let mut job = stopped("-n 2", "watch");
+    for _ in 0..2 {
+        job.resume("").wait_for_warning(RESUMED).stop_with_archive();
+    }
+    job.resume("").tell("go");
+    job.stop().assert_passed();
+}
+
+#[test]
+fn it_halts_if_somebody_else_has_changed_or_replaced_such_a_file() {
+    for is_replaced in [false, true] {
+        let mut job = stopped("-n 1", "input");
+        if is_replaced {
+            fs::rename(job.path("data"), job.path("saved")).unwrap();
+        }
+        fs::write(job.path("data"), vec![1; 16 << 20]).unwrap();
+        job.resume("");
+        job.assert_halts(&["/data has changed or gone since the rank mapped it"]);
+    }
+}
+
+#[test]
+fn a_job_is_resumed_whose_ranks_write_among_the_files_of_the_system() {
+    let mut job = stopped("-n 1", "none");
+    job.regrow("resume job --no-start");
+    // This is the mark that a rank leaves which is resumed sooner, and writes there.
+    let leg = fs::read_dir(job.path("job/legs")).unwrap().next().unwrap().unwrap().path();
+    fs::create_dir_all(leg.join("claims")).unwrap();
+    fs::write(leg.join("claims/system-changed"), "").unwrap();
+    job.tell("go").start_nodes(5).attach();
+    job.wait_for_line("changed").cut_all_power();
+}
+
+fn assert_sees_the_same_time_of_change(way: &str) {
+    let mut job = stopped("-n 1", way);
+    let [first, second] = [(); 2].map(|()| {
+        job.tell("go").resume("--accept-wrong-files").wait_for_line("changed").cut_all_power();
+        let printed = fs::read_to_string(job.path("console.out")).unwrap();
+        printed.lines().find(|line| line.starts_with("time ")).unwrap().to_owned()
+    });
+    assert!(first == second, "it sees the time of the resume");
+}
+
+/// A known issue. No call can set that time, so it can only be shown to a program whose calls are seen.
+#[test]
+#[should_panic(expected = "it sees the time of the resume")]
+fn a_program_that_cannot_be_watched_sees_the_old_time_of_change_too() {
+    assert_sees_the_same_time_of_change("time-unwatched");
+}
+
+/// A known issue, for the same reason.
+#[test]
+#[should_panic(expected = "it sees the time of the resume")]
+fn so_does_one_that_asks_by_its_own_instruction() {
+    assert_sees_the_same_time_of_change("time-own");
 }

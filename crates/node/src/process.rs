@@ -358,13 +358,14 @@ fn keep_id(mut script: Child, claims: &Path, _: &Blocking) {
 
 /// `regrow __restore`: becomes the rank in the image that this process inherited.
 pub fn restore() -> ! {
-    let Ok(Some(_)) = RankEnd::open() else {
+    let Ok(Some(is_resumed)) = RankEnd::open().map(|daemon| Some(daemon?.setup().is_resumed)) else {
         eprintln!("regrow: only a daemon restores ranks");
         std::process::exit(2);
     };
     // SAFETY: the daemon, whose link this process has, put the checkpoint there, and nothing else owns it.
     let checkpoint = unsafe { File::from_raw_fd(fd::CHECKPOINT) };
-    give_up(regrow_snapshot::restore(checkpoint, 0, &crate::code::locate).to_string())
+    let restore = if is_resumed { regrow_snapshot::resume } else { regrow_snapshot::restore };
+    give_up(restore(checkpoint, 0, &crate::code::locate).to_string())
 }
 
 /// Tells the daemon why this process cannot become the rank.

@@ -155,6 +155,10 @@ impl Outside {
         self.files.recorded_mappings()
     }
 
+    pub fn shared_mappings(&self) -> Vec<regrow_snapshot::SharedMemory> {
+        self.files.shared_mappings()
+    }
+
     /// Whether replay decides what the working directory is.
     pub fn knows_working_directory(&self) -> bool {
         self.files.has_working_directory()

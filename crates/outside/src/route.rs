@@ -171,10 +171,8 @@ pub fn route_own(call: Syscall, stack: usize) -> Routed {
     } else if takes_descriptor(call) && files::concerns_us(call) {
         route(call, stack)
     } else {
-        if changes_memory(call) {
-            files::before_remapping(call);
-        }
-        files::own_calls::make(call).map_or(Routed::Unwatched, Routed::Answered)
+        let result = changes_memory(call).then(|| files::before_remapping(call)).flatten();
+        result.or_else(|| files::own_calls::make(call)).map_or(Routed::Unwatched, Routed::Answered)
     }
 }
 
@@ -209,8 +207,10 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     {
         return Routed::Answered(result);
     }
-    if changes_memory(call) {
-        files::before_remapping(call);
+    if changes_memory(call)
+        && let Some(result) = files::before_remapping(call)
+    {
+        return Routed::Answered(result);
     }
     if matches!(kind, Kind::Leave) || call.number == SYS_chdir {
         children::note_leaving(call);

@@ -68,6 +68,7 @@ impl Checkpointer {
             ignore_fds: &fd::UNCAPTURED,
             placeholder_fds: &outside.placeholders(),
             copied_memory: &outside.recorded_mappings(),
+            shared_memory: &outside.shared_mappings(),
             forgets_directory: outside.knows_working_directory(),
             leaves_out_children: false,
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),

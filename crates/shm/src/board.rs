@@ -267,12 +267,15 @@ impl<F: AsFd> Board<F> {
         (0..MOST_FORMER_IDS).zip(ids).for_each(|(index, &id)| self.set_word(at + 4 * index, id));
     }
 
-    /// What the rank has left running is no longer part of the job. It keeps no records for archives, and must not
-    /// signal whoever has the first process's id by now. No process has this one.
+    /// What the rank has left running is no longer part of the job. It needs no lease, and must not signal
+    /// whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
-        self.set_cut(0);
         self.set_long_word(LEASE, u64::MAX);
         self.set_first_process(i32::MAX as u32);
+    }
+
+    pub fn is_dismissed(&self) -> bool {
+        self.first_process() == Some(i32::MAX as u32)
     }
 
     /// The process that has called `MPI_Init`.

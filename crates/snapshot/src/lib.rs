@@ -40,12 +40,12 @@ mod thread;
 mod timers;
 mod waits;
 
-pub use capture::{Captured, Options, capture, is_copying, note_call};
+pub use capture::{Captured, Options, SharedMemory, capture, is_copying, note_call};
 pub use error::{CaptureError, RestoreError};
 pub use launcher::launcher_gave;
 pub use park::PARK_SIGNAL;
 pub use pause::Pause;
 pub use platform::platform;
-pub use restore::{Locate, RESTORE_FAILED, make_room_for, restore, restore_sharing};
+pub use restore::{Locate, RESTORE_FAILED, make_room_for, restore, restore_sharing, resume};
 pub use staging::Staging;
 pub use waits::{Attempt, running_time};

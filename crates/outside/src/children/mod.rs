@@ -378,6 +378,10 @@ impl Session<'_> {
         self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();
         insist_on(|| crate::files::claim_before_exec(call));
+        crate::undoing::others::keep_for(
+            &regrow_shm::Board(crate::syscall::borrow(regrow_shm::fd::LENT_BOARD)),
+            call,
+        );
     }
 
     fn adopt_child(&mut self, result: Returned, child: Child) {

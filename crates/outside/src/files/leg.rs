@@ -82,11 +82,19 @@ impl Session<'_> {
         self.outside.files.run.made_here = board.writes_made();
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());
+        if self.outside.files.leg.is_new {
+            self.carry_mappings_over(last);
+        }
         if board.incarnation() > 0 {
             super::own_calls::note_restart(super::paths::beginning_of_replay());
             self.require_no_mark();
             self.note_late_calls(board.incarnation());
         }
+    }
+
+    /// Whether this incarnation goes on straight from an archive, where no other has gone before it.
+    pub(super) fn is_first_of_resumed_leg(&self) -> bool {
+        self.outside.files.leg.is_new && self.outside.files.claims.incarnation == 1
     }
 
     fn enter_leg(&mut self, board: &Board<impl AsFd>, is_resumed: bool) {
@@ -129,7 +137,6 @@ impl Session<'_> {
         files.table.files().flat_map(|file| &mut file.listing).for_each(|it| it.is_from_archive = true);
         files.table.files().flat_map(|file| &mut file.written).for_each(|written| written.enter_leg());
         files.remade.enter_leg();
-        files.mappings.values_mut().for_each(|mapping| mapping.since = 0);
         if is_resumed {
             self.take_up_copies();
             self.carry_locks_over();

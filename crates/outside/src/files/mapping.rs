@@ -8,7 +8,7 @@
 //! Any other mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
 
-use super::claims::{Action, Claim, Tick};
+use super::claims::{Action, Claim, Log, Tick};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
@@ -20,6 +20,7 @@ use crate::threads::{self, Patience};
 use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
+use regrow_snapshot::SharedMemory;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -68,6 +69,8 @@ pub struct Mapping {
     is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so. A lost file is checked for good.
     is_retraced: bool,
+    /// At the latest capture it showed the real file as that changed, and no replay was reading it.
+    is_watched: bool,
     /// What this machine calls the file.
     inode: Inode,
     /// `None` unless it is followed.
@@ -77,6 +80,11 @@ pub struct Mapping {
 impl Mapping {
     fn addresses(&self) -> Range<usize> {
         addresses(self.call)
+    }
+
+    /// Whether it would change the file if it were writable.
+    fn may_store(&self) -> bool {
+        self.call.int(3) & MAP_SHARED != 0 && self.file.flags & O_ACCMODE == O_RDWR
     }
 
     /// How many of its bytes the file had.
@@ -129,27 +137,74 @@ pub fn has_file(range: Range<usize>) -> bool {
 }
 
 /// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
-pub fn before_remapping(call: Syscall) {
+/// The result is the call's, if it has been made.
+pub fn before_remapping(call: Syscall) -> Option<Returned> {
     let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
-    if is_advice || is_lock || !has_file(addresses(call)) {
-        return;
+    if call.number == SYS_mremap && !threads::is_rank() {
+        return others::before_mremap(call, has_file(addresses(call)));
+    } else if is_advice || is_lock || !has_file(addresses(call)) {
+        return None;
     }
     if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         others::insist_on(super::child_claims::claim_everything);
         others::keep_for(&regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD)), call);
     } else if threads::is_rank() {
-        threads::enter(Patience::Endless, |session| {
-            slots_in(addresses(call)).for_each(|slot| session.remap(slot, call))
-        });
+        return threads::enter(Patience::Endless, |session| {
+            slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));
+            (call.number == SYS_mremap).then(|| session.move_mapping(call))
+        })?;
     }
+    None
+}
+
+/// The file that has a shared mapping at this address, and the offset there, as the kernel has them.
+/// It may be called from `realloc`, so it asks for no large block of memory.
+pub fn shared_file_at(address: usize) -> Option<(Vec<u8>, u64)> {
+    let maps = rustix::fs::open(c"/proc/self/maps", OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let parse = |line: &[u8]| {
+        let mut words = line.split(|byte| b" -".contains(byte)).filter(|word| !word.is_empty());
+        let number = |word: &[u8]| usize::from_str_radix(str::from_utf8(word).ok()?, 16).ok();
+        let (start, end) = (number(words.next()?)?, number(words.next()?)?);
+        // The access, such as `r--s`, may have been split.
+        words
+            .find(|word| word.ends_with(b"s") || word.ends_with(b"p"))
+            .filter(|word| word.ends_with(b"s"))?;
+        let offset = number(words.next().filter(|_| (start..end).contains(&address))?)? + (address - start);
+        let path =
+            rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new()).ok()?;
+        Some((path.into_bytes(), offset as u64))
+    };
+    let (mut chunk, mut line) = ([0; 1024], Vec::new());
+    while let len @ 1.. = rustix::io::read(&maps, &mut chunk).ok()? {
+        for &byte in &chunk[..len] {
+            if byte != b'\n' {
+                line.push(byte);
+            } else if let found @ Some(_) = parse(&std::mem::take(&mut line)) {
+                return found;
+            }
+        }
+    }
+    None
 }
 
 /// The addresses of the mappings whose contents a checkpoint must hold.
 pub fn recorded(mappings: &Mappings) -> Vec<Range<u64>> {
     let recorded = mappings.values().filter(|mapping| mapping.is_recorded).map(Mapping::addresses);
     recorded.map(|range| range.start as u64..range.end as u64).collect()
+}
+
+/// The shared mappings that a checkpoint does not hold.
+pub fn shared(mappings: &Mappings) -> Vec<SharedMemory> {
+    let shared =
+        mappings.values().filter(|it| it.call.int(3) & MAP_SHARED != 0 && !it.is_recorded && !it.is_scratch);
+    let describe = |mapping: &Mapping| SharedMemory {
+        addresses: mapping.addresses().start as u64..mapping.addresses().end as u64,
+        may_store: mapping.may_store(),
+        is_watched: mapping.is_watched,
+    };
+    shared.map(describe).collect()
 }
 
 /// The calls that would make the mappings of a scratch file again, but for their descriptor. Only the kernel keeps a list of those.
@@ -243,6 +298,7 @@ impl Session<'_> {
             is_scratch: false,
             is_replayed,
             is_retraced: false,
+            is_watched: false,
             inode: self.outside.files.table[fd].inode,
             pages: None,
         };
@@ -291,6 +347,10 @@ impl Session<'_> {
             mapping.call.args[0] = address as usize;
             self.outside.files.is_detached = true;
         }
+        self.add_mapping(mapping)
+    }
+
+    fn add_mapping(&mut self, mapping: Mapping) -> Returned {
         let (range, mappings) = (mapping.addresses(), &mut self.outside.files.mappings);
         let Some(slot) = (0..SLOTS).find(|&slot| ADDRESSES[slot][1].load(Relaxed) == 0) else {
             self.recorder.halt(format!(
@@ -302,8 +362,7 @@ impl Session<'_> {
     }
 
     fn note_if_writable(&mut self, mapping: &mut Mapping, protection: i32) {
-        let is_shared = mapping.call.int(3) & MAP_SHARED != 0 && mapping.file.flags & O_ACCMODE == O_RDWR;
-        if !is_shared || protection & PROT_WRITE == 0 {
+        if !mapping.may_store() || protection & PROT_WRITE == 0 {
             return;
         }
         if let [fd, ..] =
@@ -324,6 +383,11 @@ impl Session<'_> {
         });
         (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
         self.claim_for_good(mapping.file.at.key());
+        self.keep_mapped(mapping);
+    }
+
+    /// Keeps, for the archives, all that may be stored over.
+    fn keep_mapped(&mut self, mapping: &Mapping) {
         let file = mapping.file.at.find(THOROUGH);
         let (start, len) = (mapping.call.args[5] as u64, mapping.call.args[1] as u64);
         file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
@@ -361,6 +425,36 @@ impl Session<'_> {
             mapping.call.args[1] = changed.start - own.start;
         }
         mapping.occupy(slot, &mut self.outside.files.mappings);
+    }
+
+    /// Makes a call to `mremap`, and follows the mapping to its new place and length.
+    fn move_mapping(&mut self, call: Syscall) -> Returned {
+        let (result, from) = (call.execute(), addresses(call));
+        let Some(slot) = slots_in(from.start..from.start + 1).next().filter(|_| result >= 0) else {
+            return result;
+        };
+        let old = self.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
+        let own = old.addresses();
+        let is_ended = own.start == from.start && own.end <= from.end && call.int(3) & MREMAP_DONTUNMAP == 0;
+        let offset = old.call.args[5] + (from.start - own.start);
+        let moved = Mapping {
+            call: old.call.with(0, result as usize).with(1, call.args[2]).with(5, offset),
+            file: old.file.clone(),
+            holder: old.holder.take_if(|_| is_ended),
+            pages: None,
+            ..*old
+        };
+        if is_ended {
+            self.end_mapping(slot);
+        }
+        if call.args[2] > call.args[1]
+            && moved.may_store()
+            && !moved.is_scratch
+            && self.outside.has_writable_mapping
+        {
+            self.keep_mapped(&moved);
+        }
+        self.add_mapping(moved)
     }
 
     /// A receipt, where the read that a mapping stands for ends.
@@ -402,7 +496,7 @@ impl Session<'_> {
                 None if !mapping.is_replayed => {}
                 _ => self.halt_for_mapping(&mapping),
             }
-            (mapping.is_scratch, mapping.pages) = (true, None);
+            (mapping.is_scratch, mapping.is_watched, mapping.pages) = (true, false, None);
             (mapping.is_replayed, mapping.is_retraced) = (false, false);
             self.outside.files.mappings.insert(slot, mapping);
         }
@@ -627,8 +721,12 @@ impl Session<'_> {
                 file => mapping.is_orphaned = file.is_none(),
             }
         }
-        for mapping in mappings.values().filter(|it| !it.is_scratch) {
+        for mapping in mappings.values_mut().filter(|it| !it.is_scratch) {
             let is_unknown = mapping.is_replayed || mapping.is_retraced;
+            mapping.is_watched = mapping.call.int(3) & MAP_SHARED != 0
+                && !is_unknown
+                && !mapping.is_recorded
+                && !mapping.is_orphaned;
             if mapping.is_orphaned || is_unknown && mapping.file.at.find(Duration::ZERO).is_none() {
                 super::deleted::note_mapped(self.outside.files.claims.rank, &mapping.file);
             }
@@ -643,6 +741,41 @@ impl Session<'_> {
             .mappings
             .values_mut()
             .for_each(|mapping| (mapping.is_replayed, mapping.is_retraced) = (!mapping.is_scratch, false));
+    }
+
+    /// The rank has been restored from an archive. `last` is the last leg's claims.
+    ///
+    /// Other ranks may have written to a file between this one's capture and theirs, or since they were resumed. If this
+    /// is the first incarnation, the program has read nothing meanwhile, and the restore has left it to us to check the file.
+    pub(super) fn carry_mappings_over(&mut self, last: Vec<u8>) {
+        let (mut mappings, is_first) =
+            (std::mem::take(&mut self.outside.files.mappings), self.is_first_of_resumed_leg());
+        let last = Log::of_children(last);
+        for mapping in mappings.values_mut() {
+            let (since, key) = (std::mem::take(&mut mapping.since), mapping.file.at.key());
+            let Some((path, _)) =
+                shared_file_at(mapping.addresses().start).filter(|_| is_first && mapping.is_watched)
+            else {
+                continue;
+            };
+            let file = mapping.file.at.find(Duration::ZERO).filter(|it| path_of(it.as_raw_fd()) == path);
+            let now = file.and_then(|file| version(file.as_fd()));
+            let is_changed_by_job = |log: &Log, since| {
+                Ok(log.is_claimed(&[Claim::whole(key, Action::Write)], since)?
+                    || log.is_claimed_for_good(key)?)
+            };
+            if now.is_some()
+                && (now == mapping.seen
+                    || self.in_job_directory(|log| {
+                        Ok(is_changed_by_job(log, 0)? || is_changed_by_job(&last, since)?)
+                    }))
+            {
+                (mapping.seen, mapping.is_replayed) = (now, false);
+            } else if !mapping.file.at.is_on_another_host() {
+                self.halt_for_mapping(mapping);
+            }
+        }
+        self.outside.files.mappings = mappings;
     }
 
     /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.

@@ -64,8 +64,8 @@ pub use leg::{check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};
 pub use locks::{is_lock_call, lock_for_child, locks_shown_by};
-pub use mapping::before_remapping;
 pub use mapping::has_file;
+pub use mapping::{before_remapping, shared_file_at};
 pub use names::Name;
 pub use open::{flags_of, open_descriptors, without_openat2};
 pub use own_disk::this_host;
@@ -154,6 +154,10 @@ impl Files {
 
     pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
         mapping::recorded(&self.mappings)
+    }
+
+    pub fn shared_mappings(&self) -> Vec<regrow_snapshot::SharedMemory> {
+        mapping::shared(&self.mappings)
     }
 
     pub fn has_working_directory(&self) -> bool {

@@ -303,7 +303,9 @@ impl crate::Session<'_> {
 
     /// Replay has ended.
     pub(super) fn require_unchanged_system(&mut self) {
-        if self.in_job_directory(|log| log.read(SYSTEM_CHANGED, 0)).is_some() {
+        // After a resume there was nothing to replay, though other ranks may have changed the system again by now.
+        let has_replayed = !self.is_first_of_resumed_leg() || self.recorder.is_in_replay();
+        if has_replayed && self.in_job_directory(|log| log.read(SYSTEM_CHANGED, 0)).is_some() {
             self.recorder.halt(
                 "the job has changed files under /etc, /usr or /lib, so replay may have read other bytes there. Keep \
                  a job's files elsewhere"

@@ -14,7 +14,7 @@ use std::os::fd::RawFd;
 pub fn check(call: Syscall, place: Option<Place>) -> Option<Returned> {
     let is_first = turn() == Turn::First;
     match (call.number, place) {
-        (SYS_execve, _) if !is_first => check_program(call),
+        (SYS_execve | SYS_execveat, _) if !is_first => check_program(call),
         (_, Some(place)) if is_a_file(call.path(place.argument)) => return check_path(call, place),
         (SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2, _) => check_write(call),
         (SYS_ftruncate | SYS_fallocate | SYS_sendfile, _) if is_first => history::note_written(call.int(0)),
@@ -167,10 +167,12 @@ fn check_write(call: Syscall) {
 pub fn cannot_be_watched(call: Syscall) -> bool {
     /// The kernel's limit on scripts that are each other's interpreters.
     const MOST_INTERPRETERS: u32 = 5;
-    let path = call.path(0);
+    let through = (call.number == SYS_execveat).then(|| path_through_descriptor(call));
+    let path = through.as_deref().unwrap_or_else(|| call.path(0));
     if rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_err() {
         return false;
     }
+    let call = if through.is_some() { call.with(2, call.args[3]) } else { call };
     let variables = (0..).map_while(|index| {
         let variable = call.with(2, call.args[2] + index * size_of::<usize>());
         variable.input::<usize>(2).filter(|&address| address != 0).map(|address| call.with(2, address))
@@ -184,12 +186,31 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     (!is_preloaded || ignores_preload(path, MOST_INTERPRETERS)) && !path.ends_with(b"bin/ldconfig")
 }
 
+/// What `execveat` is about to run, even if that has no name.
+fn path_through_descriptor(call: Syscall) -> Vec<u8> {
+    let (descriptor, path) = (format!("/proc/self/fd/{}", call.int(0)).into_bytes(), call.path(1));
+    match path {
+        [] => descriptor,
+        _ if path.starts_with(b"/") || call.int(0) == AT_FDCWD => path.to_vec(),
+        _ => [&descriptor, &b"/"[..], path].concat(),
+    }
+}
+
+/// The name of what `execve` or `execveat` is about to run.
+pub fn program_of(call: Syscall) -> Vec<u8> {
+    match call.number {
+        SYS_execve => call.path(0).to_vec(),
+        _ if call.path(1).is_empty() => path_of(call.int(0)),
+        _ => path_through_descriptor(call),
+    }
+}
+
 fn check_program(call: Syscall) {
     if cannot_be_watched(call) {
         halt(&format!(
             "the script that starts it had to run again, and would have run {}, whose effects on files \
              cannot be seen. Run that before or after `regrow run` instead",
-            String::from_utf8_lossy(call.path(0))
+            String::from_utf8_lossy(&program_of(call))
         ));
     }
 }

@@ -123,7 +123,7 @@ fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()>
         SYS_utimensat | SYS_fchmodat2 if stops_at_link(3) => keeper.before_touching(path),
         SYS_fchownat if stops_at_link(4) => keeper.before_touching(path),
         SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_fchownat | SYS_setxattr
-        | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat => {
+        | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
             keeper.before_writing_at(path, NO_BYTES)
         }
         _ => Ok(()),

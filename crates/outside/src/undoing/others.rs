@@ -5,11 +5,12 @@ use super::{calls, complaint, with_keeper};
 use crate::files::pinned::Pinned;
 use crate::files::{trail, writing_through};
 use crate::outage::patiently;
+use crate::script::{cannot_be_watched, program_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_shm::{Board, clock, fd};
-use regrow_undo::Keeper;
-use rustix::fs::{FlockOperation, Mode, OFlags, SeekFrom};
+use regrow_undo::{At, Keeper};
+use rustix::fs::{CWD, FlockOperation, Mode, OFlags, SeekFrom};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
@@ -26,6 +27,10 @@ const ORPHANED: Duration = Duration::from_secs(5);
 static HAS_LOAN: AtomicBool = AtomicBool::new(false);
 /// Numbers the latest child, and all that descend from it.
 static FAMILY: AtomicU64 = AtomicU64::new(0);
+/// Whether it may have a shared mapping that can change a file.
+static HAS_MAPPED: AtomicBool = AtomicBool::new(false);
+/// The latest cut after which it has changed a file, once it has been dismissed.
+static NOTED_CUT: AtomicU64 = AtomicU64::new(0);
 static KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
 
 /// While this lives, a child inherits the board. It has a number of its own there, so as not to be taken for a script.
@@ -197,13 +202,39 @@ pub fn await_any_lease(board: &Board<BorrowedFd>) {
     }
 }
 
+/// In a child or a script, which may make a mapping longer. The result is the call's, if it must not be made.
+pub fn before_mremap(call: Syscall, is_inherited: bool) -> Option<Returned> {
+    let has_mapped = HAS_MAPPED.fetch_or(is_inherited, Relaxed) || is_inherited;
+    let board = match () {
+        _ if !has_mapped || call.args[2] <= call.args[1] => return None,
+        _ if crate::script::is_watched() => Board(borrow(fd::BOARD)),
+        _ if is_child() => Board(borrow(fd::LENT_BOARD)),
+        _ => return None,
+    };
+    crate::files::shared_file_at(call.args[0]).and_then(|_| keep_for(&board, call))
+}
+
 /// Keeps what the call is about to change. The result is the call's, if it must not be made.
 pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    if call.number == SYS_mmap && calls::changed_through_descriptor(call).is_some() {
+        HAS_MAPPED.store(true, Relaxed);
+    }
     let cut @ 1.. = board.cut() else { return None };
     let name = || rustix::thread::name().unwrap_or_default().to_string_lossy().into_owned();
+    if board.is_dismissed() {
+        // No resume brings this process back, and nothing tells its own work from what a rank will ask for again.
+        // It is not ended by an error, since the job and its directory may be long gone.
+        if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, crate::route::place_of(call)) {
+            let what = format!("`{}`, which a rank had left running as it exited, changed files", name());
+            if with_keeper(&mut None, board, cut, &|keeper| keeper.before_unseen(what.clone())).is_ok() {
+                NOTED_CUT.store(cut, Relaxed);
+            }
+        }
+        return None;
+    }
     let keep = |keeper: &mut Keeper| match call.number {
-        SYS_execve if crate::script::cannot_be_watched(call) || acts_elsewhere(call.path(0)) => {
-            let program = String::from_utf8_lossy(call.path(0));
+        SYS_execve | SYS_execveat if cannot_be_watched(call) || acts_elsewhere(&program_of(call)) => {
+            let program = crate::files::show(&program_of(call)).into_owned();
             keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
         }
         SYS_io_setup | SYS_io_uring_setup => keeper.before_unseen(format!(
@@ -214,6 +245,9 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
             "`{}` made an inherited mapping writable, whose changes to files cannot be seen",
             name()
         )),
+        SYS_mremap => crate::files::shared_file_at(call.args[0]).map_or(Ok(()), |(path, start)| {
+            keeper.before_writing_at(At(CWD, &path), start..start.saturating_add(call.args[2] as u64))
+        }),
         _ => calls::keep_for(keeper, call),
     };
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.

@@ -46,7 +46,7 @@ pub fn note_call(number: i64, arguments: &[usize; 6]) {
 
 pub fn save(
     writer: &mut Writer,
-    copied: &[Range<u64>],
+    options: &super::Options,
     open: &[OpenFile],
     identities: &mut Identities,
     text: &mut Table<u8>,
@@ -77,12 +77,18 @@ pub fn save(
                 backing: if is_stack || has(b"gd") { Backing::Stack } else { backing },
             })
         };
-        let is_copied =
-            area.name.starts_with(b"/") && copied.iter().any(|it| it.start < area.end && area.start < it.end);
+        let overlaps = |range: &Range<u64>| range.start < area.end && area.start < range.end;
+        let is_copied = area.name.starts_with(b"/") && options.copied_memory.iter().any(overlaps);
         let otherwise = || if is_copied { Treatment::CopyWhole } else { treatment(&area, open, identities) };
         match treatment_if_unlinked(&area, open).unwrap_or_else(otherwise) {
             Treatment::Refuse(what) => writer.refuse(format_args!("{what} ({})", Lossy(area.name)))?,
             _ if writer.has_refused() => {}
+            Treatment::Remap(Backing::File { path, offset, shared: true, identity })
+                if let Some(known) = options.shared_memory.iter().find(|it| overlaps(&it.addresses)) =>
+            {
+                let super::SharedMemory { may_store, is_watched, .. } = *known;
+                writer.record(&mapping(Backing::Shared { path, offset, identity, may_store, is_watched }))?;
+            }
             Treatment::Remap(backing) => {
                 writer.record(&mapping(backing))?;
                 if !area.shared {

@@ -41,12 +41,23 @@ pub struct Options<'a> {
     pub placeholder_fds: &'a [RawFd],
     /// Mappings of files that lie within these come back as anonymous memory, whatever has become of the files.
     pub copied_memory: &'a [std::ops::Range<u64>],
+    /// What the caller knows of shared mappings of files.
+    pub shared_memory: &'a [SharedMemory],
     /// Come back in `/`, for the caller to enter the right working directory.
     pub forgets_directory: bool,
     /// Come back without any children, for the caller to make up for that.
     pub leaves_out_children: bool,
     /// Succeed even if something cannot come back. The image then holds only the names of those things.
     pub force: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct SharedMemory {
+    pub addresses: std::ops::Range<u64>,
+    /// It was made through a descriptor that may write, so it can be made writable.
+    pub may_store: bool,
+    /// The caller checks the file itself after [`resume`](crate::resume).
+    pub is_watched: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -197,8 +208,7 @@ fn write_image(
         writer.refuse(format_args!("more than 64 pending signals")).doing("list the signals")?;
     }
     descriptors::save(&mut writer, options, files, text).doing("save the open files")?;
-    memory::save(&mut writer, options.copied_memory, files, identities, text)
-        .doing("copy memory into staging")?;
+    memory::save(&mut writer, options, files, identities, text).doing("copy memory into staging")?;
     save_process(&mut writer, host, options, parked, text).doing("describe the process")?;
     if writer.has_refused() && !options.force {
         return Ok(Outcome::Refused);

@@ -130,6 +130,14 @@ pub enum Backing<'a> {
         offset: u64,
         shared: bool,
     },
+    /// A shared mapping of a file, as [`SharedMemory`](crate::SharedMemory) describes it.
+    Shared {
+        path: &'a [u8],
+        offset: u64,
+        identity: FileIdentity,
+        may_store: bool,
+        is_watched: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

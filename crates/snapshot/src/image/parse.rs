@@ -136,8 +136,10 @@ fn add_pages(regions: &mut [Region], pages: Pages, contents_end: u64) -> Result<
         "pages lie outside their mapping",
     )?;
     ensure(pages.contents.lies_within(contents_end), "pages lie outside the image")?;
-    let shared =
-        matches!(backing, Backing::File { shared: true, .. } | Backing::Unlinked { shared: true, .. });
+    let shared = matches!(
+        backing,
+        Backing::File { shared: true, .. } | Backing::Unlinked { shared: true, .. } | Backing::Shared { .. }
+    );
     ensure(!shared, "it has pages in a shared mapping")?;
     region.pages.push(pages);
     Ok(())

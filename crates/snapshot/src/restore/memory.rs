@@ -1,6 +1,7 @@
 //! Checks the files that an image maps, and scripts the exchange of one address space for the other.
 
 use std::collections::HashMap;
+use std::collections::HashSet;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -24,8 +25,8 @@ const PIECE: u64 = 2 << 20;
 pub struct AddressSpace<'a> {
     image: &'a Image<'a>,
     vdso_parts: &'a [Range<u64>],
-    /// By path.
-    files: HashMap<&'a [u8], OwnedFd>,
+    /// By path, and whether it is open for writing.
+    files: HashMap<(&'a [u8], bool), OwnedFd>,
     /// Where each unlinked file is for now, by the number that it is to have.
     unlinked: HashMap<RawFd, RawFd>,
 }
@@ -36,13 +37,26 @@ impl<'a> AddressSpace<'a> {
         host: &'a Host,
         numbers: &Numbers,
         locate: Locate,
+        is_resumed: bool,
     ) -> Result<Self, RestoreError> {
-        let mut files = HashMap::new();
+        let (mut files, mut checked) = (HashMap::new(), HashSet::new());
         for region in &image.regions {
-            let Backing::File { path, identity, .. } = region.mapping.backing else { continue };
-            if let Entry::Vacant(entry) = files.entry(path) {
-                let path = locate(path).map_err(RestoreError::Missing)?;
-                entry.insert(numbers.move_aside(open_mapped(&path, identity)?)?);
+            let (path, identity, may_store, is_watched) = match region.mapping.backing {
+                Backing::File { path, identity, .. } => (path, identity, false, false),
+                Backing::Shared { path, identity, may_store, is_watched, .. } => {
+                    (path, identity, may_store, is_watched)
+                }
+                _ => continue,
+            };
+            let file = match files.entry((path, may_store)) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let path = locate(path).map_err(RestoreError::Missing)?;
+                    entry.insert(numbers.move_aside(open_mapped(&path, may_store)?)?)
+                }
+            };
+            if !(is_resumed && is_watched) && checked.insert(path) {
+                check_mapped(file, &locate(path).map_err(RestoreError::Missing)?, identity)?;
             }
         }
         Ok(Self { image, vdso_parts: &host.vdso_parts, files, unlinked: HashMap::new() })
@@ -99,8 +113,14 @@ impl<'a> AddressSpace<'a> {
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
             Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
-            Backing::File { path, offset, shared, .. } => {
-                (if shared { MAP_SHARED } else { MAP_PRIVATE }, self.files[path].as_raw_fd(), offset, path)
+            Backing::File { path, offset, shared, .. } => (
+                if shared { MAP_SHARED } else { MAP_PRIVATE },
+                self.files[&(path, false)].as_raw_fd(),
+                offset,
+                path,
+            ),
+            Backing::Shared { path, offset, may_store, .. } => {
+                (MAP_SHARED, self.files[&(path, may_store)].as_raw_fd(), offset, path)
             }
             Backing::Unlinked { fd, offset, shared } => (
                 if shared { MAP_SHARED } else { MAP_PRIVATE },
@@ -160,17 +180,24 @@ impl<'a> AddressSpace<'a> {
     }
 }
 
-/// With an identity the file is only read, and must match it.
-fn open_mapped(path: &[u8], expected: FileIdentity) -> Result<OwnedFd, RestoreError> {
-    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty())
-        .map_err(file_error("open the mapped file", path))?;
-    let found = FileIdentity::of(&file).map_err(file_error("read the mapped file", path))?;
+/// A file that has been write-protected since is opened for reading, which is all that most such mappings need.
+fn open_mapped(path: &[u8], may_store: bool) -> Result<OwnedFd, RestoreError> {
+    let open = |flags| rustix::fs::open(path, flags, Mode::empty());
+    match may_store.then(|| open(OFlags::RDWR)) {
+        None | Some(Err(Errno::ACCESS | Errno::ROFS | Errno::PERM)) => open(OFlags::RDONLY),
+        Some(opened) => opened,
+    }
+    .map_err(file_error("open the mapped file", path))
+}
+
+fn check_mapped(file: &OwnedFd, path: &[u8], expected: FileIdentity) -> Result<(), RestoreError> {
+    let found = FileIdentity::of(file).map_err(file_error("read the mapped file", path))?;
     let how = if found.size != expected.size {
         format!("it has {} bytes, not {}", found.size, expected.size)
     } else if found.hash != expected.hash {
         "its contents differ".to_owned()
     } else {
-        return Ok(file);
+        return Ok(());
     };
     Err(RestoreError::FileChanged { path: as_path(path).into(), how })
 }

@@ -50,6 +50,13 @@ pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
     laid_out.err().unwrap_or_else(|| restore_sharing(image, offset, locate, &[]))
 }
 
+/// The same for a process that has done nothing since its capture, and checks the shared mappings that it watches.
+pub fn resume(image: File, offset: u64, locate: Locate) -> RestoreError {
+    let Err(error) = (layout_of(&image, offset).and_then(Layout::adopt))
+        .and_then(|_| try_restore(image, offset, locate, &[], true));
+    error
+}
+
 /// For a caller whose children are to become these images. Its command line is run once more if one of them was started
 /// with a larger stack, and the hard limit allows that.
 pub fn make_room_for(images: &[File]) {
@@ -67,7 +74,7 @@ fn layout_of(image: &File, offset: u64) -> Result<Layout, RestoreError> {
 ///
 /// `AT_FDCWD` stands for the working directory. A caller that gives that vouches for every file, so none is opened by its path.
 pub fn restore_sharing(image: File, offset: u64, locate: Locate, given: &[(i32, i32)]) -> RestoreError {
-    let Err(error) = try_restore(image, offset, locate, given);
+    let Err(error) = try_restore(image, offset, locate, given, false);
     error
 }
 
@@ -76,6 +83,7 @@ fn try_restore(
     offset: u64,
     locate: Locate,
     given: &[(i32, i32)],
+    is_resumed: bool,
 ) -> Result<Infallible, RestoreError> {
     let (header, manifest) = Header::read(&file, offset)?;
     let image = Image::parse(&manifest, header.manifest.at)?;
@@ -99,7 +107,7 @@ fn try_restore(
     };
     let directory = directory.map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
-    let mut space = AddressSpace::prepare(&image, host, &numbers, locate)?;
+    let mut space = AddressSpace::prepare(&image, host, &numbers, locate, is_resumed)?;
     let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate, given)?;
     space.find_unlinked(&descriptors)?;
 
