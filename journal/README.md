@@ -257,3 +257,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A stop confirmed an archive that no resume could use](bug-archives-that-could-not-be-resumed.md) | checks that are meant for replay were applied to a resume, which replays nothing |
 | [A resume took back the work of a process that was no longer waited for](bug-dismissed-process-after-an-archive.md) | nobody did that work again |
 | [A resume cut off another job's lines](bug-resume-cuts-another-jobs-lines.md) | nothing told the job's share of a file or a directory from another's; partly open |
+| [What scripts, ended ranks and earlier legs had put on a machine's own disk went missing](bug-inventory-of-own-disks.md) | each rank knew only the files that it had written itself |
+| [A resume took nothing back on a disk that it could not see](bug-resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |

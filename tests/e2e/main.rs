@@ -33,6 +33,7 @@ mod models;
 mod mpi;
 mod output;
 mod own_calls;
+mod own_disks;
 mod patterns;
 mod promises;
 mod random_files;

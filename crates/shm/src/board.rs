@@ -65,6 +65,13 @@ pub const MOST_WORDS: usize = 63;
 const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
 const JOB_ID: u64 = KEY_DIGEST + 8;
 const ROLLED_BACK: u64 = HAS_LATE_INPUT + 400;
+const FIRST_CUT: u64 = COMMAND - 8;
+const HAS_REAL_ADDRESS: u64 = FIRST_CUT - 4;
+const IS_OWN_DISK_IN_USE: u64 = HAS_REAL_ADDRESS - 4;
+const ORIGIN: u64 = IS_OWN_DISK_IN_USE - 4;
+/// One more than the length of the list at [`LEFT_BEHIND`], which comes after all else.
+const HAS_MOVED: u64 = ORIGIN - 4;
+const LEFT_BEHIND: u64 = WORDS + FAMILIES * 1024;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
 const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
 /// One byte for each class of device numbers.
@@ -270,6 +277,7 @@ impl<F: AsFd> Board<F> {
     /// What the rank has left running is no longer part of the job. It needs no lease, and must not signal
     /// whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
+        self.set_real_address(false);
         self.set_long_word(LEASE, u64::MAX);
         self.set_first_process(i32::MAX as u32);
     }
@@ -353,6 +361,59 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_spans_hosts(&self, spans_hosts: bool) {
         self.set_word(SPANS_HOSTS, spans_hosts.into());
+    }
+
+    /// Whether the job is protected, and has several computers or could be joined by others.
+    pub fn has_real_address(&self) -> bool {
+        self.word(HAS_REAL_ADDRESS) != 0
+    }
+
+    pub fn set_real_address(&self, has_one: bool) {
+        self.set_word(HAS_REAL_ADDRESS, has_one.into());
+    }
+
+    /// Whether any process of the job has listed a change to this machine's own disk. The daemon passes that on.
+    pub fn is_own_disk_in_use(&self) -> bool {
+        self.word(IS_OWN_DISK_IN_USE) != 0
+    }
+
+    pub fn note_own_disk_in_use(&self) {
+        self.set_word(IS_OWN_DISK_IN_USE, 1);
+    }
+
+    /// The computer on which the rank began, once a successor has said.
+    pub fn origin(&self) -> Option<u32> {
+        Some(self.word(ORIGIN)).filter(|&host| host != 0)
+    }
+
+    pub fn set_origin(&self, host: u32) {
+        self.set_word(ORIGIN, host);
+    }
+
+    /// Whether the rank has been on another computer.
+    pub fn has_moved(&self) -> bool {
+        self.word(HAS_MOVED) != 0
+    }
+
+    /// The files that are still there.
+    pub fn left_behind(&self) -> Vec<u8> {
+        let mut list = vec![0; self.word(HAS_MOVED).saturating_sub(1) as usize];
+        let _ = rustix::io::pread(&self.0, &mut list[..], LEFT_BEHIND);
+        list
+    }
+
+    pub fn note_move(&self, left_behind: &[u8]) {
+        self.write_despite_limit(left_behind, LEFT_BEHIND);
+        self.set_word(HAS_MOVED, left_behind.len() as u32 + 1);
+    }
+
+    /// That of the archive from which this leg has gone on. Zero in the first.
+    pub fn first_cut(&self) -> u64 {
+        self.long_word(FIRST_CUT)
+    }
+
+    pub fn set_first_cut(&self, cut: u64) {
+        self.set_long_word(FIRST_CUT, cut);
     }
 
     /// Whether the rank's stdin is [late](crate::late_input).

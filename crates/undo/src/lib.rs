@@ -66,6 +66,7 @@ pub struct Undo {
     directory: PathBuf,
     /// The job's working directory, and then those for temporary files.
     places: Vec<PathBuf>,
+    goes_on_remotely: bool,
 }
 
 const OLDEST: &str = "oldest";
@@ -75,13 +76,18 @@ const REMADE: &str = "remade";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
-        Undo { job: job.to_owned(), directory: job.join("undo"), places: Vec::new() }
+        Undo { job: job.to_owned(), directory: job.join("undo"), places: Vec::new(), goes_on_remotely: false }
     }
 
     /// Tells a roll-back where the job works, and its `TMPDIR`. A directory for temporary files is not missed if it has gone.
     pub fn working_in(self, cwd: &Path, temporary: Option<&Path>) -> Undo {
         let places = [cwd, "/tmp".as_ref(), "/var/tmp".as_ref()].into_iter().chain(temporary);
         Undo { places: places.map(|it| it.canonicalize().unwrap_or_else(|_| it.into())).collect(), ..self }
+    }
+
+    /// Tells a roll-back whether ranks are to run on other computers than this.
+    pub fn going_on_remotely(self, goes_on_remotely: bool) -> Undo {
+        Undo { goes_on_remotely, ..self }
     }
 
     /// What a [`Keeper`] is given.
@@ -161,6 +167,10 @@ pub fn predecessors(directory: &[u8], now: FileId) -> impl Iterator<Item = FileI
     };
     // Ids that are no proof may come round again.
     std::iter::successors(Some(now), before).skip(1).take(1000)
+}
+
+fn computer() -> Vec<u8> {
+    rustix::system::uname().nodename().to_bytes().to_vec()
 }
 
 fn remade_mark(directory: &Path, now: FileId) -> PathBuf {

@@ -69,6 +69,10 @@ pub enum Record {
     Entered(Vec<u8>, FileId),
     /// A name was about to change in this directory, which had no record of its own.
     Modified(Vec<u8>, Times),
+    /// A shared file system other than the job directory's was mounted here.
+    Mounted(Vec<u8>),
+    /// Like `Stray`, in a job of one computer, whose name it has. A roll-back on that computer can reach it.
+    OnComputer(Vec<u8>, Vec<u8>),
 }
 
 /// Those of a directory at the cut.

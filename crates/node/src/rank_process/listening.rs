@@ -10,6 +10,10 @@ use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::roster::{Circumstance, Proposal};
 use regrow_protocol::{Destination, Rank, Time};
 use regrow_shm::{Corrupt, Record, Span, Turn};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Whether the board of any rank here has said so. The others need not ask the job directory until then.
+static IS_OWN_DISK_IN_USE: AtomicBool = AtomicBool::new(false);
 
 const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
 
@@ -54,6 +58,13 @@ impl RankProcess {
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
+        if is_look_due || death.is_some() {
+            match (self.board.is_own_disk_in_use(), IS_OWN_DISK_IN_USE.load(Relaxed)) {
+                (true, false) => IS_OWN_DISK_IN_USE.store(true, Relaxed),
+                (false, true) => self.board.note_own_disk_in_use(),
+                _ => {}
+            }
+        }
         // A trap may have ended the program, and the script's code then says nothing of that.
         if matches!(death, Some(Death::Exited(_)))
             && self.board.is_script_signalled()

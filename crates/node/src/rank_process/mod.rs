@@ -163,9 +163,10 @@ impl RankProcess {
             board.note_checkpoint();
         }
         board.set_writes_made(spawn_config.writes_made);
-        board.set_spans_hosts(
-            job.hosts.len() > 1 && job.hosts.iter().any(|host| !host.address.ip().is_loopback()),
-        );
+        let has_real_address = job.hosts.iter().any(|host| !host.address.ip().is_loopback());
+        board.set_real_address(job.protection && has_real_address);
+        board.set_spans_hosts(job.hosts.len() > 1 && has_real_address);
+        board.set_first_cut(job.resumed.iter().flat_map(|it| it.past.kept.last()).map(|it| it.number).sum());
         board.set_turn(match (incarnation_id.incarnation, receipts) {
             (0, _) => Turn::First,
             (_, []) => Turn::InDoubt,

@@ -41,6 +41,8 @@ impl Session<'_> {
         self.publish_writes();
         if !self.outside.files.is_detached {
             self.look_for_descendants();
+            self.take_stock();
+            self.forget_what_has_gone();
             self.begin_epoch();
         }
         self.sync_for_checkpoint();
@@ -127,6 +129,7 @@ impl Session<'_> {
         self.require_children();
         self.await_server();
         self.require_unchanged_system();
+        self.arrive();
         self.report_left_behind();
         self.attach_mappings();
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {

@@ -15,6 +15,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 pub struct Leg {
     /// The name of the computer, if the whole job was on one.
     only_computer: Option<Vec<u8>>,
+    /// The name of the one that the rank was on.
+    computer: Vec<u8>,
     job_directory: Option<FileId>,
     pub is_resumed: bool,
     /// This incarnation was restored from the last leg's archive.
@@ -76,6 +78,7 @@ impl Session<'_> {
         } else {
             self.forget_deleted();
         }
+        self.outside.files.leg.computer = computer();
         if self.outside.files.leg.has_unknown_locks {
             board.set_awaited_ranks(self.outside.files.claims.ranks);
         }
@@ -103,6 +106,7 @@ impl Session<'_> {
         let job_directory = job.as_ref().and_then(|job| FileId::of(job.as_fd()).ok());
         let leg = Leg {
             only_computer: (!spans_hosts).then(computer),
+            computer: computer(),
             job_directory,
             is_resumed,
             is_new: is_resumed,
@@ -122,7 +126,12 @@ impl Session<'_> {
         };
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             let at = &mut file.found.at;
-            at.host = at.host.and_then(|host| host_now(&at.path).unwrap_or(Some(host)));
+            let is_same_file =
+                || open_path(CWD, &at.path).and_then(|file| FileId::of(file.as_fd())) == Ok(at.id);
+            at.host = match at.host {
+                Some(_) if last.computer == computer() && is_same_file() => Some(super::this_host()),
+                host => host.and_then(|host| host_now(&at.path).unwrap_or(Some(host))),
+            };
             // Whoever resumes a copy of the job directory vouches that the files were copied with it.
             if is_copied
                 && let (Some(size), Ok(copy)) = (file.captured_size, open_path(CWD, &at.path))
@@ -133,6 +142,8 @@ impl Session<'_> {
             }
         }
         files.own_disk.resume(spans_hosts, host_now);
+        files.own_disk.may_move = board.has_real_address();
+        files.inventory.enter_leg(board.first_cut());
         files.run.enter_leg();
         files.table.files().flat_map(|file| &mut file.listing).for_each(|it| it.is_from_archive = true);
         files.table.files().flat_map(|file| &mut file.written).for_each(|written| written.enter_leg());

@@ -25,6 +25,7 @@ mod copy;
 mod deleted;
 mod descriptors;
 pub mod handlers;
+pub mod inventory;
 mod late;
 pub mod late_input;
 mod leg;
@@ -102,6 +103,7 @@ pub struct Files {
     remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
+    inventory: inventory::Inventory,
     turns: turns::Turns,
 }
 
@@ -120,6 +122,7 @@ impl Files {
             remade: late::Remade::default(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
+            inventory: inventory::Inventory::default(),
             turns: turns::Turns::default(),
         }
     }

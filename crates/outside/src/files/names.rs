@@ -109,6 +109,7 @@ impl Session<'_> {
         asked: Asked,
     ) -> Intent<(Tick, Vec<Name>)> {
         let intent = self.announce(asked, |session| {
+            session.refuse_if_missed(call);
             places
                 .iter()
                 .map(|place| session.look_up(place.directory, call.path(place.argument)))
@@ -205,6 +206,7 @@ impl Session<'_> {
         let (since, names) = &intent.before;
         self.once(asked, intent.in_doubt, &claims, |session| {
             let is_made = intent.in_doubt && session.was_made(&names[0], effect, *since, true);
+            session.list_in_inventory(call);
             let result = if is_made { 0 } else { session.execute_claimed(call, &claims, names) };
             (result, if result < 0 { Vec::new() } else { claims.clone() })
         })

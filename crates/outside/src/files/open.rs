@@ -126,6 +126,7 @@ impl Session<'_> {
                 break self.remember(asked.question, |session| {
                     session.require_all(asked);
                     session.refuse_if_left_behind(call, place, flags);
+                    session.list_in_inventory(call);
                     let result = session.look_for_program(|| call.path(place.argument), || call.execute());
                     session.opened(result, &mut inode)
                 });
@@ -226,6 +227,7 @@ impl Session<'_> {
                 .is_ok_and(|it| mode_t::from(it.stx_mode) & S_IFMT == S_IFDIR)
         };
         let mut open = |session: &mut Self| {
+            session.list_in_inventory(call);
             // A directory is refused to a call that could create a file.
             let call = call
                 .with(2, (if is_new || is_directory() { made_with } else { made_with & !O_CREAT }) as usize);

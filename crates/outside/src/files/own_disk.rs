@@ -68,6 +68,8 @@ pub fn own_host(file: BorrowedFd) -> Option<u32> {
 #[derive(Default)]
 pub struct OwnDisk {
     pub(super) spans_hosts: bool,
+    /// The same, or other computers could yet join.
+    pub(super) may_move: bool,
     /// Each with the host that has it.
     pub(super) written: BTreeMap<Vec<u8>, u32>,
     /// Those that were out of reach when the job was resumed. To halt for them would leave no way to go on.
@@ -116,6 +118,13 @@ impl OwnDisk {
         self.written.insert(if has_room { path } else { UNLISTED.into() }, host);
     }
 
+    /// A file that was out of reach at a resume has turned out to be here.
+    pub(super) fn find_again(&mut self, path: &[u8]) {
+        if self.forgone.contains(path) && self.written.contains_key(path) || self.left.contains_key(path) {
+            self.remember(path.to_vec(), this_host());
+        }
+    }
+
     pub fn forget(&mut self, path: &[u8]) {
         self.written.remove(path);
         self.left.remove(path);
@@ -140,12 +149,16 @@ impl Files {
                 && file.found.kind != Kind::Directory
                 && file.found.at.host.is_some()
         });
-        let written =
-            self.own_disk.written.keys().filter(|path| *path == UNLISTED || examine(CWD, path).is_ok());
+        let written = self.own_disk.written.keys().filter(|path| !is_pythons_cache(path));
         let mut paths = open.map(|file| &file.found.at.path).chain(written);
-        let path = self.own_disk.spans_hosts.then(|| paths.next())??;
+        let path = self.own_disk.may_move.then(|| paths.next().or_else(|| self.inventory.root()))??;
         Some(format!("has {} on its machine's own disk", show(path)))
     }
+}
+
+/// Python makes those again.
+fn is_pythons_cache(path: &[u8]) -> bool {
+    path.windows(11).any(|part| part == b"__pycache__")
 }
 
 /// There once a child of any rank has run on this computer that cannot be watched.
@@ -288,6 +301,23 @@ impl Session<'_> {
         self.follow_child(changes);
     }
 
+    /// Live, before a capture. Whoever has only renamed such a file has put its new name in the inventory, unless it
+    /// could not be watched.
+    pub(super) fn forget_what_has_gone(&mut self) {
+        let Files { own_disk, claims, .. } = &mut self.outside.files;
+        let has_gone = |path: &Vec<u8>, host: &u32| {
+            *host == this_host()
+                && path != UNLISTED
+                && rustix::fs::lstat(&path[..]).err() == Some(rustix::io::Errno::NOENT)
+        };
+        if own_disk.may_move
+            && own_disk.written.iter().any(|(path, host)| has_gone(path, host))
+            && claims.read(&unwatched_child(), 0) == Ok(None)
+        {
+            own_disk.written.retain(|path, host| !has_gone(path, host));
+        }
+    }
+
     pub(super) fn note_written(&mut self, found: &Found) {
         self.note_if_in_system(&found.at.path);
         if let Some(host) = found.at.host {
@@ -314,8 +344,7 @@ impl Session<'_> {
         const NAMED: usize = 5;
         let OwnDisk { written, left, forgone, .. } = &mut self.outside.files.own_disk;
         let mut gone: BTreeMap<_, _> = written.extract_if(.., |_, host| *host != this_host()).collect();
-        // Python makes its caches again.
-        gone.retain(|path, _| !path.windows(11).any(|part| part == b"__pycache__"));
+        gone.retain(|path, _| !is_pythons_cache(path));
         if !gone.is_empty() {
             let names: Vec<_> = gone.keys().take(NAMED).map(|path| show(path)).collect();
             let more =
@@ -337,6 +366,7 @@ impl Session<'_> {
     }
 
     pub(super) fn refuse_if_left_behind(&mut self, call: Syscall, place: Place, flags: i32) {
+        self.refuse_if_missed(call);
         if self.outside.files.own_disk.left.is_empty() || flags & libc::O_TRUNC != 0 {
             return;
         }

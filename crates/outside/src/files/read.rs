@@ -61,6 +61,7 @@ impl Session<'_> {
         let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
         let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
             session.require_all(asked);
+            session.refuse_if_missed(call);
             let mut make = || {
                 if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
                     return call.with(argument, answer.as_mut_ptr() as usize).execute();

@@ -28,6 +28,7 @@ fn with_keeper(
         Some(current) => current,
         // Another job's directory would keep a record, and one day take it for its own.
         None => Keeper::new(&board.undo(), cut, board.spans_hosts())
+            .remote(board.has_real_address())
             .checking(crate::files::check_of_directory(board)?),
     };
     match keep(&mut keeper) {

@@ -174,6 +174,7 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     // A record of how a file was must not come late either, and making one may take long.
     await_lease(board, call);
     keep_for(board, call).or_else(|| {
+        crate::files::inventory::before_call(board, call);
         await_lease(board, call);
         None
     })

@@ -149,6 +149,11 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Whether only this computer has it. That of the job directory is shared, whatever its kind.
+    pub fn is_own_disk(self) -> bool {
+        self.id != 0 && crate::identity::is_own_disk(self.kind)
+    }
+
     pub fn identify(self, file: BorrowedFd) -> Result<Id> {
         Ok(Id { volume: self.id, file: FileId::on(self.kind, file)? })
     }
@@ -224,6 +229,11 @@ impl Keeper {
             _ => Reach::Within,
         };
         let id = if is_with_job { 0 } else { xxhash_rust::xxh3::xxh3_64(top.unwrap_or_default()) };
+        if let Some(top) = top.filter(|_| matches!(reach, Reach::Within) && !is_with_job)
+            && !crate::identity::is_own_disk(kind)
+        {
+            self.note(&crate::record::Record::Mounted(top.to_vec()))?;
+        }
         self.volumes.insert(seen.device, Volume { id, kind, reach });
         Ok(Volume { id, kind, reach })
     }

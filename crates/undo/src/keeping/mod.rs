@@ -35,6 +35,7 @@ const MOST_REMEMBERED: usize = 1 << 14;
 pub struct Keeper {
     shelf: Shelf,
     spans_hosts: bool,
+    may_be_remote: bool,
     has_created_shelf: bool,
     /// Whether the change in hand depends on a record that may not last yet.
     owes_sync: bool,
@@ -65,6 +66,11 @@ impl Keeper {
     /// a roll-back could not reach.
     pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> Keeper {
         Keeper { shelf: Shelf::new(crate::as_path(directory), cut), spans_hosts, ..Keeper::default() }
+    }
+
+    /// Says whether a job of one computer may be resumed from another, and then run on the first again.
+    pub fn remote(self, may_be_remote: bool) -> Keeper {
+        Keeper { may_be_remote, ..self }
     }
 
     /// Has each use of the shelf begin with `is_own`. Another job's directory may have taken the place of this one's.

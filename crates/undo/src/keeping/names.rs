@@ -209,6 +209,7 @@ impl Keeper {
 
     pub(super) fn keep_name(&mut self, path: &[u8], fate: Fate) -> Result<()> {
         let seen = look(path)?;
+        self.note_computer(path, seen.is_some(), fate)?;
         match self.reach_of(path)? {
             Reach::Within if self.was_at(path)?.is_none() => {}
             Reach::Within if fate == Fate::Made => return self.mark_name(path, MADE),
@@ -270,6 +271,26 @@ impl Keeper {
             self.put(&Record::Modified(directory.to_vec(), times), [])?;
         }
         Ok(())
+    }
+
+    /// In a job of one computer, a roll-back reaches its disks only if it runs there.
+    fn note_computer(&mut self, path: &[u8], exists: bool, fate: Fate) -> Result<()> {
+        if !self.may_be_remote || self.spans_hosts {
+            return Ok(());
+        }
+        let Some(directory) = follow(parent(path))? else { return Ok(()) };
+        if !self.volume(&directory)?.is_own_disk() {
+            return Ok(());
+        }
+        let record = Record::OnComputer(path.to_vec(), crate::computer());
+        match (self.shelf.has(record.key())?, exists, fate) {
+            (true, _, Fate::Removed) => found(fs::unlink(self.shelf.path_of(record.key()))).map(drop),
+            (false, false, Fate::Made) => {
+                self.owes_sync = true;
+                self.shelf.put(&record, []).map(drop)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A roll-back cannot reach a machine's own disk, and a rank that is resumed on that machine would meet what was

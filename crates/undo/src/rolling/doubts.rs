@@ -29,6 +29,26 @@ impl Past {
                 gone.insert(path);
             }
         }
+        for (path, computer) in self.remote.iter().filter(|_| undo.goes_on_remotely) {
+            let (path, computer) = (as_path(path).display(), as_path(computer).display());
+            doubts.insert(format!(
+                "the job left {path} on the own disk of {computer}, which only a resume there can reach"
+            ));
+        }
+        for top in self.mounts.iter().map(|top| as_path(top)).filter(|top| !is_mounted(top)) {
+            // A file server has the directories themselves.
+            for (path, id) in self.entered.iter().filter(|(path, _)| as_path(path).starts_with(top)) {
+                let is_temporary = undo.places.iter().skip(1).any(|it| as_path(path).starts_with(it));
+                if !is_temporary
+                    && identify(&[path, &b"/."[..]].concat())?.is_none_or(|(_, now)| now.inode != id.inode)
+                {
+                    doubts.insert(format!(
+                        "the job made files in {}, which is not mounted here",
+                        top.display()
+                    ));
+                }
+            }
+        }
         for file in self.files.values() {
             for path in &file.names {
                 if !claimed.insert(path) {
@@ -68,6 +88,12 @@ impl Past {
         doubts.extend(gone.into_iter().map(|path| moved_or_deleted(path)));
         if doubts.is_empty() || on_doubt == OnDoubt::GoOn { Ok(doubts) } else { Err(Error::Doubtful(doubts)) }
     }
+}
+
+/// The dot has an automounter mount it.
+fn is_mounted(top: &Path) -> bool {
+    let device = |path: &str| top.join(path).metadata().ok().map(|it| it.dev());
+    top.parent().is_none() || device(".") != device("..")
 }
 
 pub fn moved_or_deleted(path: &[u8]) -> String {

@@ -40,6 +40,10 @@ pub struct Past {
     pub entered: BTreeSet<(Vec<u8>, FileId)>,
     /// The times of the directories whose names have changed. A record of such a one's own name may have later ones.
     pub modified: BTreeMap<Vec<u8>, Times>,
+    /// Where shared file systems were mounted.
+    pub mounts: BTreeSet<Vec<u8>>,
+    /// What the job has made on the own disk of another computer than this, and its name.
+    pub remote: BTreeSet<(Vec<u8>, Vec<u8>)>,
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
 }
@@ -81,8 +85,8 @@ impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
         let shelves = cuts.map(|cut| undo.shelf(cut)).collect();
-        let (names, files, entered, modified, unseen) = Default::default();
-        let mut past = Past { shelves, names, files, entered, modified, unseen };
+        let (names, files, entered, modified, mounts, remote, unseen) = Default::default();
+        let mut past = Past { shelves, names, files, entered, modified, mounts, remote, unseen };
         (0..past.shelves.len()).try_for_each(|shelf| past.add(shelf))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
@@ -173,6 +177,9 @@ impl Past {
                         .insert(format!("the job left {} on a machine's own disk", as_path(&path).display()));
                 }
                 Record::Entered(path, id) => _ = self.entered.insert((path, id)),
+                Record::Mounted(top) => _ = self.mounts.insert(top),
+                Record::OnComputer(_, computer) if computer == crate::computer() => {}
+                Record::OnComputer(path, computer) => _ = self.remote.insert((path, computer)),
                 Record::Unseen(what) => _ = self.unseen.insert(what),
             }
         }

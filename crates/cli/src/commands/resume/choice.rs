@@ -95,8 +95,13 @@ fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {
 }
 
 impl Choice {
-    pub fn check_files(&self, job: &JobDir, on_doubt: OnDoubt) -> Result<()> {
-        super::undo(job).check(self.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))
+    pub fn check_files(
+        &self,
+        job: &JobDir,
+        hosts: &[regrow_control::Founder],
+        on_doubt: OnDoubt,
+    ) -> Result<()> {
+        super::undo(job, hosts).check(self.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))
     }
 
     /// A restore would find these out too, but only on the machines, and after the files had been put back.

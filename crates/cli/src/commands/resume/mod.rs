@@ -53,7 +53,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     let description = describe(options, &last)?;
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
-    choice.check_files(&last, on_doubt)?;
+    choice.check_files(&last, &description.hosts, on_doubt)?;
     if !options.no_start {
         await_ports(&description, last.description())?;
     }
@@ -94,7 +94,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     match judge(&job, &Survey::take_among_other_jobs(&job)?)? {
         Ok(choice) => {
             choice.check_build(&job, false)?;
-            choice.check_files(&job, on_doubt)?;
+            choice.check_files(&job, &[], on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }
@@ -203,15 +203,18 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
 }
 
-fn undo(job: &JobDir) -> Undo {
+/// `hosts` are those of the next leg, as far as they are known.
+fn undo(job: &JobDir, hosts: &[Founder]) -> Undo {
     let Description { cwd, environment, .. } = job.description();
     Undo::in_job(job.path())
+        .going_on_remotely(hosts.iter().any(|host| !address::is_local(host.address.ip())))
         .working_in(cwd, environment.get("TMPDIR").map(Path::new).filter(|it| it.is_absolute()))
 }
 
 fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {
-    let report =
-        undo(job).roll_back(choice.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))?;
+    let report = undo(job, &job.description().hosts)
+        .roll_back(choice.archive.name.number, on_doubt)
+        .map_err(|cause| refusal!("{cause}"))?;
     report.lines().iter().for_each(say);
     Ok(())
 }

@@ -1,0 +1,558 @@
+//! What the whole job has made on its computers' own disks: by ranks, running or ended, by their children and by their scripts.
+//!
+//! ```text
+//! claims/disk-HOST    each name that is about to be made, written or removed on that computer
+//! claims/hosts-RANK   the computers to which that rank has moved
+//! claims/origin-X/    the computers on which ranks that began on X have arrived
+//! ```
+//!
+//! The ranks that began on one computer have the same *origin*, and expect one disk. A rank that has moved makes their
+//! directories again. Their files are *left behind*, unless the same are here, and whoever looks for one halts the job.
+//! So does the use of a file that ranks of another origin have made here.
+
+use super::claims::{Log, frame, frames};
+use super::location::open_path;
+use super::names::{Name, unless_absent};
+use super::own_disk::this_host;
+use super::table::{examine, inode_of};
+use super::{Place, flags_of, join, moved, parent, path_of, second_place, show};
+use crate::Session;
+use crate::script::{cannot_be_watched, is_a_file, is_command};
+use crate::syscall::{Syscall, borrow};
+use libc::*;
+use regrow_shm::{Board, fd};
+use regrow_undo::identity::FileId;
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::io::Result;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, BorrowedFd};
+
+/// How much of the end of a computer's list is read for one call.
+const RECENT: u64 = 256 << 10;
+const SHARE: &str = "Keep a job's files on a file system that every machine shares";
+
+/// What shows that a file on another disk, or on this one after a reboot, is as good.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Proof {
+    computer: u32,
+    id: FileId,
+    digest: Option<u128>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Event {
+    /// Nothing that it held before is left.
+    Made,
+    Appended,
+    Overwritten,
+    Directory(u32),
+    Removed,
+    RenamedFrom(Vec<u8>),
+    Proved(Proof),
+    /// The file that is here is as good as one that was left behind.
+    Adopted,
+    /// It is still here from an earlier leg.
+    Kept,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    path: Vec<u8>,
+    event: Event,
+    origin: u32,
+    rank: u32,
+    is_by_script: bool,
+    cut: u64,
+}
+
+#[derive(Clone, Default)]
+struct Item {
+    host: u32,
+    rank: u32,
+    is_by_script: bool,
+    /// A script has made it, and it has only ever been appended to.
+    is_log: bool,
+    /// A directory's.
+    mode: Option<u32>,
+    proof: Option<Proof>,
+}
+
+/// A rank's time on one computer, in one leg.
+struct Stay {
+    claims: Vec<u8>,
+    host: u32,
+    read: u64,
+    /// A resume has gone back to before this cut.
+    until: u64,
+}
+
+/// What a rank knows of the names that have been made by those of its origin.
+#[derive(Default)]
+pub struct Inventory {
+    origin: u32,
+    stays: Vec<Stay>,
+    items: BTreeMap<Vec<u8>, Item>,
+    /// Whether each call has to be [checked](check).
+    has_moved: bool,
+}
+
+fn own_board() -> Board<BorrowedFd<'static>> {
+    Board(borrow(fd::BOARD))
+}
+
+fn list_of(host: u32) -> Vec<u8> {
+    format!("disk-{host:x}").into()
+}
+
+fn computer() -> u32 {
+    crc32fast::hash(rustix::system::uname().nodename().to_bytes())
+}
+
+/// The job directory's file system is shared, whatever its kind.
+fn is_with_job(board: &Board<BorrowedFd>, path: &[u8]) -> bool {
+    let device = |path: &[u8]| rustix::fs::lstat(path).ok().map(|it| it.st_dev);
+    device(path).is_some_and(|own| Some(own) == device(&board.claims()))
+}
+
+fn origin(board: &Board<BorrowedFd>) -> u32 {
+    board.origin().unwrap_or_else(this_host)
+}
+
+fn append(
+    board: &Board<BorrowedFd>,
+    cut: u64,
+    is_by_script: bool,
+    events: &[(Vec<u8>, Event)],
+) -> Result<()> {
+    if events.is_empty() {
+        return Ok(());
+    }
+    let (origin, rank, log) = (origin(board), board.rank(), Log::of_children(board.claims()));
+    let entry = |(path, event)| frame(&Entry { path, event, origin, rank, is_by_script, cut });
+    board.note_own_disk_in_use();
+    let list = log.open(&list_of(this_host()), OFlags::APPEND)?;
+    log.write(list, &Vec::from_iter(events.iter().cloned().flat_map(entry)))
+}
+
+/// The name that a call means. One in a directory that is missing is taken as it is spelt.
+fn resolve(directory: i32, path: &[u8], follows: bool) -> Result<(Name, Vec<u8>)> {
+    let (mut name, mut spelt) = (Name::of(directory, path)?, path.to_vec());
+    for _ in (0..super::open::MOST_LINKS).take_while(|_| follows) {
+        let Some(Ok(next)) = name.file.map(|_| rustix::fs::readlink(name.path(), Vec::new())) else { break };
+        spelt = next.into_bytes();
+        spelt = if spelt.starts_with(b"/") { spelt } else { join(&name.directory.path, &spelt) };
+        name = Name::of(AT_FDCWD, &spelt)?;
+    }
+    let path = if name.directory.path.is_empty() { spelt } else { name.path() };
+    Ok((name, path))
+}
+
+fn is_removal(call: Syscall) -> bool {
+    matches!(call.number, SYS_unlink | SYS_unlinkat | SYS_rmdir)
+}
+
+fn is_rename(call: Syscall) -> bool {
+    matches!(call.number, SYS_rename | SYS_renameat | SYS_renameat2)
+}
+
+fn is_making(call: Syscall) -> bool {
+    matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat)
+}
+
+/// Comes before a call that may change a name.
+fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) -> Result<()> {
+    let Some(place) = crate::route::place_of(call) else { return Ok(()) };
+    let flags = flags_of(call, place);
+    let is_change = flags.is_some_and(|it| it & (O_WRONLY | O_CREAT | O_TRUNC) != 0);
+    if !(is_change || is_making(call) || is_removal(call) || is_rename(call))
+        || !is_a_file(call.path(place.argument))
+        || !board.has_real_address()
+    {
+        return Ok(());
+    }
+    let (name, mut path) = resolve(place.directory, call.path(place.argument), flags.is_some())?;
+    if name.directory.host.is_none() || !is_a_file(&path) {
+        return Ok(());
+    }
+    let changed = if flags.is_some() && name.file.is_some() { &path } else { &name.directory.path };
+    if rustix::fs::access(&changed[..], rustix::fs::Access::WRITE_OK).is_err() {
+        return Ok(());
+    }
+    let is_regular = || examine(CWD, &path).is_ok_and(|it| u32::from(it.stx_mode) & S_IFMT == S_IFREG);
+    let event = match (flags, name.file.is_some()) {
+        (Some(flags), false) if flags & O_CREAT == 0 => return Ok(()),
+        (Some(flags), true) if flags & O_EXCL != 0 || !is_regular() => return Ok(()),
+        (Some(flags), _) if flags & (O_APPEND | O_TRUNC) == O_APPEND => Event::Appended,
+        // Fortran opens its input so.
+        (Some(flags), true) if flags & (O_WRONLY | O_TRUNC) == 0 => return Ok(()),
+        (Some(flags), true) if flags & O_TRUNC == 0 => Event::Overwritten,
+        (Some(_), _) => Event::Made,
+        (None, false) if matches!(call.number, SYS_mkdir | SYS_mkdirat) => {
+            Event::Directory(call.args[place.argument + 1] as u32)
+        }
+        (None, false) if is_making(call) => Event::Made,
+        (None, true) if is_removal(call) => Event::Removed,
+        (None, true) if let Some(to) = second_place(call).filter(|_| is_rename(call)) => {
+            let (to, device) = (Name::of(to.directory, call.path(to.argument))?, |path: &[u8]| {
+                rustix::fs::stat(path).ok().map(|it| it.st_dev)
+            });
+            if device(&to.directory.path) != device(&name.directory.path) {
+                return Ok(());
+            }
+            Event::RenamedFrom(std::mem::replace(&mut path, to.path()))
+        }
+        _ => return Ok(()),
+    };
+    append(board, cut, is_by_script, &[(path, event)])
+}
+
+fn recent(board: &Board<BorrowedFd>, host: u32) -> Result<Vec<Entry>> {
+    let read = Log::of_children(board.claims()).read(&list_of(host), RECENT)?;
+    Ok(frames(&mut read.unwrap_or_default().0))
+}
+
+/// What ranks of this origin have lately made on other computers, and is not here. Directories above `wanted` are made here too.
+fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> {
+    let mut apart = Inventory { origin: origin(board), ..Inventory::default() };
+    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", apart.origin).as_bytes())?;
+    let hosts = names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok());
+    let others = Vec::from_iter(hosts.filter(|&host| host != this_host()));
+    for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
+        let origin = apart.origin;
+        recent(board, host)?
+            .into_iter()
+            .filter(|it| it.origin == origin)
+            .for_each(|it| apart.apply(host, it));
+    }
+    let mut files = Vec::new();
+    for (path, item) in apart.items.into_iter().filter(|(_, item)| item.host != this_host()) {
+        match item.mode {
+            Some(mode) if moved(wanted, &path, b"").is_some() => {
+                _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
+            }
+            None if rustix::fs::lstat(&path[..]).is_err() => files.push(path),
+            _ => {}
+        }
+    }
+    Ok(files)
+}
+
+/// Why a process of a rank that has moved must not make the call.
+fn check(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
+    let left = || frames::<Vec<u8>>(&mut board.left_behind());
+    let recent = || recent(board, this_host());
+    let origin = origin(board);
+    let refuse_any = |mut paths: Vec<Vec<u8>>| -> Result<Option<String>> {
+        for entry in if paths.is_empty() { Vec::new() } else { recent()? } {
+            let is_anew = matches!(entry.event, Event::Made | Event::Removed | Event::RenamedFrom(_));
+            paths.retain(|path| !(is_anew && entry.origin == origin && *path == entry.path));
+        }
+        Ok(paths.first().map(|path| {
+            format!(
+                "it looks for {}, which the job has left on the disk of another machine. {SHARE}",
+                show(path)
+            )
+        }))
+    };
+    let is_shared = |path: &[u8]| super::is_in_system(path) || is_with_job(board, path);
+    let place = match call.number {
+        SYS_getdents64 if is_command(&["rm"]) => return Ok(None),
+        SYS_getdents64 => {
+            let directory = path_of(call.int(0));
+            let is_own =
+                super::own_disk::own_host(borrow(call.int(0).max(0))).is_some() && !is_shared(&directory);
+            let apart = if is_own { made_apart(board, b"")? } else { Vec::new() };
+            return refuse_any(
+                left().into_iter().chain(apart).filter(|path| parent(path) == directory).collect(),
+            );
+        }
+        SYS_execve if cannot_be_watched(call) => return refuse_any(left()),
+        SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0 }),
+        _ => crate::route::place_of(call),
+    };
+    let flags = place.and_then(|place| flags_of(call, place));
+    // A log may be written on, as long as nobody reads it.
+    if flags.is_some_and(|flags| flags & (O_ACCMODE | O_APPEND | O_TRUNC | O_EXCL) == O_WRONLY | O_APPEND) {
+        return Ok(None);
+    }
+    let removes = is_removal(call) || is_command(&["rm"]);
+    for (index, place) in [place, second_place(call)].into_iter().flatten().enumerate() {
+        if call.path(place.argument).is_empty() || !is_a_file(call.path(place.argument)) {
+            continue;
+        }
+        let (name, path) = resolve(place.directory, call.path(place.argument), !removes && !is_rename(call))?;
+        let replaces = flags.is_some_and(|flags| flags & (O_CREAT | O_TRUNC | O_EXCL) == O_CREAT | O_TRUNC)
+            || index == 1 && is_rename(call);
+        let is_left =
+            |it: &Vec<u8>| moved(it, &path, b"").is_some_and(|rest| rest.is_empty() || is_rename(call));
+        let is_own = name.directory.host.is_some() && !is_shared(&name.directory.path);
+        let may_be_apart =
+            name.file.is_none() && (is_own || name.directory.path.is_empty() && !is_shared(&path));
+        let apart = if may_be_apart { made_apart(board, &path)? } else { Vec::new() };
+        match refuse_any(left().into_iter().chain(apart).filter(is_left).collect())? {
+            // What it held does not matter to the one who deletes it.
+            Some(_) if removes => {
+                let flags = OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+                let _ = rustix::fs::open(&path[..], flags, Mode::RUSR | Mode::WUSR);
+            }
+            refusal @ Some(_) if !replaces => return Ok(refusal),
+            _ => {}
+        }
+        if name.file.is_none() || !is_own {
+            continue;
+        }
+        let of_path = recent()?.into_iter().rev().filter(|entry| entry.path == path);
+        let mut since = Vec::from_iter(of_path.take_while(|it| it.event != Event::Removed));
+        // Ranks of two origins can share a file that is the same for both, until one of them changes it.
+        if !replaces
+            && flags.is_none_or(|flags| flags & O_WRONLY == 0)
+            && let Some(at) = since.iter().position(|it| it.event == Event::Adopted && it.origin == origin)
+        {
+            since.truncate(at);
+            since.retain(|it| !matches!(it.event, Event::Adopted | Event::Kept | Event::Proved(_)));
+        }
+        if since.iter().any(|it| it.origin != origin && !matches!(it.event, Event::Directory(_))) {
+            return Ok(Some(format!(
+                "it has moved to a machine whose ranks have a file of their own at {}. Give the job a spare, or put the \
+                 rank's number in that name",
+                show(&path)
+            )));
+        }
+    }
+    Ok(None)
+}
+
+/// Comes before a call by a child or a script.
+pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
+    let is_look =
+        crate::route::place_of(call).is_some() || matches!(call.number, SYS_getdents64 | SYS_execve);
+    let attempt = |_| {
+        let refusal = if board.has_moved() { unless_absent(check(board, call))?.flatten() } else { None };
+        refusal.map_or_else(
+            || list(board, board.cut(), crate::script::is_watched(), call).map(|()| None),
+            |it| Ok(Some(it)),
+        )
+    };
+    match (is_look && board.has_real_address()).then(|| crate::outage::patiently(attempt)) {
+        Some(Ok(Some(refusal))) => crate::script::halt_by(board, &refusal),
+        Some(Err(errno)) => {
+            crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}"))
+        }
+        _ => {}
+    }
+}
+
+impl Inventory {
+    /// A leg has begun, from the archive of `cut`.
+    pub(super) fn enter_leg(&mut self, cut: u64) {
+        self.stays.iter_mut().for_each(|stay| stay.until = stay.until.min(cut));
+    }
+
+    fn stay(&mut self, claims: &[u8], host: u32) -> bool {
+        let is_new = !self.stays.iter().any(|stay| stay.host == host && stay.claims == claims);
+        self.stays.extend(is_new.then(|| Stay { claims: claims.to_vec(), host, read: 0, until: u64::MAX }));
+        is_new
+    }
+
+    /// Reads what has been added to the list of one stay.
+    fn follow(&mut self, index: usize) -> Result<()> {
+        let Stay { ref claims, host, read, until } = self.stays[index];
+        let path = join(claims, &list_of(host));
+        let Some(list) = unless_absent(rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()))? else {
+            return Ok(());
+        };
+        let mut bytes = vec![0; super::location::refresh(&list)?.saturating_sub(read) as usize];
+        let len = rustix::io::pread(&list, &mut bytes[..], read)?;
+        // The last entry may not be whole yet.
+        let whole = bytes[..len].iter().rposition(|&byte| byte == 0).map_or(0, |at| at + 1);
+        self.stays[index].read += whole as u64;
+        let mut bytes = [&[0], &bytes[..whole]].concat();
+        for entry in frames::<Entry>(&mut bytes) {
+            if entry.origin == self.origin && entry.cut < until {
+                self.apply(host, entry);
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, host: u32, Entry { path, event, rank, is_by_script, .. }: Entry) {
+        let new = Item { host, rank, is_by_script, ..Item::default() };
+        match event {
+            Event::Made => _ = self.items.insert(path, new),
+            Event::Directory(mode) => _ = self.items.insert(path, Item { mode: Some(mode), ..new }),
+            Event::Removed => _ = self.items.remove(&path),
+            // What was left behind is still missing from it.
+            Event::Appended | Event::Overwritten => {
+                let item = self.items.entry(path).or_insert(Item { is_log: is_by_script, ..new });
+                item.is_log &= event == Event::Appended;
+                item.proof.iter_mut().for_each(|proof| proof.digest = None);
+            }
+            Event::RenamedFrom(from) => {
+                self.items.entry(from.clone()).or_insert(new);
+                let inside = self.items.range(from.clone()..).take_while(|(old, _)| old.starts_with(&from));
+                let names = Vec::from_iter(
+                    inside.filter_map(|(old, _)| Some((old.clone(), moved(old, &from, &path)?))),
+                );
+                for (old, now) in names {
+                    self.items.remove(&old).map(|item| self.items.insert(now, item));
+                }
+            }
+            Event::Kept => {}
+            Event::Proved(proof) => {
+                self.items
+                    .get_mut(&path)
+                    .filter(|it| (it.host, it.rank) == (host, rank))
+                    .map(|it| it.proof.replace(proof));
+            }
+            Event::Adopted => {
+                _ = self.items.get_mut(&path).map(|it| (it.host, it.proof, it.rank) = (host, None, rank))
+            }
+        }
+    }
+
+    /// A file that would be left behind if the rank moved.
+    pub(super) fn root(&self) -> Option<&Vec<u8>> {
+        let is_root = |(path, item): &(&Vec<u8>, &Item)| {
+            item.host == this_host()
+                && item.mode.is_none()
+                && !item.is_log
+                && rustix::fs::lstat(&path[..]).is_ok()
+                && !is_with_job(&own_board(), path)
+        };
+        self.items.iter().find(is_root).map(|(path, _)| path)
+    }
+}
+
+impl Session<'_> {
+    /// `origin` is the computer on which the rank's first incarnation ran.
+    pub(crate) fn begin_inventory(&mut self, origin: u32) {
+        let files = &mut self.outside.files;
+        files.inventory.origin = origin;
+        if Board::inherited().is_some_and(|board| board.has_real_address()) {
+            files.inventory.stay(&files.claims.directory, origin);
+            files.is_detached |= origin != this_host();
+        }
+    }
+
+    /// Live, before one of the rank's own calls.
+    pub(super) fn refuse_if_missed(&mut self, call: Syscall) {
+        if self.outside.files.inventory.has_moved
+            && let Some(refusal) =
+                self.in_job_directory(|_| unless_absent(check(&own_board(), call))).flatten()
+        {
+            self.recorder.halt(refusal);
+        }
+    }
+
+    /// Live, before a change that has been announced.
+    pub(super) fn list_in_inventory(&mut self, call: Syscall) {
+        if !self.outside.files.inventory.stays.is_empty() {
+            let cut = self.recorder.cut();
+            self.in_job_directory(|_| list(&own_board(), cut, false, call));
+        }
+    }
+
+    fn prove(&mut self, path: &[u8], needs_digest: bool) -> Option<Proof> {
+        let (file, files) = (open_path(CWD, path).ok()?, &mut self.outside.files);
+        let (id, status) = (FileId::of(file.as_fd()).ok()?, examine(file.as_fd(), b"").ok()?);
+        // To open and close a file that the rank has too would drop its locks.
+        let digest = match files.table.select(|file| file.inode == inode_of(&status)).first() {
+            _ if !needs_digest => None,
+            Some(&fd) if files.table[fd].state == super::table::State::Attached => {
+                files.table[fd].found.digest
+            }
+            _ if u32::from(status.stx_mode) & S_IFMT == S_IFREG => {
+                let opened = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok();
+                opened.and_then(|opened| files.own_disk.digest(id, opened.as_fd()))
+            }
+            _ => rustix::fs::readlink(path, Vec::new())
+                .ok()
+                .map(|it| xxhash_rust::xxh3::xxh3_128(it.as_bytes())),
+        };
+        Some(Proof { computer: computer(), id, digest })
+    }
+
+    /// Live, before a capture. It makes no receipt, and what fails is tried again at the next.
+    pub(super) fn take_stock(&mut self) {
+        let (board, files) = (own_board(), &mut self.outside.files);
+        let is_current = |stay: &Stay| stay.host == this_host() && stay.claims == files.claims.directory;
+        let Some(index) = files.inventory.stays.iter().position(is_current) else { return };
+        if !board.is_own_disk_in_use() || files.inventory.follow(index).is_err() {
+            return;
+        }
+        let is_due =
+            |it: &Item| (it.host, it.rank, it.mode, it.proof) == (this_host(), board.rank(), None, None);
+        let due = files.inventory.items.iter().filter(|(_, item)| is_due(item));
+        let due = Vec::from_iter(due.map(|(path, item)| (path.clone(), item.is_by_script && !item.is_log)));
+        let prove = |(path, is_staged): (Vec<u8>, bool)| {
+            let proof = self.prove(&path, is_staged)?;
+            Some((path, Event::Proved(proof)))
+        };
+        let events = Vec::from_iter(due.into_iter().filter_map(prove));
+        let _ = append(&board, self.recorder.cut(), false, &events)
+            .and_then(|()| self.outside.files.inventory.follow(index));
+    }
+
+    /// Replay has ended, perhaps on another computer.
+    pub(super) fn arrive(&mut self) {
+        let (board, mut inventory) = (own_board(), std::mem::take(&mut self.outside.files.inventory));
+        if inventory.origin == 0 || Board::inherited().is_none_or(|board| !board.has_real_address()) {
+            return self.outside.files.inventory = inventory;
+        }
+        let (claims, hosts) = (board.claims(), format!("hosts-{}", board.rank()).into_bytes());
+        let (mut earlier, _) = self.in_job_directory(|log| log.read(&hosts, u64::MAX)).unwrap_or_default();
+        frames(&mut earlier).into_iter().for_each(|host| _ = inventory.stay(&claims, host));
+        if inventory.stay(&claims, this_host()) {
+            self.in_job_directory(|log| log.write(log.open(&hosts, OFlags::APPEND)?, &frame(&this_host())));
+        }
+        inventory.has_moved |= inventory.stays.iter().any(|stay| stay.host != this_host());
+        // This computer's list comes last, since the rank may have been here before.
+        inventory.stays.sort_by_key(|stay| stay.claims == claims && stay.host == this_host());
+        for index in 0..inventory.stays.len() {
+            self.in_job_directory(|_| inventory.follow(index));
+        }
+        board.set_origin(inventory.origin);
+        if inventory.has_moved || self.outside.files.leg.is_resumed {
+            let mark = format!("origin-{:x}/{:x}", inventory.origin, this_host());
+            self.in_job_directory(|log| log.open(mark.as_bytes(), OFlags::empty()));
+        }
+        let is_from_archive = inventory.stays.iter().any(|stay| stay.claims != claims);
+        let is_kept =
+            |it: &Item| is_from_archive && (it.host, it.rank, it.mode) == (this_host(), board.rank(), None);
+        let kept = inventory.items.iter().filter(|(_, item)| is_kept(item));
+        let mut events = Vec::from_iter(kept.map(|(path, _)| (path.clone(), Event::Kept)));
+        let mut left = Vec::new();
+        for (path, item) in inventory.items.iter().filter(|(_, item)| item.host != this_host()) {
+            if let Some(mode) = item.mode {
+                let _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode));
+                left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| frame(path)));
+                continue;
+            }
+            let is_proved = item.proof.is_some_and(|then| {
+                self.prove(path, then.digest.is_some()).is_some_and(|now| match then.digest {
+                    Some(_) => then.digest == now.digest,
+                    None => (then.computer, then.id) == (now.computer, now.id),
+                })
+            });
+            if is_proved {
+                self.outside.files.own_disk.find_again(path);
+            }
+            match is_proved || is_with_job(&board, path) {
+                true => events.push((path.clone(), Event::Adopted)),
+                false => left.push(frame(path)),
+            }
+        }
+        let cut = self.recorder.cut();
+        self.in_job_directory(|_| append(&board, cut, false, &events));
+        if inventory.items.values().any(|item| item.mode.is_none()) {
+            board.note_own_disk_in_use();
+        }
+        if inventory.has_moved {
+            board.note_move(&left.concat());
+        }
+        // The lists of earlier legs are complete.
+        inventory.stays.retain(|stay| stay.claims == claims);
+        self.outside.files.inventory = inventory;
+    }
+}

@@ -1,0 +1,49 @@
+# What scripts, ended ranks and earlier legs had put on a machine's own disk went missing
+
+## How it showed
+
+An independent tester of the operator's tools found these, on computers that each had a disk of their own. The first four exited with 0 and a wrong answer.
+
+1. A rank's script copied a file of settings to that disk. After a drain or the loss of the machine the program found none, and used its defaults. So it went with a directory that the rank had made.
+2. A rank left its part of the result there and exited. Its neighbour was moved, and collected one part too few.
+3. A job was stopped and resumed on other hosts, or on the same in another order. A listing, a `stat`, a command or another rank missed the earlier files.
+4. With no spare, ranks of two machines came to share a disk, and read each other's file of one name.
+5. A drain halted a job that had begun on one host and been given more.
+6. A drain halted a job in which one rank had deleted another's file.
+7. A job could not be resumed after its hosts had been rebooted, though its files were there.
+
+## Cause
+
+Each rank knew only the files that it and its children had written, and only its own `open` looked for those that a resume had left behind.
+A job of one host was taken never to get another. A drain passed over files that had gone, and the successor did not. A disk was known only by its computer's boot id.
+
+## Fix
+
+Every process of a job lists each name that it is about to make, write or remove on its machine's own disk in `claims/disk-HOST` (`files/inventory.rs`), unless the job has only loopback addresses.
+Each entry has the computer on which its rank began. Ranks that began on one computer expect one disk, and the rules follow from that:
+
+- A drain is refused while one of their files is on that disk, unless a script has made it and it has only been appended to, as a log is.
+- A rank that has moved makes their directories again.
+- Their files count as there if they are the same file on a computer of the same name, which covers a reboot, or if a script has staged one and the file here has the same digest.
+- Whoever looks for any other halts the job: the rank, a child or the script, by its path or by listing its directory, or by running a program that cannot be watched. To append to it, replace it or delete it is allowed.
+- A process of a rank that has moved halts the job if it uses a file that ranks of another computer have made on the disk that it has now, or looks for one that its former neighbours have made elsewhere since. Their new directories are made for it.
+
+So a log, an empty directory and a temporary file that is gone halt nothing. A rank's own files still [halt the job at once](bug-files-left-on-a-lost-disk.md) if their machine is lost.
+A capture now forgets those that have gone, unless a program that cannot be watched has run on that computer, and a drain is refused for all the others.
+
+## Cost
+
+None of this was measured. Each such change costs one more small write in the job directory, and a capture reads what has been added to the list. A file that a script has staged is read once more, for its digest.
+After a move, each use of a file on the machine's own disk, outside the operating system's directories, reads the last 256 KiB of the list. A look for one that is missing reads `claims/origin-HOST`, and the lists of the computers named there.
+A drain, and `regrow kill` without `--force`, are now refused while a staged file is there, even if the program will never read it again. The board and the receipt of a rank's process id have new fields.
+
+## Test
+
+Those in `own_disks`, from `a_file_that_a_script_has_staged_is_not_missed` on. `logs_scratch_directories_and_temporary_files_are_no_loss` and `nor_is_a_staged_file_that_is_only_deleted_or_that_is_there_too` are for what must not halt.
+
+## Still open
+
+- Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
+- A check reads only the last 256 KiB of each list, which is some thousands of changes. It misses a clash with an older file of another machine's ranks.
+- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). So it is with a file that such a rank has changed in place after opening it to read and write, which is not listed. To halt at once would halt for every log.
+- In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.

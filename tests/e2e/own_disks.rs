@@ -1,0 +1,180 @@
+//! Files on a machine's own disk, on computers that each have one. See `programs/disks.sh` and `programs/disks.c`.
+
+use regrow_tests::{Program, Reservation, repository, staged_build};
+use std::process::Command;
+
+/// Ranks 2 and 3 are on b.
+const SPARE: &str = "-n 6 -k 2 --host-list 'a,b,c,d spare'";
+/// The same, and those two have to join others.
+const PACKED: &str = "-n 8 -k 2 --host-list a,b,c,d";
+const LEFT: &str = "which the job has left on the disk of another machine";
+
+/// Starts a job whose `wrapper` calls the program `$1`, and goes on with `commands` once that waits for `go`.
+#[track_caller]
+fn assert_says(options: &str, wrapper: &str, steps: &str, commands: &str, expected: &[&str]) {
+    let _cores = Reservation::wait_for(8);
+    let (home, model) = (tempfile::tempdir().unwrap(), Program::new("disks.c", "").path);
+    let script = format!(
+        "set -f; start '{wrapper}' {options} -- ./wrapper {} {steps}; reach go; {commands}",
+        model.display()
+    );
+    let path = format!("{}/bin:/usr/bin:/bin", staged_build().display());
+    let mut run = Command::new("timeout");
+    run.args(["-s", "KILL", "300"]).arg(repository().join("tests/programs/disks.sh")).arg(&script);
+    let output = run.env("PATH", path).current_dir(&home).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let is_wrong = said.contains("exit 0") && said.lines().any(|line| line.ends_with("missing"));
+    assert!(!is_wrong, "the job has missed a file, and exited with 0:\n{script}\n{said}");
+    expected.iter().for_each(|text| assert!(said.contains(text), "no {text:?} after:\n{script}\n{said}"));
+}
+
+const PLAIN: &str = r#"exec "$@""#;
+const STAGING: &str = r#"hostname >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
+
+#[test]
+fn a_file_that_a_script_has_staged_is_not_missed() {
+    let steps = "*:wait:go 2:read:/mnt/input";
+    assert_says(SPARE, STAGING, steps, "drain b; finish", &["drain 2", "exit 0"]);
+    assert_says(SPARE, STAGING, steps, "lose b; finish", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_do_the_scripts_last_lines_miss_it() {
+    let wrapper =
+        r#"echo begun >>/mnt/log; "$@"; echo ended >>/mnt/log; grep -q begun /mnt/log || echo missing"#;
+    assert_says(SPARE, wrapper, "*:wait:go", "lose b; finish", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn logs_scratch_directories_and_temporary_files_are_no_loss() {
+    let wrapper = r#"mkdir -p /mnt/a/b; echo begun >>/mnt/log; t=$(mktemp -p /mnt/a/b); echo >$t; rm $t; "$@"; echo ended >>/mnt/log"#;
+    let steps = "*:wait:go 2:write:/mnt/a/b/out 2:list:/mnt/a/b/*";
+    assert_says(SPARE, wrapper, steps, "drain b; finish", &["drain 0", "exit 0"]);
+    assert_says(SPARE, wrapper, steps, "lose b; finish", &["exit 0"]);
+}
+
+#[test]
+fn nor_is_a_staged_file_that_is_only_deleted_or_that_is_there_too() {
+    let wrapper = r#"t=$(mktemp -p /mnt); echo 7 >$t; "$@"; rm $t"#;
+    assert_says(SPARE, wrapper, "*:wait:go", "lose b; finish", &["exit 0"]);
+    let wrapper = r#"echo 7 >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
+    let commands = "stop; launch resume job --host-list d,c,b,a; finish";
+    assert_says(PACKED, wrapper, "*:wait:go 2:read:/mnt/input", commands, &["read 7", "exit 0"]);
+}
+
+const ENDED: &str = "3:write:/mnt/part *:finalize 3:exit *:wait:go";
+const AWAIT_END: &str = "await '[ $(pgrep -c disks.c.out) = 5 ]'";
+
+#[test]
+fn a_file_of_a_rank_that_has_ended_is_not_missed() {
+    let steps = format!("{ENDED} 2:list:/mnt/par*");
+    assert_says(SPARE, PLAIN, &steps, &format!("{AWAIT_END}; drain b; finish"), &["drain 2", "exit 0"]);
+    assert_says(SPARE, PLAIN, &steps, &format!("{AWAIT_END}; lose b; finish"), &["exit 70"]);
+}
+
+#[test]
+fn a_directory_that_a_neighbour_has_made_is_made_again() {
+    let steps = "3:mkdir:/mnt/work *:wait:go 2:write:/mnt/work/out";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["wrote", "exit 0"]);
+}
+
+#[test]
+fn a_job_that_is_resumed_elsewhere_does_not_miss_its_files() {
+    for look in ["0:list:/mnt/par*", "0:run:'test -e /mnt/part'", "1:read:/mnt/part"] {
+        let commands = "stop; launch resume job -k 1 --host-list b,a; finish; launch resume job -k 1 --host-list a,b; ended";
+        let steps = format!("0:write:/mnt/part *:wait:go {look}");
+        assert_says("-n 4 -k 1 --host-list a,b", PLAIN, &steps, commands, &[LEFT, "exit 70", "exit 0"]);
+    }
+}
+
+#[test]
+fn one_that_is_resumed_after_a_reboot_finds_them() {
+    let (steps, commands) = (
+        "0:write:/mnt/part 0:append:/mnt/part *:wait:go 0:read:/mnt/part",
+        "stop; reboot a; reboot b; launch resume job; finish",
+    );
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["read 0", "exit 0"]);
+}
+
+/// The job changes a file after its archive, and ends with no other.
+const LEG_WITHOUT_ARCHIVE: &str = "stop; launch resume job; touch go; reach end; end_leg; touch end";
+
+#[test]
+fn a_job_of_one_computer_is_not_resumed_from_another_that_cannot_reach_its_disk() {
+    let commands = format!(
+        "{LEG_WITHOUT_ARCHIVE}; launch resume job; ended; ssh a regrow resume job; ssh a wc -l /mnt/out"
+    );
+    let steps = "*:wait:go 0:append:/mnt/out *:wait:end";
+    assert_says(
+        "-n 2 --host-list a:2",
+        PLAIN,
+        steps,
+        &commands,
+        &["on the own disk of a", "exit 2", "1 /mnt/out"],
+    );
+}
+
+#[test]
+fn nor_is_any_job_from_one_that_lacks_a_file_system() {
+    let commands = format!("{LEG_WITHOUT_ARCHIVE}; umount /srv/shared; launch resume job; ended");
+    let steps = "*:wait:go 0:append:/srv/shared/out *:wait:end";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, &commands, &["not mounted here", "exit 2"]);
+}
+
+#[test]
+fn the_first_computer_of_a_job_that_has_grown_is_not_drained_of_its_files() {
+    let commands = "for it in b c; do ssh $it regrow node job --name $it --address $it & await \"grep -q '$it joined' out\"; done; drain a; finish";
+    let steps = "0:write:/mnt/part *:wait:go";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, commands, &["has /mnt/part on", "drain 2", "exit 0"]);
+}
+
+#[test]
+fn a_file_that_a_neighbour_has_deleted_does_not_halt_a_drain() {
+    let steps = "2:write:/mnt/part 3:unlink:/mnt/part *:wait:go";
+    assert_says(SPARE, PLAIN, steps, "drain b; finish", &["drain 0", "exit 0"]);
+}
+
+const ONE_NAME: &str = "*:wait:go 2:write:/mnt/f 0:write:/mnt/f 4:write:/mnt/f 6:write:/mnt/f 2:read:/mnt/f";
+
+#[test]
+fn a_rank_that_has_joined_others_does_not_take_their_file_for_its_own() {
+    assert_says(PACKED, PLAIN, ONE_NAME, "drain b; finish", &["a file of their own at /mnt/f", "exit 70"]);
+}
+
+/// Rank 0 stays where it was.
+const PART: &str = "stop; launch resume job -k 1 --host-list a,b; finish";
+
+#[test]
+fn ranks_that_have_been_parted_do_not_miss_each_others_new_files() {
+    let steps = "*:wait:go 0:mkdir:/mnt/d 1:write:/mnt/d/own 0:write:/mnt/f 1:read:/mnt/f";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &["it looks for /mnt/f", "exit 70"]);
+}
+
+#[test]
+fn a_rank_that_is_resumed_beside_others_does_not_write_over_their_earlier_file() {
+    let steps = "0:write:/mnt/f *:wait:go 1:write:/mnt/f 0:read:/mnt/f";
+    let commands = "stop; launch resume job --host-list a:2; finish";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["a file of their own at /mnt/f"]);
+}
+
+/// A known issue. Only the calls of a rank that has moved are checked.
+#[test]
+#[should_panic(expected = "the job has missed a file, and exited with 0")]
+fn nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved() {
+    assert_says("-n 2 --host-list a:2", PLAIN, "*:wait:go 1:write:/mnt/f 0:read:/mnt/f", PART, &[]);
+}
+
+/// A known issue. Nothing tells it from a file that nobody needs.
+#[test]
+#[should_panic(expected = "the job has missed a file, and exited with 0")]
+fn the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job() {
+    let commands = "lose b; finish; ssh d test -e /mnt/part || echo missing";
+    assert_says(SPARE, r#"echo result >/mnt/part; "$@""#, "*:wait:go", commands, &[]);
+}
+
+/// A known issue. A drain cannot know which names the program will use.
+#[test]
+#[should_panic(expected = "no \"exit 0\" after")]
+fn ranks_that_share_a_disk_after_a_drain_keep_their_files_apart() {
+    assert_says(PACKED, PLAIN, ONE_NAME, "drain b; finish", &["exit 0"]);
+}

@@ -1,0 +1,36 @@
+/* Takes one step for each argument, which is RANK:VERB:PATH. A `*` stands for every rank. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <glob.h>
+#include <sys/stat.h>
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, argc - 1, "");
+    int has_finalized = 0;
+    for (int at = 1; at < argc; at++) {
+        char *who = strsep(&argv[at], ":"), *verb = strsep(&argv[at], ":"), *path = argv[at], line[99];
+        FILE *file;
+        glob_t found;
+        if (*who != '*' && atoi(who) != rank) {
+        } else if (!strcmp(verb, "write") || !strcmp(verb, "append")) {
+            file = fopen(path, *verb == 'w' ? "w" : "a");
+            printf(file && fprintf(file, "%d\n", rank) && !fclose(file) ? "wrote\n" : "missing\n");
+        } else if (!strcmp(verb, "read")) {
+            file = fopen(path, "r");
+            printf("read %s", file && fgets(line, sizeof line, file) && !fclose(file) ? line : "missing\n");
+        } else if (!strcmp(verb, "list")) {
+            printf(glob(path, 0, NULL, &found) ? "missing\n" : "listed\n");
+        } else if (!strcmp(verb, "mkdir") || !strcmp(verb, "unlink") || !strcmp(verb, "run")) {
+            printf((*verb == 'm' ? mkdir(path, 0777) : *verb == 'u' ? unlink(path) : system(path)) ? "missing\n" : "done\n");
+        } else if (!strcmp(verb, "wait")) {
+            if (rank == 0) printf("waiting for %s\n", path), fflush(stdout);
+            while (access(path, F_OK) != 0) usleep(20000);
+        } else if (!strcmp(verb, "finalize")) {
+            has_finalized = MPI_Finalize() == MPI_SUCCESS;
+        } else if (!strcmp(verb, "exit")) {
+            return 0;
+        }
+        if (!has_finalized) MPI_Barrier(MPI_COMM_WORLD);
+    }
+    if (!has_finalized) MPI_Finalize();
+}
