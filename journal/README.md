@@ -96,6 +96,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
 | [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
 | [HDF5's lock was switched off](bug-hdf5-lock-switched-off.md) | ranks that took turns by it lost results |
+| [A lock was refused for a replaced rank's](bug-lock-of-a-replaced-rank.md) | a paused process kept it in the kernel, and `nc_open` failed |
 | [Layers were bypassed](bug-layers-were-bypassed.md) | a shared library's wrappers of MPI's calls were never called |
 | [Another MPI was loaded](bug-another-mpi-is-loaded.md) | each rank ran as a job of its own |
 | [Making a communicator was no barrier](bug-communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |

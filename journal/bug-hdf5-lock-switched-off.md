@@ -22,3 +22,5 @@ That halt is still open. The successor cannot go on without the kernel's lock, s
 ## Test
 
 `hdf5::its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`. `a_rank_with_a_lock_recovers_while_its_machine_stays_paused` is expected to fail.
+
+An independent tester ran netCDF-4 and h5py models through kills, lost machines, drains, stops and crashes, and found nothing. Pauses showed [another bug](bug-lock-of-a-replaced-rank.md).

@@ -46,6 +46,25 @@ fn a_successor_writes_nothing_until_it_has_its_lock_again() {
     assert_eq!(job.finish().read("count"), "ab");
 }
 
+/// The paused process of rank 1 keeps a shared lock that its successor has released.
+fn assert_not_refused(way: &str) {
+    let mut job = locking(way, "1h");
+    job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    job.resume_machines();
+    job.finish().assert_passed();
+}
+
+#[test]
+fn a_lock_is_not_refused_for_that_of_a_rank_that_has_been_replaced() {
+    assert_not_refused("after_reader");
+}
+
+#[test]
+fn nor_is_a_childs() {
+    assert_not_refused("child_after_reader");
+}
+
 #[test]
 fn a_wait_for_a_lock_ends_with_a_signal_or_a_deadlock() {
     locking("given_up", "1h").finish().assert_passed();

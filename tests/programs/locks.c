@@ -40,6 +40,16 @@ static void write_ahead(void) {
     REQUIRE(write(file, "b", 1) == 1, "the second write failed");
 }
 
+/* Messages order a reader and a writer, which do not wait for their locks, as HDF5 does not. */
+static void read_then_write(const char *command) {
+    if (rank == 1) REQUIRE(flock(file, LOCK_SH | LOCK_NB) == 0, "no lock");
+    if (rank == 1) await_test(), close(file);
+    barrier();
+    if (rank == 1) return;
+    puts("asking"), fflush(stdout);
+    REQUIRE((command ? system(command) : flock(file, LOCK_EX | LOCK_NB)) == 0, "a lock that nobody holds was refused");
+}
+
 static void ignore(int signal) { (void)signal; }
 
 static void give_up(void) {
@@ -82,6 +92,8 @@ int main(int argc, char **argv) {
         if (rank == 1) await_test();
     }
     if (!strcmp(argv[1], "ahead") && rank == 1) write_ahead();
+    if (!strcmp(argv[1], "after_reader")) read_then_write(NULL);
+    if (!strcmp(argv[1], "child_after_reader")) read_then_write("flock -n count true");
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {

@@ -176,10 +176,11 @@ fn execute(call: Syscall, path: Vec<u8>, argument: usize, mut words: Vec<Vec<u8>
 
 fn run_kept(call: Syscall) -> Option<Returned> {
     let _lifted = crate::lift_limits();
-    // A rank, and a copy of one, have these numbers taken by copies of the board.
+    // A rank, and a copy of one, have these numbers taken by copies of the board, or the first by `fd::HOLDER`.
     let board = crate::files::path_of(regrow_shm::fd::BOARD);
     let mut reserved = vec![regrow_shm::fd::LOADER, regrow_shm::fd::PROGRAM_DIRECTORY];
-    reserved.retain(|&fd| !board.is_empty() && crate::files::path_of(fd) == board);
+    let is_board = |fd| !board.is_empty() && crate::files::path_of(fd) == board;
+    reserved.retain(|&fd| is_board(fd) || is_board(regrow_shm::fd::PROGRAM_DIRECTORY));
     for &fd in &reserved {
         Syscall { number: SYS_close, args: [fd as usize, 0, 0, 0, 0, 0] }.execute();
     }

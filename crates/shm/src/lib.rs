@@ -94,6 +94,8 @@ pub mod fd {
     /// The kept dynamic loader, and the directory of a kept program. They are open only while that is being started.
     pub const LOADER: RawFd = 1020;
     pub const PROGRAM_DIRECTORY: RawFd = 1021;
+    /// In between, a rank that uses locks keeps there the file which shows that its process is alive.
+    pub const HOLDER: RawFd = LOADER;
     /// A rank keeps these taken while it has no use for them, so that the program is never given one.
     pub const RESERVED: [RawFd; 5] = [CHECKPOINT, IMAGE, LENT_BOARD, LOADER, PROGRAM_DIRECTORY];
     /// What a capture leaves out: [`ALL`] and [`RESERVED`].

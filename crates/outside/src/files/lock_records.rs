@@ -49,7 +49,7 @@ impl Lock {
             && other.range.start < self.range.end
     }
 
-    fn excludes(&self, other: &Lock) -> bool {
+    pub fn excludes(&self, other: &Lock) -> bool {
         self.meets(other) && self.strength.max(other.strength) == Strength::Exclusive
     }
 }

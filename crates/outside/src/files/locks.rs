@@ -8,6 +8,7 @@ use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, key};
 use super::descriptors::with_file;
 use super::location::Location;
+use super::lock_holders::{self, STILL_HELD, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
 use super::open::open_descriptors;
 use super::read::{Asked, Filled};
@@ -264,6 +265,21 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
         }
         return Some(result);
     }
+    let is_recorded = || {
+        log.obstacle(key, &wanted) != Ok(None)
+            || log.recorded_locks(key, log.rank).is_ok_and(|own| own.iter().any(|it| it.excludes(&wanted)))
+    };
+    let mut vigil = Vigil::default();
+    while !waits(call)
+        && is_taken(result)
+        && !is_recorded()
+        && vigil.asks_again(lock_holders::is_replaced_one_alive(board) == Ok(true))
+    {
+        if vigil.waited() > RETAKING {
+            crate::script::halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"));
+        }
+        result = set(fd, &wanted);
+    }
     let mut pauses = None;
     loop {
         if result == 0 && log.obstacle(key, &wanted) != Ok(None) {
@@ -404,6 +420,7 @@ impl Session<'_> {
         }
         for fd in self.locked_files() {
             self.outside.files.table[fd].locks.seen = self.remember(question, |session| {
+                session.in_job_directory(|_| lock_holders::enlist());
                 session.renew_locks(fd);
                 session.record_locks(fd);
                 session.see(fd)
@@ -508,6 +525,10 @@ impl Session<'_> {
             self.recorder.await_lease();
         }
         let mut result = self.acquire(fd, wanted);
+        let mut vigil = Vigil::default();
+        while !waits(call) && is_taken(result) && self.awaits_replaced_holder(fd, wanted, &mut vigil) {
+            result = self.acquire(fd, wanted);
+        }
         // The kernel, too, looks for deadlocks among these alone.
         let may_deadlock = waits(call) && wanted.owner == Owner::Process;
         if waits(call) && is_taken(result) {
@@ -526,8 +547,25 @@ impl Session<'_> {
         Some(result)
     }
 
+    /// After a refusal. Whether to ask again, because a process that is no longer a rank's may be in the way.
+    fn awaits_replaced_holder(&mut self, fd: RawFd, wanted: &Lock, vigil: &mut Vigil) -> bool {
+        let own = self.locks_on(fd).iter().filter(|it| it.excludes(wanted)).count();
+        let replaced = self.locks_replaced_by(fd, wanted).iter().filter(|it| it.1.excludes(wanted)).count();
+        if own > replaced || self.obstacle(fd, wanted).is_some() {
+            return false;
+        }
+        let (name, board) = (self.outside.files.table[fd].name(), Board(borrow(regrow_shm::fd::BOARD)));
+        if vigil.waited() > RETAKING {
+            self.recorder.halt(format!("it cannot lock {name}: {STILL_HELD}"));
+        } else if vigil.waited() > RETAKING / 30 {
+            self.warn_once("holder", || format!("waits to lock {name}: {STILL_HELD}"));
+        }
+        vigil.asks_again(self.in_job_directory(|_| lock_holders::is_replaced_one_alive(&board)))
+    }
+
     fn acquire(&mut self, fd: RawFd, wanted: &Lock) -> Returned {
         let key = self.key_of(fd);
+        self.in_job_directory(|_| lock_holders::enlist());
         self.renew_locks(fd);
         let result = loop {
             let result = set(fd, wanted);
@@ -756,6 +794,7 @@ impl Session<'_> {
 
     pub(super) fn retake_or_halt(&mut self, fd: RawFd, locks: &[Lock], doing: &str) {
         let warning = || format!("failed while {doing}, and waits for another process to release it");
+        self.in_job_directory(|_| lock_holders::enlist());
         if !retake(fd, locks, || self.warn_once("lock", warning)) {
             self.recorder.halt(format!("it failed while {doing}, and another process has had that since"));
         }

@@ -32,6 +32,7 @@ mod leg;
 mod lending;
 mod listing;
 mod location;
+mod lock_holders;
 mod lock_records;
 mod locks;
 mod mapped_pages;
