@@ -24,6 +24,9 @@ The first fix left four kinds bypassed. MPI allows some of that, but a program m
 - **A layer that defines the `PMPI_` names too** was taken for an MPI. An MPI is now told by `MPI_F_STATUS_IGNORE` or `mpi_conversion_fn_null_`.
 - **A layer that `dlopen` loads.** Wrappers are now read from each library's own symbols. They count if the loader would have come to them before MPICH, so one that is linked after MPICH has no effect.
 
+An independent tester of the first fix found that a layer which names one `PMPI_` call, and finds others by `RTLD_NEXT`, crashed the job. The definition of `dlsym` has cured that.
+That tester also found that a layer's `MPI_Pcontrol` was given only the level, and read stray values for the rest. Up to five more integers or pointers are now passed on, but no floating-point numbers.
+
 ## Still open
 
 A program that is not linked with MPI may load several users of it, each with its own order of search. Regrow keeps one order, that of the first. So a layer that comes with a later one is bypassed, and one that comes with the first wraps them all.

@@ -39,6 +39,19 @@ fn so_does_one_that_is_preloaded() {
 }
 
 #[test]
+fn so_does_one_that_names_some_calls_and_looks_others_up() {
+    let build =
+        format!("{LAYER} -DBY_NEXT -DNAMES_PMPI -D_GNU_SOURCE; mpicc.mpich $S/world_size.c -o program");
+    assert_size("2", &build, "--env LD_PRELOAD=$PWD/liblayer.so");
+}
+
+#[test]
+fn a_layer_is_given_the_further_arguments_of_pcontrol() {
+    let build = format!("{LAYER} -DREGIONS; mpicc.mpich $S/world_size.c -o program");
+    assert_eq!(run(&build, "--env LD_PRELOAD=$PWD/liblayer.so", 0).stdout.trim(), "11 12 13 14 15 4");
+}
+
+#[test]
 fn neither_stubs_nor_another_mpi_are_taken_for_a_layer() {
     let link =
         format!("-lmpich -Wl,--no-as-needed,--disable-new-dtags,-rpath,$PWD:{MPICH} -L. -llayer -o program");

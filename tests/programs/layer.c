@@ -3,8 +3,20 @@
 
 #if defined STUBS
 int MPI_Comm_size(MPI_Comm comm, int *size) { return *size = 1, 0; }
+#elif defined REGIONS
+#include <stdarg.h>
+#include <stdio.h>
+int MPI_Pcontrol(const int level, ...) {
+    va_list more;
+    va_start(more, level);
+    for (int i = 0; i < level; i++) printf("%d ", va_arg(more, int));
+    return PMPI_Pcontrol(level);
+}
 #elif defined BY_NEXT
 #include <dlfcn.h>
+#ifdef NAMES_PMPI
+int MPI_Comm_rank(MPI_Comm comm, int *rank) { return PMPI_Comm_rank(comm, rank); }
+#endif
 int MPI_Comm_size(MPI_Comm comm, int *size) {
     int (*next)(MPI_Comm, int *) = dlsym(RTLD_NEXT, "MPI_Comm_size");
     int code = next(comm, size);

@@ -6,6 +6,6 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
-    if (rank == 0) printf("%d\n", size);
+    if (rank == 0) MPI_Pcontrol(5, 11, 12, 13, 14, 15), printf("%d\n", size);
     return MPI_Finalize();
 }

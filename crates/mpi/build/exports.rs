@@ -73,13 +73,22 @@ fn export_with(
     let shared = format!("body_of_{}", symbols[0]);
     emit!(text, "#[inline(never)] unsafe extern \"C\" fn {shared}{signature} {{ unsafe {{ {body} }} }}");
     for symbol in symbols {
+        // It takes any further arguments, which only a layer reads. Those in integer registers are passed on.
+        let (signature, wrapped, passed) = match symbol.as_str() {
+            "MPI_Pcontrol" => (
+                format!("({}, a: usize, b: usize, c: usize, d: usize, e: usize) -> {output}", inputs[0]),
+                format!("({}, ...) -> {output}", inputs[0]),
+                format!("{names}, a, b, c, d, e"),
+            ),
+            _ => (signature.clone(), signature.clone(), names.clone()),
+        };
         emit!(text, "#[unsafe(no_mangle)]");
         emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
         if may_be_wrapped {
             emit!(text, "if let Some(wrapper) = layers::wrapper({symbol:?}) {{");
             emit!(
                 text,
-                "return std::mem::transmute::<_, unsafe extern \"C\" fn{signature}>(wrapper)({names}); }}"
+                "return std::mem::transmute::<_, unsafe extern \"C\" fn{wrapped}>(wrapper)({passed}); }}"
             );
         }
         emit!(text, "{shared}({names}) }} }}");
