@@ -12,6 +12,7 @@ Setting a new file aside modifies its directory, whose time had no record. A fil
 ## Fix
 
 - The first change to a name in a directory records the directory's times, and a digest of its names. A roll-back sets the time last, if the names are those again. If they are not, somebody else has changed the directory, and a program that watches its time must notice that.
+  An independent tester found that a file which the user had replaced under the same name was hidden so. The time now stays, too, if a file that the job has not named was born later. That needs times of birth, and also applies to files that were copied with the job directory.
 - Each record has the time of change. For each one that a roll-back leaves, it notes in `JOB/undo/changed` the one that it stands for (`undo/src/times.rs`). Ranks, scripts and children are given that by `stat` and its kin.
   The note is found by the inode and the real time, so it ceases to apply when the file next changes.
 
@@ -27,3 +28,6 @@ Each `stat` reads a word of the board, and one of a file that was put back reads
 
 `undoing::files_and_directories_that_are_put_back_have_the_times_that_they_had`, which resumes three times. In `crates/undo`, `a_directory_in_which_a_file_was_made_gets_its_time_back` and the next two, and every random history now compares both times.
 `files_keep_their_order_by_the_time_of_change` used to ask the file system, and now asks for the times that the job is shown.
+
+An independent tester made random changes to two trees through 12 stops and 8 crashes, and compared both times of everything in them, as the rank and a child saw them. Nothing differed.
+That tester also read the changed tests. The counts of records are still exact, and the test of the order is as strict together with the first test above, which asks by `stat`.

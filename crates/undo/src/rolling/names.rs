@@ -2,6 +2,7 @@
 
 use super::Rolling;
 use super::past::{Name, identify};
+use crate::attributes::Time;
 use crate::identity::FileId;
 use crate::record::{Id, Was, digest_of_names, parent};
 use crate::{Error, as_path, step};
@@ -121,12 +122,24 @@ impl Rolling<'_> {
         Ok(())
     }
 
-    /// After every name in them is back. One in which somebody else has made or removed a name must still show that.
+    /// Whether a file was born in the directory after that time, under a name that the job has not changed.
+    fn has_strangers_file(&self, directory: &Path, (seconds, nanoseconds): Time) -> bool {
+        let since = std::time::UNIX_EPOCH + std::time::Duration::new(seconds.max(0) as u64, nanoseconds);
+        fs::read_dir(directory).into_iter().flatten().flatten().any(|entry| {
+            !self.past.names.contains_key(entry.path().as_os_str().as_bytes())
+                && entry
+                    .metadata()
+                    .is_ok_and(|it| it.is_file() && it.created().is_ok_and(|born| born > since))
+        })
+    }
+
+    /// After every name in them is back. One in which somebody else has made, removed or replaced a name must still show that.
     pub(super) fn restore_times_of_directories(&mut self) -> Result<(), Error> {
         for (bytes, times) in &self.past.modified {
             let (path, names) = (as_path(bytes), || digest_of_names(bytes));
             if identify(bytes)?.is_some_and(|(kind, _)| kind.is_dir())
                 && (times.names.is_none() || times.names == names().map_err(Error::io("read", path))?)
+                && !(times.names.is_some() && self.has_strangers_file(path, times.changed.time))
             {
                 step().map_err(Error::io("put back", path))?;
                 crate::attributes::set_modified(path, times.modified);

@@ -457,6 +457,21 @@ fn one_in_which_somebody_else_has_made_a_file_does_not() {
 }
 
 #[test]
+fn nor_does_one_in_which_somebody_else_has_replaced_a_file() {
+    let mut world = World::new(false);
+    fs::create_dir(world.path("d")).unwrap();
+    fs::write(world.path("d/input"), "old").unwrap();
+    File::open(world.path("d")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    world.pass_cut();
+    world.run(&[Write("d/new", 0, 10)]);
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::write(world.path("d/draft"), "new").unwrap();
+    fs::rename(world.path("d/draft"), world.path("d/input")).unwrap();
+    world.roll_back(1).unwrap();
+    assert_ne!(world.path("d").metadata().unwrap().mtime(), 0);
+}
+
+#[test]
 fn files_keep_their_order_by_the_time_of_change() {
     let mut world = World::new(false);
     for name in ["older", "newer"] {
