@@ -20,3 +20,5 @@ One barrier for each such call, which was not measured.
 ## Test
 
 `tests/programs/mpi/barriers.c`, which the tests in `mpi::` run.
+
+An independent tester ran the parts of MPICH's suite for communicators, topologies and files, and made communicators of most kinds through kills, stops and crashes, and found nothing.

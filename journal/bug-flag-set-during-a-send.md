@@ -19,3 +19,5 @@ One more copy of each short message, which was not measured.
 ## Test
 
 `mpi::a_flag_that_a_signal_handler_sets_can_be_broadcast`.
+
+An independent tester read the change, and sent lengths on both sides of 4 KiB, and found nothing.

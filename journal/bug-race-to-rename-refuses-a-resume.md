@@ -22,3 +22,5 @@ One symbolic link, which is not synced, for each new file that is renamed or lin
 ## Test
 
 `a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt`, in `crates/undo`, makes the same record without a race, by a hard link. `undoing::a_job_is_resumed_after_its_ranks_have_raced_to_rename_new_files` has the race.
+
+An independent tester had four ranks race to rename old and new files, and append to them, through eight crashes, and found nothing.

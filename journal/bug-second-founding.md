@@ -35,3 +35,5 @@ An independent review read the first two rules, and ran the simulator with the r
 An independent tester killed a founder during the start of five daemons. With a shared directory, or once the voters had heard it, the job ran. Otherwise it halted, even if that daemon was started again at once.
 That is the cost above, and is now a known issue (`with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard`). A second mark, made when a daemon first hears of the start, could mend it for a daemon that comes back. That was not tried.
 `nor_do_most_whose_shared_directory_has_been_put_back` is the test that `nor_do_most_of_all_founders` was before it was given copies, and is still expected to fail.
+
+An independent tester read the rule for launchers, and resumed a job of the build before it, and found nothing.

@@ -19,3 +19,5 @@ If the deletion fails, the handle that `MPI_File_close` leaves can no longer be 
 ## Test
 
 `undoing::a_job_can_be_stopped_as_mpi_deletes_a_file_that_it_has_closed` and the next. Their program sleeps just after each deletion.
+
+An independent tester ran a loop of such files, with shared pointers, through kills, stops and crashes, and found nothing.
