@@ -543,10 +543,34 @@ fn but_two_such_writes_with_a_failure_between_them_halt_nothing() {
     assert_eq!(job.stop().read("count"), "rr");
 }
 
-/// A known issue. The files look just as they would if a user had steered the job, with no lock.
 #[test]
-#[should_panic(expected = "a file changed under the lock")]
 fn nor_one_that_changes_a_file_which_the_rank_reads_twice() {
     let job = interfere_during_a_recovery("counter-read");
+    assert_halts_or(job, "a file changed under the lock", |outcome| outcome.stdout == "0\n");
+}
+
+#[test]
+fn a_file_that_is_read_twice_under_a_lock_halts_nothing_if_it_is_unchanged() {
+    let mut job = loose_end("counter-read");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().stdout, "0\n");
+}
+
+#[test]
+fn a_user_may_steer_a_rank_that_fails_with_a_lock_on_its_data() {
+    let mut job = loose_end("counter-read-beside-data");
+    job.wait_for_file("ready");
+    // A file's time is coarse.
+    std::thread::sleep(Duration::from_millis(20));
+    fs::write(job.path("count"), "o").unwrap();
+    job.kill_rank(0);
+    assert_eq!(job.stop().stdout, "1\n");
+}
+
+/// A known issue. The files look just as they do in the test above.
+#[test]
+#[should_panic(expected = "a file changed under the lock")]
+fn an_outsider_that_takes_such_a_lock_does_not_change_what_the_rank_reads() {
+    let job = interfere_during_a_recovery("counter-read-beside-data");
     assert_halts_or(job, "a file changed under the lock", |outcome| outcome.stdout == "0\n");
 }

@@ -317,10 +317,11 @@ int main(int argc, char **argv) {
     } else if (!strncmp(what, "counter", 7)) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
+        if (is("counter-read-beside-data")) put("lock", "a", "data");
         put("count", "a", is("counter-twice") ? "r" : "");
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         gate();
-        if (is("counter-read")) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
+        if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");
     } else if (is("client")) {

@@ -5,15 +5,15 @@
 //! for that. It tries again and again, and each failed try is a miss, as with a poll.
 
 use super::change::TIMES;
-use super::claims::{Action, Claim, Log, Tick, key};
+use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::descriptors::with_file;
-use super::location::Location;
+use super::location::{Location, reopen};
 use super::lock_holders::{self, STILL_HELD, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
 use super::open::open_descriptors;
 use super::read::{Asked, Filled};
 use super::sleep;
-use super::table::{Kind, State, Version, version};
+use super::table::{Kind, State, Version, version, version_of};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
@@ -22,6 +22,7 @@ use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
@@ -56,6 +57,9 @@ pub struct Held {
     pub seen: Seen,
     /// Each time for which a failure may have left them free.
     gaps: Vec<Gap>,
+    /// What the rank has read under them, if it took them itself on an empty file. For the key of each path: the
+    /// file's version when it was opened, and the number of gaps that had come before that read.
+    reads: Option<BTreeMap<Key, (Version, usize)>>,
     /// The kernel does not know of them.
     pub is_lapsed: bool,
 }
@@ -370,35 +374,75 @@ impl Session<'_> {
     pub(super) fn require_no_lost_update(&mut self, open: impl FnOnce() -> Option<OwnedFd>) {
         let locked = self.outside.files.table.select(|file| !file.locks.gaps.is_empty());
         let Some(file) = locked.first().and_then(|_| open()) else { return };
-        let Ok(status) = super::table::examine(file.as_fd(), b"") else { return };
+        for fd in locked {
+            self.require_no_change_in_gaps((fd, 0), file.as_fd(), None, "change");
+        }
+    }
+
+    /// Live, before a read. What the rank had read under a lock must not have changed while that may have been free.
+    pub(super) fn require_repeatable_read(&mut self, read: RawFd) {
+        let table = &self.outside.files.table;
+        for fd in table.select(|it| it.locks.reads.is_some() && !it.locks.gaps.is_empty()) {
+            let table = &self.outside.files.table;
+            let (held, path) = (&table[fd].locks, key(&table[read].found.at.path));
+            let earlier = held.reads.as_ref().and_then(|reads| reads.get(&path));
+            if let Some(&(seen, gaps)) = earlier.filter(|it| it.1 < held.gaps.len())
+                // HDF5 locks its file before it writes that. A lock on data says nothing of other files.
+                && version(borrow(fd)).is_some_and(|(size, ..)| size == 0)
+                && let Ok(file) = reopen(read, OFlags::PATH)
+            {
+                self.require_no_change_in_gaps((fd, gaps), file.as_fd(), Some(seen), "read again");
+            }
+        }
+    }
+
+    /// After a read, live or not.
+    pub(super) fn note_read_under_locks(&mut self, fd: RawFd) {
+        let table = &mut self.outside.files.table;
+        if table.files().any(|it| it.locks.reads.is_some()) {
+            let (path, seen) = (key(&table[fd].found.at.path), table[fd].found.version);
+            for Held { reads, gaps, .. } in table.files().map(|it| &mut it.locks) {
+                reads.as_mut().map(|reads| reads.insert(path, (seen, gaps.len())));
+            }
+        }
+    }
+
+    /// Halts if a process that is no rank last wrote `file` in a gap of the locks of `fd`, from the `first` gap on, unless
+    /// the rank has `seen` that version.
+    fn require_no_change_in_gaps(
+        &mut self,
+        (fd, first): (RawFd, usize),
+        file: BorrowedFd,
+        seen: Option<Version>,
+        verb: &str,
+    ) {
+        let Ok(status) = super::table::examine(file, b"") else { return };
         let changed = Duration::new(status.stx_mtime.tv_sec as u64, status.stx_mtime.tv_nsec);
         // To create a file claims only its name.
         let has_bytes =
             u32::from(status.stx_mode) & S_IFMT == S_IFREG && status.stx_size > 0 && status.stx_nlink > 0;
-        for fd in locked.into_iter().filter(|_| has_bytes) {
-            let gap = self.outside.files.table[fd].locks.gaps.iter().find(|gap| gap.1.contains(&changed));
-            let Some((since, at)) = gap.and_then(|gap| Some((gap.0, Location::of(file.as_fd()).ok()?)))
-            else {
-                continue;
-            };
-            let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
-            let changes = keys.map(|key| Claim::whole(key, Action::Write));
-            // The rank's own changes before the failure cannot explain a later time.
-            let slack = if at.host.is_some() { Duration::ZERO } else { SKEW };
-            let (device, before) = (super::table::inode_of(&status).0, changed.saturating_sub(slack));
-            let own = self.in_job_directory(|log| log.after_predecessors(&changes, device, before));
-            let own = since.max(own.unwrap_or(0));
-            if self.is_untouched(&changes, own)
-                && self.is_left_alone(&changes, since)
-                && !self.is_claimed(&changes, own)
-            {
-                self.recorder.halt(format!(
-                    "it failed while holding a lock on {}, and was about to change {}, and a process that is no rank \
-                     has changed that since",
-                    self.outside.files.table[fd].name(),
-                    super::show(&at.path)
-                ));
-            }
+        let mut gaps = self.outside.files.table[fd].locks.gaps.iter().skip(first);
+        let gap = gaps
+            .find(|gap| gap.1.contains(&changed))
+            .filter(|_| has_bytes && seen != Some(version_of(&status)));
+        let Some((since, at)) = gap.and_then(|gap| Some((gap.0, Location::of(file).ok()?))) else { return };
+        let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
+        let changes = keys.map(|key| Claim::whole(key, Action::Write));
+        // The rank's own changes before the failure cannot explain a later time.
+        let slack = if at.host.is_some() { Duration::ZERO } else { SKEW };
+        let (device, before) = (super::table::inode_of(&status).0, changed.saturating_sub(slack));
+        let own = self.in_job_directory(|log| log.after_predecessors(&changes, device, before));
+        let own = since.max(own.unwrap_or(0));
+        if self.is_untouched(&changes, own)
+            && self.is_left_alone(&changes, since)
+            && !self.is_claimed(&changes, own)
+        {
+            self.recorder.halt(format!(
+                "it failed while holding a lock on {}, and was about to {verb} {}, and a process that is no rank \
+                 has changed that since",
+                self.outside.files.table[fd].name(),
+                super::show(&at.path)
+            ));
         }
     }
 
@@ -512,6 +556,9 @@ impl Session<'_> {
             self.add_lock(fd, wanted);
             let files = &mut self.outside.files;
             let held = &mut files.table[fd].locks;
+            if seen.1.is_some_and(|(size, ..)| size == 0) {
+                held.reads.get_or_insert_default();
+            }
             (held.seen, held.is_lapsed) = (seen, held.is_lapsed || !is_live);
             files.is_detached |= !is_live;
         }
@@ -621,7 +668,9 @@ impl Session<'_> {
         let held = &mut files.table[fd].locks;
         held.locks.extend(kept);
         held.is_lapsed |= files.is_detached;
-        files.table.files().filter(|it| it.locks.locks.is_empty()).for_each(|it| it.locks.gaps.clear());
+        for held in files.table.files().map(|it| &mut it.locks).filter(|it| it.locks.is_empty()) {
+            (held.gaps, held.reads) = Default::default();
+        }
         // In replay the kernel may have them from a script that has run again. What is kept is retaken afterwards.
         for lock in weakened.iter().filter(|_| tells_kernel && files.is_detached) {
             set(fd, &Lock { strength: Strength::None, ..lock.clone() });
@@ -673,7 +722,7 @@ impl Session<'_> {
         }
     }
 
-    pub(super) fn key_of(&self, fd: RawFd) -> super::claims::Key {
+    pub(super) fn key_of(&self, fd: RawFd) -> Key {
         self.outside.files.table[fd].found.at.key()
     }
 
@@ -803,11 +852,10 @@ impl Session<'_> {
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
     pub(super) fn carry_locks_over(&mut self) {
         // Other ranks may have written between this one's capture and theirs, and this leg has no claims to show that.
-        self.outside
-            .files
-            .table
-            .files()
-            .for_each(|file| (file.locks.seen, file.locks.gaps) = Default::default());
+        for held in self.outside.files.table.files().map(|it| &mut it.locks) {
+            (held.seen, held.gaps) = Default::default();
+            held.reads.iter_mut().flat_map(BTreeMap::values_mut).for_each(|read| read.1 = 0);
+        }
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };

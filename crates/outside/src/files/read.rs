@@ -166,6 +166,7 @@ impl Session<'_> {
         let mut is_live = false;
         let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
             session.require(fd);
+            session.require_repeatable_read(fd);
             is_live = true;
             let found = &session.outside.files.table[fd].found;
             if found.flags & O_DIRECT != 0 && found.at.host.is_none() {
@@ -182,6 +183,7 @@ impl Session<'_> {
             let len = result.max(0) as usize;
             if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
         });
+        self.note_read_under_locks(fd);
         let len = result.max(0) as usize;
         if is_input && !is_live {
             self.read_again(fd, &mut buffer[..len], start, digest);
