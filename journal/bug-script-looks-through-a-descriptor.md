@@ -17,7 +17,8 @@ A look through a name in `/dev` or `/proc` is judged by the file that it leads t
 A directory or a symbolic link that is made again is touched, and so is a directory that the script has made, when a name is made in it again.
 An empty file shows the time of a hollow file. It is given that time in `MPI_Init`.
 
-**Still open.** An empty file that the rank has locked by then keeps the first run's time, or the rank would suspect a stranger.
+An empty file that the rank had locked was left out at first, since a successor takes a new time of a locked file for a stranger's change. Now the old and the new version are written down in the job directory,
+and a successor accepts only a version to which those entries lead from the one that it had seen. So a stranger's change is still noticed.
 
 ## Cost
 
@@ -25,4 +26,4 @@ Only a script that runs again pays. It reads its history at each `fstat` of a fi
 
 ## Test
 
-`scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. `so_does_an_empty_file_that_the_rank_has_locked` is expected to fail.
+`scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. `its_new_time_is_not_taken_for_a_strangers_change` fails without those entries.

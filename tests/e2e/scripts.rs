@@ -703,11 +703,26 @@ fn so_does_an_empty_file_once_the_program_has_begun() {
     assert_stamp_is_newest("stamping");
 }
 
-/// A known issue. A rank takes a new time of a file that it has locked for a stranger's change.
 #[test]
-#[should_panic(expected = "the stamp has kept its first time")]
 fn so_does_an_empty_file_that_the_rank_has_locked() {
     assert_stamp_is_newest("stamping-locked");
+}
+
+#[test]
+fn its_new_time_is_not_taken_for_a_strangers_change() {
+    let mut job = wrapped("stamping-locked");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().read("seen"), "", "the stamp has kept its first time");
+}
+
+#[test]
+fn but_a_strangers_change_to_it_is_noticed() {
+    let mut job = wrapped("stamping-locked");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_file("ready");
+    let stamp = std::fs::File::open(job.path("stamp")).unwrap();
+    stamp.set_modified(std::time::UNIX_EPOCH).unwrap();
+    job.kill_rank(0).tell("stop");
+    job.assert_halts(&["holding a lock on", "has changed that since"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! for that. It tries again and again, and each failed try is a miss, as with a poll.
 
 use super::change::TIMES;
-use super::claims::{Action, Claim, Key, Log, Tick, key};
+use super::claims::{Action, Claim, Key, Log, Tick, frame, frames, key};
 use super::descriptors::with_file;
 use super::location::{Location, reopen};
 use super::lock_holders::{self, STILL_HELD, Vigil};
@@ -20,7 +20,7 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock};
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
@@ -357,6 +357,24 @@ pub fn locks_shown_by(process: impl std::fmt::Display, fd: RawFd) -> Vec<Lock> {
     };
     let text = std::fs::read_to_string(format!("/proc/{process}/fdinfo/{fd}"));
     text.unwrap_or_default().lines().filter_map(parse).collect()
+}
+
+fn name_of_stamps(file: Key) -> Vec<u8> {
+    format!("stamped-{file:x}").into_bytes()
+}
+
+/// Gives an empty file the time at which a script has made it again. That is written down first, so that a rank with a
+/// lock on it does not suspect a stranger.
+pub fn restamp(log: &Log, file: BorrowedFd, path: &[u8], time: Timespec) -> rustix::io::Result<()> {
+    let (Ok(at), Some(old)) = (Location::of(file), version(file)) else { return Ok(()) };
+    let note =
+        |new: Version| log.write(log.open(&name_of_stamps(at.key()), OFlags::APPEND)?, &frame(&(old, new)));
+    let new = (0, time.tv_sec, time.tv_nsec as u32);
+    note(new)?;
+    let times = Timestamps { last_access: time, last_modification: time };
+    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::empty());
+    // Its file system may keep coarser times.
+    version(file).filter(|&it| it != new && it.0 == 0).map_or(Ok(()), note)
 }
 
 /// Those on the rank's description, which a child shares.
@@ -825,7 +843,7 @@ impl Session<'_> {
             let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
             if is_ordinary
                 && seen.is_some()
-                && version(borrow(fd)) != seen
+                && version(borrow(fd)).is_none_or(|now| !self.is_only_restamped(at.key(), seen, now))
                 && !self.is_claimed(&changes, since)
             {
                 self.recorder.halt(format!(
@@ -839,6 +857,20 @@ impl Session<'_> {
                 ));
             }
         }
+    }
+
+    /// Whether nothing but [`restamp`] has changed the file from the version that was `seen`.
+    fn is_only_restamped(&mut self, file: Key, seen: Option<Version>, now: Version) -> bool {
+        let mut versions = Vec::from_iter(seen);
+        if seen != Some(now) {
+            let stamps = self.in_job_directory(|log| log.read(&name_of_stamps(file), u64::MAX));
+            for (old, new) in frames::<(Version, Version)>(&mut stamps.unwrap_or_default().0) {
+                if versions.contains(&old) {
+                    versions.push(new);
+                }
+            }
+        }
+        versions.contains(&now)
     }
 
     pub(super) fn retake_or_halt(&mut self, fd: RawFd, locks: &[Lock], doing: &str) {

@@ -65,7 +65,7 @@ pub use late::{note_late_call, note_unseen_reads};
 pub use leg::{check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};
-pub use locks::{is_lock_call, lock_for_child, locks_shown_by};
+pub use locks::{is_lock_call, lock_for_child, locks_shown_by, restamp};
 pub use mapping::has_file;
 pub use mapping::{before_remapping, shared_file_at};
 pub use names::Name;

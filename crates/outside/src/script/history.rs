@@ -264,25 +264,15 @@ impl History {
         }
     }
 
-    /// From here on nobody is shown hollow files, so each empty one gets its time. That would make a rank that has it
-    /// locked suspect a stranger.
+    /// From here on nobody is shown hollow files, so each empty one gets its time.
     fn stamp_empty_files(&self) {
         let emptied = self.0.iter().filter(|it| it.0 == board().incarnation() && it.1 == Step::Emptied);
         for (path, target) in emptied.filter_map(|it| Some((&it.2, open_target(AT_FDCWD, &it.2).ok()?))) {
-            let Some((real, hollow)) = self.unfinished(target.as_raw_fd()).filter(|it| it.0.st_size == 0)
-            else {
+            let Some((_, hollow)) = self.unfinished(target.as_raw_fd()).filter(|it| it.0.st_size == 0) else {
                 continue;
             };
-            let has_lock = |fd| {
-                let info = super::read(crate::threads::real_pid() as u32, &format!("fdinfo/{fd}"));
-                named_file(fd).is_some_and(|it| it.st_ino == real.st_ino)
-                    && info.windows(5).any(|part| part == b"lock:")
-            };
-            if !crate::files::open_descriptors().unwrap_or_default().into_iter().any(has_lock) {
-                let time = Timespec { tv_sec: hollow.st_mtime, tv_nsec: hollow.st_mtime_nsec as i64 };
-                let times = Timestamps { last_access: time, last_modification: time };
-                let _ = rustix::fs::utimensat(CWD, &path[..], &times, AtFlags::empty());
-            }
+            let time = Timespec { tv_sec: hollow.st_mtime, tv_nsec: hollow.st_mtime_nsec as i64 };
+            in_job_directory(|log| crate::files::restamp(log, borrow(target.as_raw_fd()), path, time));
         }
     }
 
