@@ -29,3 +29,12 @@ A thread is started for each read from the store. What that costs was not measur
 `fetches_that_all_fail_slowly_halt_the_job_although_one_is_always_open`; `a_start_that_never_ends_is_reported_and_then_given_up`;
 `an_archive_in_a_job_directory_that_hangs_is_given_up`; `a_rank_moves_if_its_own_checkpoint_cannot_read_what_it_has_spilled`, `it_waits_for_its_store_if_there_is_no_other_machine` and `a_store_that_is_slow_but_answers_does_not_spoil_an_archive`.
 An independent review hung all stores at once under a spilled log and during a restore, one store during a resume, and the reads of a job's only store, which showed the halt. It also slowed a store down under an archive.
+
+## A needless wait
+
+The promise check's `hung-stores` once [missed its limit](promise-checks.md) on a very busy computer, after a recovery of 20.5 s. Those 20 s tell a hung store from a slow one, so that a large checkpoint is not put in memory without need.
+For a small one they were needless. A checkpoint of up to 32 MiB now goes to memory once one call to the store has taken 3 s. Larger ones wait as before, and so does a spare for a hung copy of its own, for 10 s.
+
+The wait was not the whole cause. At the 750 deliveries a second of that run, 60 s give 45,000 with no recovery at all, and the rate was the same with no hung store. So the scenario can still miss its limit at such a load.
+
+It costs up to 32 MiB for each rank that is restored on a store which stalls for 3 s. `a_step_that_is_allowed_less_is_given_up_before_the_patience_ends` tests the shorter limit. No test bounds the time of the recovery, which depends on the load.

@@ -10,13 +10,19 @@ use std::time::Duration;
 /// Time is counted in these, so that a pause of the whole daemon counts as only one.
 const SLICE: Duration = Duration::from_millis(100);
 
-/// The slices since the work last got further.
-pub struct Progress(Weak<AtomicU32>);
+/// The slices since the work last got further, and the patience.
+pub struct Progress(Weak<AtomicU32>, Duration);
 
 impl Progress {
     /// Fails once nobody waits for the work any more.
     pub fn note(&self) -> io::Result<()> {
-        self.0.upgrade().map(|idle| idle.store(0, Relaxed)).ok_or(ErrorKind::TimedOut.into())
+        self.note_and_allow(self.1)
+    }
+
+    /// The next step is given no more than `limit`.
+    pub fn note_and_allow(&self, limit: Duration) -> io::Result<()> {
+        let spent = self.1.saturating_sub(limit).div_duration_f64(SLICE) as u32;
+        self.0.upgrade().map(|idle| idle.store(spent, Relaxed)).ok_or(ErrorKind::TimedOut.into())
     }
 }
 
@@ -26,7 +32,7 @@ pub fn with_patience<T: Send + 'static>(
     work: impl FnOnce(&Progress) -> T + Send + 'static,
 ) -> io::Result<T> {
     let (idle, (reply, outcome)) = (Arc::new(AtomicU32::new(0)), channel());
-    let progress = Progress(Arc::downgrade(&idle));
+    let progress = Progress(Arc::downgrade(&idle), patience);
     thread::Builder::new().spawn(move || drop(reply.send(work(&progress))))?;
     while SLICE * idle.fetch_add(1, Relaxed) <= patience {
         match outcome.recv_timeout(SLICE) {
@@ -38,4 +44,18 @@ pub fn with_patience<T: Send + 'static>(
         ErrorKind::TimedOut,
         format!("the disk has not answered for {} s", patience.as_secs()),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_is_allowed_less_is_given_up_before_the_patience_ends() {
+        let outcome = with_patience(Duration::from_secs(3600), |progress| {
+            progress.note_and_allow(SLICE).unwrap();
+            thread::sleep(Duration::from_secs(120));
+        });
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::TimedOut);
+    }
 }

@@ -19,10 +19,12 @@ use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Answering a call needs no disk, so a machine that takes longer is gone, and not worth a thread.
 const ANSWER: Duration = Duration::from_secs(10);
+/// Memory has room for a checkpoint of this length, so it is not worth a long wait for a store that may only be slow.
+const SHORT: u64 = 32 << 20;
 
 /// What the threads share. No lock is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
@@ -31,8 +33,8 @@ pub struct Store {
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub scrubber: Waiting,
-    /// Alive while the latest fetch that was left behind in a call to the store is still there.
-    pub hung_fetch: Mutex<Weak<()>>,
+    /// Alive while a fetch that was left behind in a call to the store is still there, and when that began.
+    pub hung_fetch: Mutex<Option<(Weak<()>, Instant)>>,
     pub calls: Calls,
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
@@ -120,15 +122,20 @@ impl Store {
                 store.fetch_once(id, from, is_in_memory, progress)
             })
         };
-        let is_hung = self.hung_fetch.lock().unwrap().strong_count() > 0
+        let is_there = |fetch: &(Weak<()>, Instant)| fetch.0.strong_count() > 0;
+        let has_lasted = |fetch: &(_, Instant)| is_there(fetch) && fetch.1.elapsed() >= self.patience / 3;
+        let is_hung = self.hung_fetch.lock().unwrap().as_ref().is_some_and(has_lasted)
             || self.scrubber.has_lasted(self.read_patience());
         if !is_hung {
             let token = Arc::new(());
-            let lasting = Arc::downgrade(&token);
+            let lasting = (Arc::downgrade(&token), Instant::now());
             match attempt(false, token) {
                 Ok(Err(Failure::Write(_))) => {}
                 Ok(outcome) => return outcome,
-                Err(_) => *self.hung_fetch.lock().unwrap() = lasting,
+                Err(_) => {
+                    let mut hung = self.hung_fetch.lock().unwrap();
+                    *hung = hung.take().filter(is_there).or(Some(lasting));
+                }
             }
         }
         attempt(true, Arc::default()).map_err(Failure::Read)?
@@ -141,8 +148,9 @@ impl Store {
         is_in_memory: bool,
         progress: &Progress,
     ) -> Result<(File, Checksums), Failure> {
+        let limit = |length| if is_in_memory || length > SHORT { Duration::MAX } else { self.patience / 20 };
         let create = |length| {
-            progress.note().map_err(|_| Failure::Abandoned)?;
+            progress.note_and_allow(limit(length)).map_err(|_| Failure::Abandoned)?;
             if is_in_memory { scratch::in_memory(length) } else { scratch::on_disk(&self.shelf, id, length) }
                 .map_err(Failure::Write)
         };
@@ -150,7 +158,8 @@ impl Store {
             return self.read(id, |mut copy| {
                 let file =
                     (is_in_memory || !copy.is_plain_file()).then(|| create(copy.length())).transpose()?;
-                let checksums = self.expand(&mut copy, file.as_ref(), progress)?;
+                let limit = limit(copy.length());
+                let checksums = self.expand(&mut copy, file.as_ref(), progress, limit)?;
                 Ok((file.unwrap_or_else(|| copy.into_file()), checksums))
             });
         };
@@ -160,31 +169,38 @@ impl Store {
         channel.send(&Message::Fetch { id })?;
         let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
         let file = create(length)?;
-        let checksums = self.expand(&mut Arriving::new(&mut channel, length), Some(&file), progress)?;
+        let checksums =
+            self.expand(&mut Arriving::new(&mut channel, length), Some(&file), progress, limit(length))?;
         Ok((file, checksums))
     }
 
-    /// The file, if there is one, must hold only zeroes.
+    /// The file, if there is one, must hold only zeroes. Each use of it is given no more than `limit`.
     fn expand(
         &self,
         blocks: &mut impl Blocks,
         into: Option<&File>,
         progress: &Progress,
+        limit: Duration,
     ) -> Result<Checksums, Failure> {
         let (mut codec, mut checksums) = (Codec::default(), Checksums::default());
         let go_on = || self.while_open().and_then(|()| progress.note().map_err(|_| Failure::Abandoned));
+        let hurry = || progress.note_and_allow(limit).map_err(|_| Failure::Abandoned);
         go_on()?;
         blocks.pour(|Block { offset, bytes, .. }, size| {
             go_on()?;
             let original = codec.expand(bytes, size).map_err(|_| Failure::Malformed)?;
             checksums.update(original);
             if let Some(file) = into.filter(|_| !is_zeroes(bytes, size)) {
+                hurry()?;
                 file.write_all_at(original, offset).map_err(Failure::Write)?;
             }
             go_on()
         })?;
         // A store may take writes and yet answer no read, which would be held against the vault that sent them.
-        into.map_or(Ok(0), |file| file.read_at(&mut [0], 0)).map_err(Failure::Write)?;
+        if let Some(file) = into {
+            hurry()?;
+            file.read_at(&mut [0], 0).map_err(Failure::Write)?;
+        }
         Ok(checksums)
     }
 
