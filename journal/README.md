@@ -260,3 +260,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume cut off another job's lines](bug-resume-cuts-another-jobs-lines.md) | nothing told the job's share of a file or a directory from another's; partly open |
 | [What scripts, ended ranks and earlier legs had put on a machine's own disk went missing](bug-inventory-of-own-disks.md) | each rank knew only the files that it had written itself |
 | [A resume took nothing back on a disk that it could not see](bug-resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |
+| [A failure while a rank waited for a child of `popen` halted the job](bug-child-of-popen-cut-short.md) | only `system` kept a trail |

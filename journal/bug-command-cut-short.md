@@ -20,7 +20,7 @@ So a call that may make or change a file now ends the trail whatever is there, a
 
 **Still open.** The job halts once the command has made or changed a file, as `gzip` does at once. Archives could take those changes back, but a rank that only reads claims nothing. It may have seen the file
 and gone on, and would then disagree with the second run, with exit code 0. To rule that out, every look at a file would have to use the job directory.
-It also halts for a child of `popen`, `fork` or `posix_spawn`, whose id and output the program has already been given, and in the moment between a command's status and the receipts that follow it.
+It also halts for a child of `fork`, for [one whose id or output the program has used](bug-child-of-popen-cut-short.md), and in the moment between a command's status and the receipts that follow it.
 None of these was tried. A child that libgfortran has reaped [has been dealt with since](bug-command-not-waited-for.md).
 
 ## Cost

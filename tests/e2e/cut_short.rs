@@ -142,11 +142,33 @@ fn so_it_does_in_one_that_is_making_a_file() {
     assert_eq!(job.stop().read("out"), "first\nsecond\n");
 }
 
-/// A known issue. The program has been given the child's id, and may have read from it.
+#[test]
+fn a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again() {
+    for how in ["popen", "spawn"] {
+        let mut job = running("x=$(cat <&7); read a <&8; WAIT; echo $x $a; echo once >>log; exit 3", how);
+        kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
+        let outcome = job.stop();
+        assert_eq!([outcome.read("log"), outcome.stdout], ["once\n", "input a\n768 7 b\n"]);
+    }
+}
+
+#[test]
+fn it_is_not_if_it_has_changed_a_file_or_another_rank_has_its_id() {
+    let changing = "echo once >>log; touch meddled; WAIT";
+    for (command, how) in
+        [(changing, "popen"), (changing, "spawn-bare"), ("WAIT", "spawn-opening"), ("WAIT", "spawn-told")]
+    {
+        let mut job = running(command, how);
+        kill(job.wait_for_file("meddled"));
+        job.assert_halts(&["while a child process was running"]);
+    }
+}
+
+/// A known issue. The program has acted on what it has read, and a second child might print something else.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_does_in_a_child_of_popen_which_has_changed_nothing() {
-    let mut job = running("WAIT", "popen");
-    kill(&mut job);
+fn so_it_does_in_a_child_of_popen_from_which_it_has_read() {
+    let mut job = running("echo first; WAIT", "popen");
+    kill(job.wait_for_line("first"));
     job.stop();
 }

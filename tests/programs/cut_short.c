@@ -1,11 +1,35 @@
 /* Rank 1 reads a byte of `input`, runs the script `command` with that file as descriptor 7, and prints how that ended.
- * It may be told to use `popen`. Rank 0 may be told to read `out` early, or to wait
+ * It may be told to use `popen`, or `posix_spawn`, and then to send the child's id to rank 0.
+ * Rank 0 may be told to read `out` early, or to wait
  * for a file called `meddle` and then append to `out`, run `meddling`, or open `out` and read it after the command. */
 #include "testing.h"
 #include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+extern char **environ;
 
 static void await(const char *name) {
     while (access(name, F_OK) != 0) usleep(2000);
+}
+
+static int run(const char *how) {
+    int child, status;
+    char line[64];
+    if (!strncmp(how, "spawn", 5)) {
+        posix_spawn_file_actions_t actions;
+        posix_spawn_file_actions_init(&actions);
+        if (!strcmp(how, "spawn-opening")) posix_spawn_file_actions_addopen(&actions, 9, "meddled", O_CREAT | O_WRONLY, 0644);
+        char **environment = strcmp(how, "spawn-bare") ? environ : (char *[]){NULL};
+        REQUIRE(!posix_spawnp(&child, "sh", &actions, NULL, (char *[]){"sh", "command", NULL}, environment), "it has not started");
+        if (!strcmp(how, "spawn-told")) MPI_Send(&child, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
+        return status;
+    }
+    if (strcmp(how, "popen")) return system("sh command");
+    FILE *output = popen("sh command", "r");
+    while (fgets(line, sizeof line, output)) fputs(line, stdout), fflush(stdout);
+    return pclose(output);
 }
 
 int main(int argc, char **argv) {
@@ -16,9 +40,12 @@ int main(int argc, char **argv) {
         int ends[2];
         REQUIRE(dup2(open("input", O_RDONLY), 7) == 7 && read(7, &byte, 1) == 1, "the input cannot be read");
         REQUIRE(pipe(ends) == 0 && dup2(ends[0], 8) == 8 && write(ends[1], "a\nb\n", 4) == 4, "there is no pipe");
-        int status = strcmp(argv[1], "popen") ? system("sh command") : pclose(popen("sh command", "r"));
+        int status = run(argv[1]);
         REQUIRE(read(8, rest, sizeof rest - 1) > 0, "the pipe is empty");
         printf("%d %ld %s", status, (long)lseek(7, 0, SEEK_CUR), rest);
+    } else if (!strcmp(argv[1], "spawn-told")) {
+        MPI_Recv(&(int){0}, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        fclose(fopen("meddled", "w"));
     } else if (!strcmp(argv[1], "early")) {
         await("out");
         REQUIRE(system("until grep -q first out; do sleep 0.05; done; touch meddled") == 0, "it cannot be read");

@@ -2,8 +2,8 @@
 //! run them. It is given what the rank learnt from them: the process id, what came through a pipe (`pipes`),
 //! what it left in the rank's descriptors (`inherited`), how it ended (`waiting`), and what it printed (`printing`).
 //!
-//! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job,
-//! and so does a process that a child has left in the background, until the rank has seen that it has ended.
+//! A child that had not been waited for when the rank failed has got nobody knows how far. That halts the job, unless
+//! nothing has come of its start yet ([`Session::is_start_void`]). So does a process that a child has left in the background, until the rank has seen that it has ended.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
@@ -24,8 +24,9 @@ pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
-use crate::files::Lent;
 use crate::files::handlers::{Deed, mark_deed};
+use crate::files::trail::Trail;
+use crate::files::{Intent, Lent};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
@@ -34,6 +35,7 @@ use inherited::{Frames, Offsets};
 use libc::*;
 use pipes::Given;
 use printing::Diverted;
+use regrow_protocol::rank::Recalled;
 pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -61,6 +63,8 @@ pub struct Children {
     before_start: (Offsets, Frames),
     /// Those of the child that is being started, and whether it is one of `vfork`.
     words: Option<(Words, bool)>,
+    /// Whether the child that is being started has a trail.
+    has_trail: bool,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -160,7 +164,7 @@ fn start_in_turn(call: Syscall, stack: usize, is_watched: bool, errno: &mut Opti
         let start = |session: &mut Session| {
             (!IS_STARTING.load(Acquire)).then(|| {
                 HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
-                let start = session.start_child(call, stack, errno);
+                let start = session.start_child(call, stack, is_watched, errno);
                 if let (Start::Live, Some(unwatched)) = (&start, unwatched.take()) {
                     variables::watch(unwatched, stack);
                 }
@@ -216,6 +220,11 @@ pub fn started(result: Returned) {
             words => (words.map(|it| it.0), Vec::new()),
         };
         session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default(), found, errno));
+        if std::mem::take(&mut session.outside.children.has_trail) && result > 0 {
+            // Whatever leaves the rank from here on waits for this miss to be saved.
+            session.recorder.recall();
+            session.recorder.note(None);
+        }
         session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets), words });
     });
     words::end_watch();
@@ -298,7 +307,13 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(&mut self, call: Syscall, stack: usize, errno: &mut Option<i32>) -> Start {
+    fn start_child(
+        &mut self,
+        call: Syscall,
+        stack: usize,
+        is_programs: bool,
+        errno: &mut Option<i32>,
+    ) -> Start {
         let (is_a_copy, is_vfork) = (!suspends_parent(call), call.number == SYS_vfork);
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
@@ -309,15 +324,21 @@ impl Session<'_> {
             regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
-        let unseen = self.intend(Question::about(START, 0), |session| {
-            // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
-            session.recorder.await_lease();
-            // A child that runs beside the rank in its memory may store there at any time.
-            is_a_copy && flags_of(call) & CLONE_VM != 0
-                || pipes::has_unrecorded(Given::Any)
-                || shares_memory(is_a_copy, &session.scratch_inodes())
-        });
-        if !unseen.in_doubt {
+        let Intent { before: (is_unseen, trail), in_doubt } =
+            self.intend(Question::about(START, 0), |session| {
+                // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
+                session.recorder.await_lease();
+                // A child that runs beside the rank in its memory may store there at any time.
+                let is_unseen = is_a_copy && flags_of(call) & CLONE_VM != 0
+                    || pipes::has_unrecorded(Given::Any)
+                    || shares_memory(is_a_copy, &session.scratch_inodes());
+                // Only `posix_spawn`, which `popen` uses, runs none of the program's own code in the child.
+                (
+                    is_unseen,
+                    (!is_a_copy && !is_vfork && !is_programs).then(|| session.begin_trail()).flatten(),
+                )
+            });
+        if !in_doubt {
             pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
@@ -326,6 +347,8 @@ impl Session<'_> {
                 insist_on(crate::files::claim_for_program);
             }
             let family = self.outside.children.starting.1.family;
+            self.outside.children.has_trail = trail.is_some();
+            trail.and_then(|_| regrow_shm::Board::inherited()).inspect(|board| board.set_command(family));
             self.outside.children.words =
                 (is_a_copy || is_vfork).then(|| (Words::watch(family, stack), is_vfork));
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
@@ -335,11 +358,18 @@ impl Session<'_> {
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
-        if unseen.before {
+        if is_unseen {
             self.halt_for_unseen_exchange();
         }
+        // No parent is given zero, so that stands for a start whose result was lost.
         let (result, changes, found, left): (Returned, Vec<_>, Vec<_>, _) =
-            self.remember(Question::about(START, 1), |session| session.halt_for_child());
+            self.remember(Question::about(START, 1), |session| {
+                session.require_traceless_child(trail.as_ref());
+                Default::default()
+            });
+        if result == 0 || trail.is_some_and(|trail| result > 0 && self.is_start_void(&trail)) {
+            return self.start_child(call, stack, is_programs, errno);
+        }
         *errno = left;
         if !found.is_empty() && !Words::watch(0, stack).has_anywhere(found) {
             self.diverge_in_words();
@@ -351,6 +381,28 @@ impl Session<'_> {
         self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None, words });
         self.outside.files.expect_attaching();
         Start::Replayed(result)
+    }
+
+    /// Whether a predecessor's child has to be started anew. It has to if replay ends here, since nothing has left the rank
+    /// that depends on the child or its id. That halts the job unless the child has left no trace either.
+    fn is_start_void(&mut self, trail: &Trail) -> bool {
+        let question = Question::about(START, 2);
+        match self.recorder.recall() {
+            Recalled::Missed => return false,
+            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
+            Recalled::Live => {
+                self.attach();
+                self.require_traceless_child(Some(trail));
+                self.recorder.note(Some(question.encode(&(), &[])));
+            }
+        }
+        true
+    }
+
+    fn require_traceless_child(&mut self, trail: Option<&Trail>) {
+        if trail.is_none_or(|trail| self.require_no_trace(trail).is_err()) {
+            self.halt_for_child();
+        }
     }
 
     /// Before `MPI_Init`, another process is about to become the rank, perhaps. Then nothing would put real files in
