@@ -35,6 +35,6 @@ An independent review hung all stores at once under a spilled log and during a r
 The promise check's `hung-stores` once [missed its limit](promise-checks.md) on a very busy computer, after a recovery of 20.5 s. Those 20 s tell a hung store from a slow one, so that a large checkpoint is not put in memory without need.
 For a small one they were needless. A checkpoint of up to 32 MiB now goes to memory once one call to the store has taken 3 s. Larger ones wait as before, and so does a spare for a hung copy of its own, for 10 s.
 
-The wait was not the whole cause. At the 750 deliveries a second of that run, 60 s give 45,000 with no recovery at all, and the rate was the same with no hung store. So the scenario can still miss its limit at such a load.
+The wait was not the whole cause. At the 750 deliveries a second of that run, 60 s give 45,000 with no recovery at all, and in earlier runs side by side the rate was the same with no hung store. So the scenario can still miss its limit at such a load.
 
 It costs up to 32 MiB for each rank that is restored on a store which stalls for 3 s. `a_step_that_is_allowed_less_is_given_up_before_the_patience_ends` tests the shorter limit. No test bounds the time of the recovery, which depends on the load.

@@ -26,4 +26,4 @@ Only a script that runs again pays. It reads its history at each `fstat` of a fi
 
 ## Test
 
-`scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. `its_new_time_is_not_taken_for_a_strangers_change` fails without those entries.
+`scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. The two tests after that one kill the rank a second time, without and with a stranger's change.
