@@ -21,17 +21,17 @@ Taking out only the job's own lines was not tried. A file server's client does n
 
 Nothing is refused, and the other's bytes are only in `JOB/set-aside`, in these cases:
 
-- The job has made the file since the archive. To count there would cost a rename for each append to nearly all output.
-- The job has changed the file's length or attributes by any other call, or one child has made over 1,000 appends.
+- The job has changed the file's length or attributes by any other call, or one child has made over 1,000 appends. To count there would cost a round trip to a file server for each write that is otherwise cached.
+- The job has made the file since the archive, and has written nothing to it.
 - The job directory is on a computer's own disk, and the file on another file system. A power cut could then lose the marks and keep the bytes, which would refuse ordinary resumes.
 
 ## Cost
 
-After an archive, one rename for each append to a file that is older than it, and one symbolic link for each name in a new directory. A roll-back lists the new directories, and copies the ends of large files into the job directory.
+After an archive, one rename for each append, and one symbolic link for each file that is lengthened otherwise and for each name in a new directory. A roll-back lists the new directories, and copies the ends of large files into the job directory.
 A resume is now refused for a user's own notes in a directory that the job has made since its archive, and for what a program has added there by its own system calls.
 Marks are not synced. They precede their changes on a file server and in the journal of ext4 or XFS. Elsewhere a power cut may lose one, which causes a needless refusal.
 
 ## Test
 
-`undoing::a_resume_refuses_to_take_away_what_another_job_has_added`, and in `crates/undo` `what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is`. The two after that are expected to fail.
+`undoing::a_resume_refuses_to_take_away_what_another_job_has_added`, and in `crates/undo` `what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is`. Of the two after that, the second is expected to fail.
 `what_is_in_the_way_is_set_aside_and_other_files_are_left_alone` now expects the refusal first, and accepts it.

@@ -41,7 +41,7 @@ impl Keeper {
         let is_kept = |device| {
             let id = self.volumes.get(&device)?.identify(file).ok()?;
             let has = |record: Record| self.present.contains(&record.key());
-            let Some(len) = *self.files.get(&id)? else { return Some(true) };
+            let len = self.files.get(&id)?.unwrap_or(0);
             self.is_within_share(id, len, &range).then_some(())?;
             let mut blocks = blocks_in(&range, len);
             Some(blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it))))

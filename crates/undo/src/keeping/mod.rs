@@ -93,7 +93,9 @@ impl Keeper {
 
     /// Runs `keep` apart from the program, and makes sure that all the records which it made or relied on will last.
     fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
-        if self.names.len() + self.files.len() + self.present.len() + self.marked.len() > MOST_REMEMBERED {
+        if self.names.len() + self.files.len().max(self.shares.len()) + self.present.len() + self.marked.len()
+            > MOST_REMEMBERED
+        {
             (self.names, self.files, self.present, self.marked, self.shares) = Default::default();
         }
         self.thread = rustix::thread::gettid().as_raw_pid();

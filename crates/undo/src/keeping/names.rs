@@ -69,7 +69,8 @@ impl Keeper {
                 {
                     match keeper.keep_range(&seen, 0..0)? {
                         Some(id) => keeper.note(&Record::Moved(id, to.to_vec()))?,
-                        None => keeper.mark_as_new(&seen)?,
+                        // It may have been filled, unseen, while it had no name.
+                        None => keeper.mark_as_new(&seen).and_then(|()| keeper.keep_growth(&seen, 0..0))?,
                     }
                 }
                 keeper.keep_making(to)

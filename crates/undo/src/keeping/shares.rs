@@ -10,13 +10,14 @@
 //! Each comes before its change, so they may say too much. They are not synced. One that is lost can only cause a refusal.
 
 use super::Keeper;
-use super::looking::{follow, glance};
+use super::looking::{Reach, Seen, follow, glance};
 use crate::At;
-use crate::record::{Id, Key, key_of_file, key_of_name};
+use crate::identity::FileId;
+use crate::record::{Id, Key, digest, key_of_name};
 use rustix::fs::{self, FileType};
 use rustix::io::Result;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
 pub const APPENDED: &str = "appended";
 pub const GROWN: &str = "grown";
@@ -30,6 +31,11 @@ pub enum Share {
     Any,
 }
 
+/// It leaves out the file system, which a roll-back does not know of a new file.
+pub fn key_of_share(file: FileId) -> Key {
+    digest(&file)
+}
+
 fn appended(token: Key, len: u64) -> String {
     format!("{token:032x}.{len}.{APPENDED}")
 }
@@ -39,16 +45,16 @@ impl Keeper {
     pub fn before_appending(&mut self, file: BorrowedFd, len: u64) -> Result<()> {
         let Ok((FileType::RegularFile, device, _)) = glance(file) else { return Ok(()) };
         let id = self.volumes.get(&device).and_then(|volume| volume.identify(file).ok());
-        if id.is_some_and(|id| self.files.get(&id) == Some(&None) || self.add_to_share(id, len)) {
+        if id.is_some_and(|id| self.add_to_share(id, len)) {
             return Ok(());
         }
         self.durably(|keeper| {
             let seen = follow(&At(file, b"").path())?;
-            let Some(id) = seen.map(|it| keeper.keep_range(&it, 0..0)).transpose()?.flatten() else {
+            let Some(id) = seen.map(|it| keeper.keep_shared(&it, 0..0)).transpose()?.flatten() else {
                 return Ok(());
             };
             let token = crate::shelf::random_key()?;
-            keeper.mark(key_of_file(id), &appended(token, len), b"-")?;
+            keeper.mark(key_of_share(id.file), &appended(token, len), b"-")?;
             keeper.shares.insert(id, Share::Appended { token, len });
             Ok(())
         })
@@ -60,7 +66,8 @@ impl Keeper {
             return self.shares.contains_key(&id);
         };
         let sum = len.saturating_add(more);
-        let [from, to] = [len, sum].map(|len| self.path_of_mark(key_of_file(id), &appended(token, len)));
+        let [from, to] =
+            [len, sum].map(|len| self.path_of_mark(key_of_share(id.file), &appended(token, len)));
         fs::rename(from, to).map(|()| self.shares.insert(id, Share::Appended { token, len: sum })).is_ok()
     }
 
@@ -69,11 +76,24 @@ impl Keeper {
         !range.is_empty() && range.end <= len || matches!(self.shares.get(&id), Some(Share::Any))
     }
 
-    pub(super) fn keep_growth(&mut self, seen: &super::Seen, range: Range<u64>) -> Result<()> {
-        if let Some(id) = self.keep_range(seen, range.clone())?
+    /// Says which file it is, even if it is new, unless no roll-back will look at it.
+    fn keep_shared(&mut self, seen: &Seen, range: Range<u64>) -> Result<Option<Id>> {
+        let (old, volume) = (self.keep_range(seen, range)?, self.volume(seen)?);
+        if old.is_some() || !seen.kind.is_file() {
+            return Ok(old);
+        }
+        let id = volume.identify(seen.file.as_fd())?;
+        if volume.reach != Reach::Within {
+            self.shares.insert(id, Share::Any);
+        }
+        Ok(Some(id).filter(|_| volume.reach == Reach::Within))
+    }
+
+    pub(super) fn keep_growth(&mut self, seen: &Seen, range: Range<u64>) -> Result<()> {
+        if let Some(id) = self.keep_shared(seen, range.clone())?
             && !self.is_within_share(id, self.files[&id].unwrap_or(0), &range)
         {
-            self.mark(key_of_file(id), GROWN, b"-")?;
+            self.mark(key_of_share(id.file), GROWN, b"-")?;
             self.shares.insert(id, Share::Any);
         }
         Ok(())

@@ -1,8 +1,8 @@
 //! Finds what somebody else has added to a file that the job has appended to, or to a directory that it has made.
 
-use super::past::Past;
-use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, MADE};
-use crate::record::{Key, Was, key_of_file, key_of_name};
+use super::past::{Past, identify};
+use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, MADE, key_of_share};
+use crate::record::{Key, Was, key_of_name};
 use crate::{Error, Undo, as_path, directory};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
@@ -57,7 +57,8 @@ impl Past {
         for (&id, file) in &self.files {
             // One that is kept whole may have been written anew.
             let Some(place) = file.places.first().filter(|_| file.whole.is_none()) else { continue };
-            let most = file.original.len.saturating_add(*shares.growth.get(&key_of_file(id)).unwrap_or(&0));
+            let most =
+                file.original.len.saturating_add(*shares.growth.get(&key_of_share(id.file)).unwrap_or(&0));
             if look(place).is_some_and(|it| it.len() > most) {
                 let path = as_path(&file.original.path).display();
                 doubts.insert(format!(
@@ -66,6 +67,7 @@ impl Past {
                 ));
             }
         }
+        let old = BTreeSet::from_iter(self.files.keys().map(|id| id.file));
         let new = self.names.iter().filter(|(path, name)| name.was == Was::Nothing && !self.is_doomed(path));
         let mut paths = Vec::from_iter(new.map(|(path, _)| path.clone()));
         while let Some(path) = paths.pop() {
@@ -79,6 +81,15 @@ impl Past {
                 let path = as_path(&path).display();
                 doubts.insert(format!(
                     "something other than the job seems to have made {path}, which is set aside with the job's new directory"
+                ));
+            } else if found.is_file()
+                && let Some((_, id)) = identify(&path)?.filter(|it| !old.contains(&it.1))
+                // With no mark at all, the job has written it in a way that is not seen, or not at all.
+                && shares.growth.get(&key_of_share(id)).is_some_and(|&most| found.len() > most)
+            {
+                let path = as_path(&path).display();
+                doubts.insert(format!(
+                    "something other than the job seems to have appended to {path}, which is set aside"
                 ));
             }
         }

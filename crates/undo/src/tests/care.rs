@@ -187,9 +187,7 @@ fn assert_nothing_of_theirs_is_taken(mut world: World, changes: &[Change], name:
     assert!(fs::read(world.path(name)).is_ok_and(|it| it.ends_with(b"theirs")), "their lines have gone");
 }
 
-/// A known issue. The file is set aside whole.
 #[test]
-#[should_panic(expected = "their lines have gone")]
 fn another_jobs_lines_stay_in_a_file_that_this_one_made_after_its_archive() {
     assert_nothing_of_theirs_is_taken(model(false).0, &[Append("c", 10)], "c");
 }
