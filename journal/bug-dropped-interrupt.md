@@ -23,4 +23,6 @@ One `readlink` for each wait of such a script, which was not measured. A program
 
 `endings::an_interrupt_that_a_wrapper_has_dropped_halts_nothing` and the test after it failed without the fix. `an_interrupt_for_which_a_wrapper_skips_its_last_lines_still_halts_the_job` and the test after it
 guard the earlier fix. `nor_does_one_whose_trap_does_nothing` is expected to fail.
-An independent tester interrupted 14 wrappers with traps, pipes, subshells, `wait` and `timeout`. None exited with 0 without its last lines. One that had set a trap for `INT` and then reset it halted needlessly, like one whose trap does nothing.
+An independent tester interrupted 14 wrappers with traps, pipes, subshells, `wait` and `timeout`. None exited with 0 without its last lines. One that had set a trap for `INT` and then reset it halted needlessly.
+`trap - INT` sets the handler that bash otherwise keeps for `trap ... EXIT`. That is now known by its name, which bash exports for its loadable builtins, at the cost of one `dlsym` for each wait of a script with a trap.
+A bash that exports no names still halts the job. `nor_if_it_has_set_a_trap_and_reset_it` failed without this.

@@ -229,6 +229,11 @@ fn nor_does_it_if_the_wrapper_has_a_trap_for_its_exit() {
     assert_eq!(interrupted(0).stop().read("log"), "done\n".repeat(5));
 }
 
+#[test]
+fn nor_if_it_has_set_a_trap_and_reset_it() {
+    assert_eq!(interrupted(5).stop().read("log"), "done\n".repeat(5));
+}
+
 /// A known issue. Nothing shows whether a trap has made the script skip its last lines.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]
@@ -238,7 +243,7 @@ fn nor_does_one_whose_trap_does_nothing() {
 
 #[test]
 fn an_interrupt_for_which_a_wrapper_skips_its_last_lines_still_halts_the_job() {
-    for how in [1, 2] {
+    for how in [1, 2, 6] {
         let mut job = interrupted(how);
         job.tell("stop");
         job.assert_halts(&["rank 2 had been sent SIGTERM"]);

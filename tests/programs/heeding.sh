@@ -6,4 +6,6 @@ case $3 in
 2) trap 'exit 0' INT VTALRM; "$@"; echo done >>log ;;
 3) set -m; "$@" & trap 'kill $!' INT; wait; wait ;;
 4) trap : INT; "$@"; echo done >>log ;;
+5) trap 'exit 0' INT; trap - INT; "$@"; echo done >>log ;;
+6) trap - INT; trap 'exit 0' INT; "$@"; echo done >>log ;;
 esac

@@ -39,12 +39,15 @@ static HAS_DROPPED: AtomicBool = AtomicBool::new(false);
 
 /// Without job control, which would give `wait4` options, bash sets a handler of `SIGINT` for each wait. So the one before
 /// that shows whether there is a trap. The one that it has for the sake of `trap ... EXIT` blocks other signals, and no trap does.
+/// `trap - INT` sets that one too, and then only its name tells it from a trap.
 fn is_untrapped_bash(wait: Syscall) -> bool {
     let (before, [for_exit, _, _, mask]) =
         (crate::signals::BEFORE_INTERRUPT.load(Relaxed), action_of(SIGVTALRM));
+    // SAFETY: the name ends with a NUL.
+    let for_reset = || unsafe { dlsym(RTLD_DEFAULT, c"termsig_sighandler".as_ptr()) } as usize;
     wait.int(2) == 0
-        && (before == SIG_DFL || before == for_exit && mask != 0)
         && family::link(crate::threads::real_pid() as u32, "exe").ends_with(b"/bash")
+        && (before == SIG_DFL || before == for_exit && mask != 0 || before == for_reset())
 }
 
 /// In the handler of a user's `SIGINT`: whether the script will go on as if there had been none.
