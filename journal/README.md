@@ -251,6 +251,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
 | [A restarted rank had another process group](bug-process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |
 | [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
+| [One failure halted a job that had made a lock in Python](bug-nameless-semaphore.md) | a semaphore that had lost its name still counted as a writable mapping of a file |
 | [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
 | [A stop was refused as MPI deleted a file](bug-stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
 | [A race to rename a new file refused a resume](bug-race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |

@@ -39,6 +39,7 @@ mod promises;
 mod random_files;
 mod recovery;
 mod scripts;
+mod semaphores;
 mod sender_log;
 mod shared_files;
 mod side_effects;

@@ -343,6 +343,7 @@ pub fn is_wrapped_in_script(signal: i32) -> bool {
 
 /// `rt_sigaction`, in the rank, and for a signal that [`is_wrapped_in_script`].
 pub fn set_action(call: Syscall) -> Option<Returned> {
+    crate::files::semaphores::before_action(call);
     exchange_action(call, true)
 }
 

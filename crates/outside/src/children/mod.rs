@@ -315,6 +315,10 @@ impl Session<'_> {
         errno: &mut Option<i32>,
     ) -> Start {
         let (is_a_copy, is_vfork) = (!suspends_parent(call), call.number == SYS_vfork);
+        let runs_program = is_programs || is_a_copy || flags_of(call) & CLONE_VM == 0;
+        if runs_program {
+            self.share_semaphores(self.recorder.has_joined());
+        }
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
             self.settle();
@@ -330,6 +334,7 @@ impl Session<'_> {
                 session.recorder.await_lease();
                 // A child that runs beside the rank in its memory may store there at any time.
                 let is_unseen = is_a_copy && flags_of(call) & CLONE_VM != 0
+                    || runs_program && session.outside.files.semaphores.are_any_own()
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
                 // Only `posix_spawn`, which `popen` uses, runs none of the program's own code in the child.

@@ -49,6 +49,7 @@ impl Session<'_> {
         self.renew_run();
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
+        self.review_semaphores();
         let locked = self.locked_files();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
@@ -96,6 +97,7 @@ impl Session<'_> {
         own_disk::forget_host();
         let files = &mut self.outside.files;
         files.claims.forget_machine();
+        files.semaphores.identify_again();
         (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {

@@ -11,6 +11,7 @@
 use super::claims::{Action, Claim, Log, Tick};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
+use super::semaphores;
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
@@ -46,8 +47,8 @@ pub type Mappings = BTreeMap<usize, Mapping>;
 
 pub struct Mapping {
     /// The call that made it, with the address that it got.
-    call: Syscall,
-    file: Found,
+    pub(super) call: Syscall,
+    pub(super) file: Found,
     /// The description that it was made through. The kernel keeps that, and its locks, for as long as the mapping lasts.
     description: u64,
     /// A descriptor of our own for that, once the program has closed its last.
@@ -66,7 +67,7 @@ pub struct Mapping {
     /// Its file is a scratch file, which replay really writes and checkpoints contain. So it is never a copy of that.
     is_scratch: bool,
     /// Replay is reading it, so the file may have changed in the program's future.
-    is_replayed: bool,
+    pub(super) is_replayed: bool,
     /// The receipts have ended, but the forecasts have not, so that may still be so. A lost file is checked for good.
     is_retraced: bool,
     /// At the latest capture it showed the real file as that changed, and no replay was reading it.
@@ -75,6 +76,8 @@ pub struct Mapping {
     inode: Inode,
     /// `None` unless it is followed.
     pages: Option<Pages>,
+    /// Of a semaphore that may yet become the rank's own: what it held at first.
+    pub(super) semaphore: Option<semaphores::Contents>,
 }
 
 impl Mapping {
@@ -88,7 +91,7 @@ impl Mapping {
     }
 
     /// How many of its bytes the file had.
-    fn len_in_file(&self) -> usize {
+    pub(super) fn len_in_file(&self) -> usize {
         self.seen
             .map_or(0, |seen| seen.0 as usize)
             .saturating_sub(self.call.args[5])
@@ -301,10 +304,18 @@ impl Session<'_> {
             is_watched: false,
             inode: self.outside.files.table[fd].inode,
             pages: None,
+            semaphore: None,
         };
+        mapping.semaphore = semaphores::contents_if_semaphore(&mapping, fd);
+        if mapping.semaphore.is_some() {
+            self.require_new_semaphore(mapping.file.shown);
+        }
         let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
-        mapping.is_recorded = len <= MOST_COPIED && mapping.file.kind == Kind::Regular;
-        self.note_if_writable(&mut mapping, call.int(2));
+        mapping.is_recorded =
+            len <= MOST_COPIED && mapping.file.kind == Kind::Regular && mapping.semaphore.is_none();
+        if !(is_replayed && mapping.semaphore.is_some()) {
+            self.note_if_writable(&mut mapping, call.int(2));
+        }
         let is_followed = mapping.is_recorded && is_small_and_read_only && !is_protected;
         mapping.pages = is_followed.then(|| Pages::new(false));
         let copy = (mapping.is_recorded && is_replayed).then(|| {
@@ -334,13 +345,17 @@ impl Session<'_> {
         if is_replayed {
             let source = match copy {
                 Some(copy) => (
-                    copy,
+                    Some(copy),
                     call.with(3, call.args[3] & !(MAP_TYPE as usize) | MAP_PRIVATE as usize).with(5, 0),
                 ),
-                None => (self.open_mapped(&mapping), call),
+                None if mapping.semaphore.is_some() => {
+                    (None, call.with(2, PROT_NONE as usize).with(3, (MAP_SHARED | MAP_ANONYMOUS) as usize))
+                }
+                None => (Some(self.open_mapped(&mapping)), call),
             };
+            let file = source.0.as_ref().map_or(-1, AsRawFd::as_raw_fd);
             // The address is only a hint, since another thread may have taken it.
-            let address = source.1.with(0, result as usize).with(4, source.0.as_raw_fd() as usize).execute();
+            let address = source.1.with(0, result as usize).with(4, file as usize).execute();
             if address < 0 {
                 self.halt_for_address(&mapping);
             }
@@ -357,7 +372,11 @@ impl Session<'_> {
                 "it has more than {SLOTS} files mapped into its memory, which is too many to follow"
             ))
         };
+        let is_semaphore = mapping.semaphore.is_some();
         mapping.occupy(slot, mappings);
+        if is_semaphore {
+            self.outside.files.set_trap();
+        }
         range.start as i64
     }
 
@@ -375,13 +394,10 @@ impl Session<'_> {
             self.recorder
                 .halt(format!("it wrote to {name} through a shared mapping, which cannot be replayed"));
         }
-        self.warn_once("mapping", || {
-            format!(
-                "can write to {name} through a shared mapping, which cannot be replayed. The job will halt if this \
-                 rank fails before a checkpoint without that mapping"
-            )
-        });
-        (mapping.is_recorded, self.outside.has_writable_mapping) = (false, true);
+        if mapping.semaphore.is_none() {
+            self.warn_of_writable(&name);
+        }
+        mapping.is_recorded = false;
         self.claim_for_good(mapping.file.at.key());
         self.keep_mapped(mapping);
     }
@@ -393,6 +409,16 @@ impl Session<'_> {
         file.into_iter().for_each(|file| self.await_lease_to_write(file.as_raw_fd(), start..start + len));
     }
 
+    fn warn_of_writable(&mut self, name: &str) {
+        self.warn_once("mapping", || {
+            format!(
+                "can write to {name} through a shared mapping, which cannot be replayed. The job will halt if this \
+                 rank fails before a checkpoint without that mapping"
+            )
+        });
+        self.outside.has_writable_mapping = true;
+    }
+
     /// The program is about to unmap some of it, or to do something else to it that a copy would not bear.
     fn remap(&mut self, slot: usize, call: Syscall) {
         self.settle();
@@ -400,8 +426,11 @@ impl Session<'_> {
         let is_ended = matches!(call.number, SYS_munmap | SYS_mmap)
             && changed.start <= own.start
             && own.end <= changed.end;
-        if is_ended && self.outside.files.mappings[&slot].pages.is_some() {
+        let mapping = self.outside.files.mappings.get_mut(&slot).expect("the slot is in use");
+        if is_ended && (mapping.pages.is_some() || mapping.semaphore.is_some()) {
             return self.end_mapping(slot);
+        } else if mapping.semaphore.take().is_some() && mapping.is_replayed {
+            self.halt_for_semaphore();
         }
         let was_unchanged = self.was_unchanged(slot, call.number);
         let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
@@ -502,10 +531,13 @@ impl Session<'_> {
         }
     }
 
-    fn end_mapping(&mut self, slot: usize) {
-        let holder = self.outside.files.mappings.remove(&slot).and_then(|mapping| mapping.holder);
-        holder.into_iter().for_each(|fd| self.close_holder(fd));
+    pub(super) fn end_mapping(&mut self, slot: usize) {
+        let mapping = self.outside.files.mappings.remove(&slot);
+        mapping.iter().filter_map(|it| it.holder).for_each(|fd| self.close_holder(fd));
         ADDRESSES[slot][1].store(0, Relaxed);
+        if mapping.is_some_and(|it| it.semaphore.is_some()) {
+            self.outside.files.set_trap();
+        }
     }
 
     /// Records the pages that have changed, or puts those in the copy that had changed the first time.
@@ -671,6 +703,9 @@ impl Session<'_> {
 
     /// Checks the file, and puts it in the place of a copy.
     fn map_real_file(&mut self, mapping: &mut Mapping) {
+        if mapping.semaphore.is_some() {
+            self.halt_for_semaphore();
+        }
         mapping.is_lost = mapping.is_orphaned
             && mapping.file.at.find(FOR_ORPHAN).is_none()
             && self.is_unchanged(mapping, None);
@@ -783,6 +818,12 @@ impl Session<'_> {
         if std::mem::take(&mut self.outside.files.has_learnt) || may_have_received {
             let followed = self.outside.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
             Vec::from_iter(followed.map(|(&slot, _)| slot)).into_iter().for_each(|slot| self.follow(slot));
+        }
+        if may_have_received
+            && !self.outside.has_writable_mapping
+            && let Some(kept) = self.outside.files.mappings.values().find(|it| it.semaphore.is_some())
+        {
+            self.warn_of_writable(&show(&kept.file.at.path.clone()));
         }
         if !self.recorder.is_replaying_receipts() {
             self.attach_mappings();

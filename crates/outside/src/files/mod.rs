@@ -46,6 +46,7 @@ pub mod pinned;
 mod read;
 mod scratch;
 mod script_locks;
+pub mod semaphores;
 mod sync;
 mod table;
 pub mod threshold;
@@ -96,6 +97,7 @@ pub struct Files {
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
     unannounced: Vec<table::Inode>,
     mappings: mapping::Mappings,
+    pub(crate) semaphores: semaphores::Semaphores,
     /// Whether the rank has learnt anything from outside since it last looked at its mappings.
     pub has_learnt: bool,
     put_off: sync::PutOff,
@@ -116,6 +118,7 @@ impl Files {
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
+            semaphores: semaphores::Semaphores::default(),
             has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
@@ -157,7 +160,7 @@ impl Files {
     }
 
     pub fn recorded_mappings(&self) -> Vec<std::ops::Range<u64>> {
-        mapping::recorded(&self.mappings)
+        mapping::recorded(&self.mappings).into_iter().chain(self.semaphores.addresses()).collect()
     }
 
     pub fn shared_mappings(&self) -> Vec<regrow_snapshot::SharedMemory> {

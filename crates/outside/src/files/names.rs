@@ -146,11 +146,13 @@ impl Session<'_> {
         let intent = self.announce_names(call, [place], asked);
         let name = &intent.before.1[0];
         let kept = self.keep_if_private(name.shown());
+        let semaphore = self.outside.files.open_semaphore(name);
         let mut claims = vec![name.claim(Action::RemoveName)];
         claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
         let result = self.change_names(call, asked, &intent, Effect::Remove, claims);
         if result == 0 {
             self.become_scratch(name.shown(), kept);
+            self.adopt_semaphore(name, semaphore);
             self.outside.files.own_disk.forget(&name.path());
             self.outside.files.put_off.forget(&name.path());
         }

@@ -146,14 +146,8 @@ impl Session<'_> {
         if files.table[fd].found.at.host.is_none() {
             return files.unannounced.contains(&files.table[fd].found.shown);
         }
-        // A lease is granted only to a file's one description. Whoever breaks it meanwhile causes a harmless signal.
-        let control = |command: i32, argument: i32| {
-            Syscall { number: SYS_fcntl, args: [fd as usize, command as usize, argument as usize, 0, 0, 0] }
-                .execute()
-        };
-        control(F_SETSIG, SIGURG);
-        match control(F_SETLEASE, F_WRLCK) {
-            0 => control(F_SETLEASE, F_UNLCK) == 0,
+        match lease(fd) {
+            0 => true,
             refused if refused == failure(EAGAIN) && descriptions.len() == 1 => false,
             _ => !is_open_elsewhere(files.table[fd].inode),
         }
@@ -383,6 +377,20 @@ impl Session<'_> {
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
             self.outside.files.table[fd].attributes.take().into_iter().for_each(|it| it.apply(fd));
         }
+    }
+}
+
+/// Takes a lease and gives it back. It is granted only to a file's one description. Whoever breaks it meanwhile causes a
+/// harmless signal.
+pub(super) fn lease(fd: RawFd) -> Returned {
+    let control = |command: i32, argument: i32| {
+        Syscall { number: SYS_fcntl, args: [fd as usize, command as usize, argument as usize, 0, 0, 0] }
+            .execute()
+    };
+    control(F_SETSIG, SIGURG);
+    match control(F_SETLEASE, F_WRLCK) {
+        0 => control(F_SETLEASE, F_UNLCK),
+        refused => refused,
     }
 }
 

@@ -96,7 +96,13 @@ pub fn save(
                 }
             }
             Treatment::CopyWhole => {
-                writer.record(&mapping(Backing::Anonymous))?;
+                // A child of `fork` must still share it.
+                let is_for_children = area.shared && i32::from(area.protection) & libc::PROT_WRITE != 0;
+                writer.record(&mapping(if is_for_children {
+                    Backing::SharedAnonymous
+                } else {
+                    Backing::Anonymous
+                }))?;
                 // Pages beyond the end of the file cannot be read, by us or by the program.
                 let contents =
                     while_readable(&area, || writer.readable_pages(area.start, area.end - area.start))?;

@@ -40,6 +40,7 @@ pub struct Options<'a> {
     /// Descriptors that come back as empty files in memory, for the caller to put the right files in their places.
     pub placeholder_fds: &'a [RawFd],
     /// Mappings of files that lie within these come back as anonymous memory, whatever has become of the files.
+    /// One that is shared and writable stays so.
     pub copied_memory: &'a [std::ops::Range<u64>],
     /// What the caller knows of shared mappings of files.
     pub shared_memory: &'a [SharedMemory],

@@ -138,6 +138,8 @@ pub enum Backing<'a> {
         may_store: bool,
         is_watched: bool,
     },
+    /// Anonymous memory that a child of `fork` would share.
+    SharedAnonymous,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -112,6 +112,7 @@ impl<'a> AddressSpace<'a> {
         let Mapping { start, end, protection, settings, backing } = region.mapping;
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
+            Backing::SharedAnonymous => (MAP_SHARED | MAP_ANONYMOUS, -1, 0, &b"shared memory"[..]),
             Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
             Backing::File { path, offset, shared, .. } => (
                 if shared { MAP_SHARED } else { MAP_PRIVATE },

@@ -1,0 +1,224 @@
+//! Named semaphores that lose their name before they are used, as Python's `multiprocessing.Lock` does.
+//!
+//! Until then one is a writable mapping like any other, which replay cannot have. It gets a page in its place that halts
+//! the job if it is touched. When the last name has gone, a receipt says whether no other process has the semaphore.
+//! If so it is the rank's *own* from there on, and is treated as memory. It stays a shared mapping, for a child of `fork`.
+
+use super::mapped_pages::PAGE;
+use super::mapping::Mapping;
+use super::names::Name;
+use super::scratch::lease;
+use super::table::{Inode, examine};
+use super::{Files, show};
+use crate::Session;
+use crate::session::Question;
+use crate::syscall::{Syscall, borrow, buffer};
+use libc::*;
+use regrow_shm::{Board, fd};
+use regrow_undo::identity::FileId;
+use rustix::fs::{Mode, OFlags};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+pub type Contents = [u8; size_of::<sem_t>()];
+
+const USED: &str = "it used a semaphore through a shared mapping, which cannot be replayed";
+/// Whether replay has a page that must not be touched.
+static IS_TRAPPING: AtomicBool = AtomicBool::new(false);
+
+#[derive(Default)]
+pub struct Semaphores {
+    /// By address: what the kernel's list of mappings calls each, and the file that the program takes it for.
+    own: BTreeMap<usize, (String, Inode)>,
+    /// A child has been given them, and has not been proved to be gone.
+    may_be_shared: bool,
+    /// Some were made by replay.
+    are_replayed: bool,
+    /// The program's action for `SIGSEGV`, while it is displaced.
+    action: [usize; 4],
+}
+
+impl Semaphores {
+    pub fn are_any_own(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    /// What a checkpoint must copy.
+    pub fn addresses(&self) -> impl Iterator<Item = Range<u64>> {
+        self.own.keys().filter(|_| !self.may_be_shared).map(|&start| start as u64..(start + PAGE) as u64)
+    }
+
+    /// The program unmaps them unseen.
+    fn forget_closed(&mut self) {
+        let pages = shared_pages("self");
+        self.own.retain(|address, (object, _)| pages.get(address) == Some(object));
+    }
+
+    /// This process has just been restored.
+    pub fn identify_again(&mut self) {
+        if self.are_any_own() {
+            let mut pages = shared_pages("self");
+            self.own.retain(|address, (object, _)| pages.remove(address).map(|it| *object = it).is_some());
+        }
+    }
+}
+
+/// The device and the inode of each shared mapping of one page that a process has.
+fn shared_pages(process: &str) -> BTreeMap<usize, String> {
+    let parse = |line: &str| {
+        let [range, access, _, device, inode] = *Vec::from_iter(line.split_whitespace()).first_chunk()?;
+        let (start, end) = range.split_once('-')?;
+        let (start, end) = (usize::from_str_radix(start, 16).ok()?, usize::from_str_radix(end, 16).ok()?);
+        (end - start == PAGE && access.ends_with('s')).then(|| (start, format!("{device} {inode}")))
+    };
+    show(&std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default())
+        .lines()
+        .filter_map(parse)
+        .collect()
+}
+
+/// `Some` if this is how the C library maps a semaphore. Only a live call reads what it holds.
+pub fn contents_if_semaphore(mapping: &Mapping, fd: RawFd) -> Option<Contents> {
+    let (call, mut contents) = (mapping.call, Contents::default());
+    let is_semaphore = mapping.file.at.path.starts_with(b"/dev/shm/sem.")
+        && mapping.len_in_file() == contents.len()
+        && call.args[1] == contents.len()
+        && (call.int(2), call.int(3), call.args[5]) == (PROT_READ | PROT_WRITE, MAP_SHARED, 0);
+    if is_semaphore && !mapping.is_replayed {
+        let _ = rustix::io::pread(borrow(fd), &mut contents[..], 0);
+    }
+    is_semaphore.then_some(contents)
+}
+
+extern "C" fn halt_for_use(_: c_int) {
+    crate::script::halt_by(&Board(borrow(fd::BOARD)), USED)
+}
+
+/// Comes before the program's `rt_sigaction`, which must neither see the trap nor take it away.
+pub fn before_action(call: Syscall) {
+    if call.int(0) == SIGSEGV && IS_TRAPPING.load(Relaxed) && !crate::threads::is_inside() {
+        halt_for_use(SIGSEGV);
+    }
+}
+
+fn exchange_action(new: [usize; 4]) -> [usize; 4] {
+    let mut old = [0; 4];
+    let args = [SIGSEGV as usize, &raw const new as usize, &raw mut old as usize, 8, 0, 0];
+    Syscall { number: SYS_rt_sigaction, args }.execute_for_regrow();
+    old
+}
+
+impl Files {
+    fn slot_of_semaphore(&self, name: &Name) -> Option<usize> {
+        let is_named = |it: &Mapping| Some((it.file.at.id, it.file.shown)) == name.file;
+        self.mappings.iter().find(|(_, it)| it.semaphore.is_some() && is_named(it)).map(|(&slot, _)| slot)
+    }
+
+    /// Before a name is removed: its file, if that is a semaphore which the rank really has mapped.
+    pub(super) fn open_semaphore(&self, name: &Name) -> Option<OwnedFd> {
+        let mapping = Some(&self.mappings[&self.slot_of_semaphore(name)?]).filter(|it| !it.is_replayed)?;
+        let file = rustix::fs::open(name.path(), OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        (FileId::of(file.as_fd()) == Ok(mapping.file.at.id)).then_some(file)
+    }
+
+    /// Call when a replayed semaphore has been mapped, unmapped or made the rank's own.
+    pub(super) fn set_trap(&mut self) {
+        const SA_RESTORER: usize = 0x0400_0000;
+        let is_needed = self.mappings.values().any(|it| it.semaphore.is_some() && it.is_replayed);
+        if IS_TRAPPING.swap(is_needed, Relaxed) != is_needed {
+            let handler = halt_for_use as *const () as usize;
+            // It never returns.
+            let action = if is_needed { [handler, SA_RESTORER, handler, 0] } else { self.semaphores.action };
+            self.semaphores.action = exchange_action(action);
+        }
+    }
+}
+
+/// What a semaphore without a name holds, if that is as it was mapped and no other process has it. A thread that has
+/// used it by now might not do so until later in replay.
+fn contents_if_own(mapping: &Mapping, file: OwnedFd) -> Option<Contents> {
+    examine(file.as_fd(), b"").ok().filter(|status| status.stx_nlink == 0)?;
+    // These are the same pages, through the description that can now be the file's only one.
+    let again = mapping.call.with(3, (MAP_SHARED | MAP_FIXED) as usize).with(4, file.as_raw_fd() as usize);
+    (again.execute() >= 0 && lease(file.as_raw_fd()) == 0).then_some(())?;
+    let mut contents = Contents::default();
+    rustix::io::pread(&file, &mut contents[..], 0).ok()?;
+    mapping.semaphore.filter(|&mapped| mapped == contents)
+}
+
+impl Session<'_> {
+    /// The C library tells the semaphores of one name apart by their inodes, which another machine may give out again.
+    pub(super) fn require_new_semaphore(&mut self, shown: Inode) {
+        let semaphores = &mut self.outside.files.semaphores;
+        let is_taken = |semaphores: &Semaphores| semaphores.own.values().any(|it| it.1 == shown);
+        if is_taken(semaphores) {
+            semaphores.forget_closed();
+            if is_taken(semaphores) {
+                self.halt_for_semaphore();
+            }
+        }
+    }
+
+    /// `name` has been removed. `file` is from [`Files::open_semaphore`].
+    pub(super) fn adopt_semaphore(&mut self, name: &Name, file: Option<OwnedFd>) {
+        let Some(slot) = self.outside.files.slot_of_semaphore(name) else { return };
+        let look = |session: &mut Self| contents_if_own(&session.outside.files.mappings[&slot], file?);
+        let Some(contents) = self.remember(Question::about(SYS_unlink, size_of::<sem_t>()), look) else {
+            return;
+        };
+        let mapping = &self.outside.files.mappings[&slot];
+        let (address, shown, is_replayed) = (mapping.call.args[0], mapping.file.shown, mapping.is_replayed);
+        if is_replayed {
+            let args = [address, PAGE, (PROT_READ | PROT_WRITE) as usize, 0, 0, 0];
+            if (Syscall { number: SYS_mprotect, args }).execute() < 0 {
+                self.halt_for_semaphore();
+            }
+            // SAFETY: the page is writable, and the program has not touched it.
+            unsafe { buffer(address, contents.len()) }.copy_from_slice(&contents);
+        } else {
+            // A successor without that receipt would halt.
+            self.recorder.await_lease();
+        }
+        self.end_mapping(slot);
+        let semaphores = &mut self.outside.files.semaphores;
+        semaphores.are_replayed |= is_replayed;
+        semaphores.own.extend(shared_pages("self").remove(&address).map(|it| (address, (it, shown))));
+    }
+
+    /// A child is about to be given the rank's memory, or a copy. Replay halts there if the start is recorded. If it is
+    /// not, the child would run again.
+    pub(crate) fn share_semaphores(&mut self, is_recorded: bool) {
+        let semaphores = &mut self.outside.files.semaphores;
+        if semaphores.are_any_own() {
+            semaphores.forget_closed();
+            semaphores.may_be_shared |= semaphores.are_any_own();
+        }
+        if !is_recorded && (semaphores.may_be_shared && semaphores.are_replayed || IS_TRAPPING.load(Relaxed))
+        {
+            self.halt_for_unseen_exchange();
+        }
+    }
+
+    /// Before a capture, which refuses any that another process may have.
+    pub(super) fn review_semaphores(&mut self) {
+        let (semaphores, children) = (&mut self.outside.files.semaphores, &self.outside.children);
+        if semaphores.are_any_own() {
+            semaphores.forget_closed();
+        }
+        if !semaphores.may_be_shared || children.has_unreaped() || children.has_descendants {
+            return;
+        }
+        let Ok(entries) = std::fs::read_dir("/proc") else { return };
+        let pids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok());
+        let others = pids.filter(|&pid| pid != crate::threads::real_pid());
+        let mut objects = others.flat_map(|pid| shared_pages(&pid.to_string()).into_values());
+        semaphores.may_be_shared =
+            !semaphores.own.is_empty() && objects.any(|it| semaphores.own.values().any(|own| own.0 == it));
+    }
+
+    pub(super) fn halt_for_semaphore(&mut self) -> ! {
+        self.recorder.halt(USED.into())
+    }
+}

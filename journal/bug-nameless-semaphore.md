@@ -1,0 +1,37 @@
+# One failure halted a job that had made a lock in Python
+
+## How it showed
+
+An independent tester killed a rank that had made a `multiprocessing.Lock`, as `tqdm` does. The job halted: "it wrote to /dev/shm/sem.yhZoGD through a shared mapping". Its checkpoints could not be restored, and a stop was refused.
+
+## Cause
+
+Such a lock is a named semaphore that is unlinked at once. The C library maps its file shared and writable, [which replay cannot follow](bug-writable-mapping.md).
+
+## Fix
+
+A semaphore becomes the rank's own memory once three things are proved (`outside/src/files/semaphores.rs`).
+
+| What | Proof |
+|---|---|
+| No other process can have it | Its last name has gone, and the kernel then grants a lease, which it does only to a file's one description |
+| It holds what it was mapped with | It is read then. A receipt has that and the first answer |
+| The program has not used it until then | Replay maps a page without access in its place, and a touch of that halts the job |
+
+Checkpoints hold it, and it comes back as shared anonymous memory, so that a later child of `fork` still shares it. Replay halts at the start of any child that runs the program's code with it.
+After such a start, a capture refuses it until the rank has no descendant left, and no other process has it mapped.
+
+## Still open
+
+- One failure halts the job if replay comes to a use of a semaphore that still has a name, as those of Python's `spawn` and `forkserver` do, or to a child that had one.
+- So does a failure between `sem_open` and `sem_unlink`, or on a kernel that grants no leases.
+- As with a scratch file, the lease does not show a process that has looked the name up before the `unlink`, and is held up inside that `open` until after the lease.
+
+## Cost
+
+`sem_unlink` waits until its receipt is saved. It reads the list of the rank's mappings, as each capture and `fork` of such a rank does. The first capture after a `fork` reads those of every process. None of that was measured.
+Receipts of `sem_unlink` and `sem_close` have changed, and an image has a new kind of mapping. The warning about a named semaphore now comes at the next call of MPI.
+
+## Test
+
+`semaphores::`, of which one is expected to fail. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.

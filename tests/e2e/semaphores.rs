@@ -1,0 +1,78 @@
+//! A rank fails that has a named semaphore whose name it has removed.
+
+use regrow_tests::{Job, Program};
+
+fn counting(way: &str, every: &str) -> Job {
+    let options = format!("-n 2 --machines 5 --checkpoint-every {every}");
+    let mut job = Job::run(&options, &Program::new("semaphores.c", way));
+    job.wait_for_line("awaiting again");
+    job
+}
+
+fn assert_counts(mut job: Job, count: u32) {
+    job.tell("again");
+    assert!(job.stop().stdout.contains(&format!("count {count}\n")));
+}
+
+#[test]
+fn replay_makes_a_semaphore_again_that_no_other_process_has() {
+    let mut job = counting("own", "1h");
+    job.kill_rank(0).wait_for_recovery();
+    job.tell("again").wait_for_line("awaiting stop");
+    let machine = job.status().ranks[0].machine.clone().unwrap();
+    job.kill_machines(&[&machine]).wait_for_recovery();
+    assert_counts(job, 4);
+}
+
+#[test]
+fn a_checkpoint_holds_one_and_a_later_child_still_shares_it() {
+    let mut job = counting("own", "100ms");
+    job.wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+    job.tell("again").wait_for_line("awaiting stop").wait_for_checkpoints(2).kill_rank(0).wait_for_recovery();
+    assert_counts(job, 4);
+}
+
+#[test]
+fn so_does_an_archive_even_if_an_earlier_child_has_had_it() {
+    for (way, count) in [("own", 4), ("child", 5)] {
+        let mut job = counting(way, "1h");
+        job.stop_with_archive();
+        job.resume("").tell("again").wait_for_line("awaiting stop").cut_all_power().resume("");
+        assert_counts(job, count);
+    }
+}
+
+#[test]
+fn a_failure_halts_the_job_if_another_rank_has_it_or_has_changed_it() {
+    for way in ["held", "posted", "taken"] {
+        let mut job = counting(way, "1h");
+        job.kill_rank(0).tell("again").tell("stop");
+        job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
+    }
+}
+
+#[test]
+fn so_it_does_if_replay_comes_to_a_child_that_had_it() {
+    let mut job = counting("child", "1h");
+    job.kill_rank(0).tell("again").tell("stop");
+    job.assert_halts(&["it shared memory"]);
+    Job::run("-n 1", &Program::new("semaphores.c", "doomed")).assert_halts(&["it shared memory"]);
+}
+
+/// Such a rank has a checkpoint before `MPI_Init` returns.
+#[test]
+fn a_child_that_had_it_and_ended_before_mpi_init_halts_nothing() {
+    let mut job = counting("early", "1h");
+    job.kill_rank(0).wait_for_recovery();
+    assert_counts(job, 1);
+}
+
+/// A known issue. While it has a name, another process may use it unseen.
+#[test]
+#[should_panic(expected = "it has halted")]
+fn a_job_survives_a_failure_if_it_has_used_a_semaphore_that_had_a_name() {
+    let mut job = counting("named", "1h");
+    job.kill_rank(0).tell("again").tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(status.state == "finished", "it has halted");
+}
