@@ -33,18 +33,31 @@ To refuse every second change to a file would halt a program that only writes it
 
 The tester also ran Python with NumPy, HDF5, netCDF and SQLite, with and without a failure.
 
+## A change that is not recorded either
+
+Replay still wrote over what a user, or another rank's own call, had put in such a file since. To halt for every file that is ahead would also halt a program that only shows its progress there, as the promise check's does.
+
+So before an own write, the rank notes its number, and the length and checksum of the file before and after that write, in the extended attribute `user.regrow.written` (`outside/src/files/own_contents.rs`).
+A successor reads a file that is ahead before it first writes over it, and halts unless it holds one of the two. Neither a lost machine nor an outage of the job directory comes between the file and that note.
+The result is known without reading only if the call empties the file, covers all of it, or writes at its end. After any other change, such as `writev` or a write into its middle, a failure now halts the job.
+
+Two other rules were considered. To drop such writes in replay would lose those that a lost machine had not synced. To go by the time of the file needs a note after each write, and a failure just before that note would halt the job.
+
 ## Still open
 
-- A write over a file that the rank has not read, and a call that makes a name or changes an attribute by path, are made again. That is wrong if something that is not recorded has changed the file meanwhile, or anything reads it, and a resume does not take them back.
+- A call that makes a name or changes an attribute by path is made again, and so is a write to a file that somebody has removed, emptied, or put back with its attribute, or changes once replay has begun to write it.
+  Nothing is left then to tell replay from a first run, and a tracer makes a new file in each incarnation.
+- On a file system without extended attributes, such as NFS before 4.2, any write over a file that the rank has not read is made again.
+- Whatever reads such a file meanwhile sees its old contents again, and a resume does not take such changes back.
 - Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
 - These calls are made without a lease, and are not synced. So a paused machine can make one late, and a lost one can lose it.
 - The job halts where it could survive.
 
 ## Cost
 
-A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims. None of that was measured.
+A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims, and the first reads the file. The attribute takes two more calls and a checksum for each own write, and stays on the file. None of that was measured.
 
 ## Test
 
-`own_calls::`, of which three are expected to fail, and `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which three are expected to fail. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).

@@ -95,11 +95,32 @@ fn an_own_write_in_replay_does_not_undo_a_later_one() {
     assert_halts_or_leaves("superseded", "y");
 }
 
-/// A known issue. Nothing tells this from a program that only shows its progress there.
 #[test]
-#[should_panic(expected = "it was written twice")]
 fn nor_does_it_undo_one_that_is_not_recorded() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    if rustix::fs::setxattr(file.path(), "user.test", b"", rustix::fs::XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: the file system has no extended attributes");
+    }
     assert_halts_or_leaves("overtaken", "y");
+}
+
+#[test]
+fn a_file_that_only_own_calls_have_written_piece_by_piece_is_written_again() {
+    let mut job = changed_once("pieces");
+    job.kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("log"), "xyz");
+}
+
+/// A known issue. Nothing is left to show that the file had been made.
+#[test]
+#[should_panic(expected = "it was made twice")]
+fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
+    let mut job = changed_once("overtaken");
+    let log = job.path("log");
+    std::fs::remove_file(&log).unwrap();
+    job.kill_rank(0).tell("stop");
+    job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(!log.exists(), "it was made twice");
 }
 
 /// A known issue. Nothing proves that such bytes are code.

@@ -81,6 +81,10 @@ static void change(void) {
     if (is("unmap")) reused = reuse_address();
     if (is("superseded")) put("log", 0, 'x'), pwrite(open("log", O_WRONLY), "y", 1, 0);
     if (is("overtaken")) put("log", 0, 'x');
+    if (is("pieces")) {
+        file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_TRUNC, 0644);
+        raw(SYS_write, file, (long)"x", 1), write(file, "yz", 2), close(file);
+    }
     if (is("unseen")) {
         long opened = SYS_open, written = SYS_write;
         __asm__ volatile(UNSEEN : "+a"(opened) : "D"("log"), "S"(O_CREAT | O_WRONLY | O_APPEND), "d"(0644) : "rcx", "r11", "memory");

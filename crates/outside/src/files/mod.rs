@@ -40,6 +40,7 @@ mod mapping;
 mod names;
 mod open;
 pub mod own_calls;
+mod own_contents;
 mod own_disk;
 mod paths;
 pub mod pinned;

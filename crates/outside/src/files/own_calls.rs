@@ -2,17 +2,17 @@
 //!
 //! These are not recorded: programs use them to get past the C library, often with arguments that differ in each
 //! incarnation. So a successor makes them again. To write over a file again, without looking at it, gives the same file,
-//! unless a recorded call has changed it too.
+//! unless a recorded call has changed it too, or it holds anything but what such calls have left (`own_contents`).
 //! Any other change halts the job if the file may be *ahead*, which is to have been changed since the checkpoint.
 //!
 //! Nothing here enters a session, so that no checkpoint comes between two such calls that did not before.
 
 use super::claims::{Action, Claim, Log, Tick};
 use super::location::{Location, path_of};
-use super::{flags_of, second_place, show};
+use super::{flags_of, own_contents, second_place, show};
 use crate::outage::patiently;
 use crate::script::is_a_file;
-use crate::syscall::{Returned, Syscall, borrow};
+use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::{route, threads};
 use libc::*;
@@ -37,6 +37,8 @@ struct File {
     is_level: bool,
     is_changed_since_capture: bool,
     was_read_ahead: bool,
+    /// This incarnation has found in it only what its predecessors' own calls had left.
+    is_vouched_for: bool,
 }
 
 struct Files {
@@ -56,9 +58,10 @@ static IS_RESTARTED: AtomicBool = AtomicBool::new(false);
 static OPENED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Use {
+enum Use<'a> {
     Look,
-    Overwrite,
+    /// With the offset and the bytes, if it is a plain write. No bytes empty the file.
+    Overwrite(Option<(u64, &'a [u8])>),
     /// It has just been emptied.
     Empty,
     /// To do it twice is not the same as to do it once.
@@ -89,16 +92,16 @@ pub fn make(call: Syscall) -> Option<Returned> {
     };
     let Some(flags) = flags_of(call, place) else {
         let is_truncation = call.number == SYS_truncate;
-        at(place, is_truncation, if is_truncation { Use::Overwrite } else { Use::Other });
+        at(place, is_truncation, if is_truncation { Use::Overwrite(None) } else { Use::Other });
         let exchanges = call.number == SYS_renameat2 && call.args[4] as u32 & RENAME_EXCHANGE != 0;
         if let Some(to) = second_place(call) {
-            at(to, false, if exchanges { Use::Other } else { Use::Overwrite });
+            at(to, false, if exchanges { Use::Other } else { Use::Overwrite(None) });
         }
         return None;
     };
     let empties = flags & (O_TRUNC | O_PATH) == O_TRUNC;
     if empties {
-        at(place, true, Use::Overwrite);
+        at(place, true, Use::Overwrite(Some((0, &[]))));
     }
     let opened = call.execute();
     if let Some((word, bit)) = bit_of(opened as RawFd) {
@@ -138,7 +141,10 @@ fn before_descriptor(call: Syscall, is_own: impl Fn(RawFd) -> bool) {
         note(fd, Use::Look);
     }
     if let Some((fd, range)) = changed_through_descriptor(call).filter(|&(fd, _)| is_own(fd)) {
-        note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite });
+        let is_plain = matches!(call.number, SYS_write | SYS_pwrite64) && call.args[1] != 0;
+        // SAFETY: the kernel would read this buffer.
+        let written = is_plain.then(|| (range.start, &*unsafe { buffer(call.args[1], call.args[2]) }));
+        note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite(written) });
     }
     if call.number == SYS_close
         && let Some((word, bit)) = bit_of(call.int(0)).filter(|_| is_own(call.int(0)))
@@ -175,16 +181,21 @@ fn note(fd: RawFd, how: Use) {
     let Some(status) = (fd >= 0).then(|| status_of(borrow(fd), b"")).flatten() else { return };
     let path = path_of(fd);
     let allows = |files: &mut Files| {
-        let is_repeated = how == Use::Overwrite && files.is_ahead(&path, &status);
-        files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd))
+        let is_repeated = matches!(how, Use::Overwrite(_)) && files.is_ahead(&path, &status);
+        files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd, &path))
     };
-    if is_a_file(&path) && !with_files(allows) {
+    if !is_a_file(&path) {
+        return;
+    } else if !with_files(allows) {
         let reason = format!(
             "it was about to change {} by a `syscall` instruction of its own, which is not recorded, and may have \
              made that change before it was restarted. Use the C library",
             show(&path)
         );
         crate::script::halt_by(&Board(borrow(fd::BOARD)), &reason);
+    }
+    if let Use::Overwrite(Some((start, bytes))) = how {
+        own_contents::before_change(fd, status.stx_size, start, bytes);
     }
 }
 
@@ -200,8 +211,12 @@ impl Files {
         }
     }
 
-    /// Whether a recorded call has changed the file since the checkpoint. Replay will not make that again.
-    fn may_undo_a_change(&self, fd: RawFd) -> bool {
+    /// Whether a recorded call has changed the file since the checkpoint, or anybody else has. Replay will not make that again.
+    fn may_undo_a_change(&mut self, fd: RawFd, path: &[u8]) -> bool {
+        let file = self.by_path.entry(path.to_vec()).or_default();
+        if !std::mem::replace(&mut file.is_vouched_for, true) && own_contents::may_be_anothers(fd) {
+            return true;
+        }
         let log = Log::of_rank(&Board(borrow(fd::BOARD)));
         let since = self.captured.as_ref().filter(|it| it.0 == log.directory).map_or(0, |it| it.1);
         let claim = || Location::of(borrow(fd)).map(|at| Claim::whole(at.key(), Action::Write));
@@ -213,12 +228,13 @@ impl Files {
         if how == Use::Look && !is_ahead {
             return true;
         }
-        self.has_overwritten |= how == Use::Overwrite;
+        let overwrites = matches!(how, Use::Overwrite(_));
+        self.has_overwritten |= overwrites;
         let file = self.by_path.entry(path.to_vec()).or_default();
         file.was_read_ahead |= how == Use::Look;
         file.is_level = !is_ahead;
         file.is_changed_since_capture |= !is_ahead;
-        !is_ahead || how == Use::Look || how == Use::Overwrite && !file.was_read_ahead
+        !is_ahead || how == Use::Look || overwrites && !file.was_read_ahead
     }
 }
 
@@ -244,6 +260,6 @@ pub fn note_restart(since: i64) {
     IS_RESTARTED.store(true, Relaxed);
     with_files(|files| {
         files.lost = Some((files.lost.map_or(since, |lost| lost.0.min(since)), now));
-        files.by_path.values_mut().for_each(|file| file.is_level = false);
+        files.by_path.values_mut().for_each(|file| (file.is_level, file.is_vouched_for) = (false, false));
     });
 }
