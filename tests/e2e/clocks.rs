@@ -240,6 +240,15 @@ fn so_it_may_while_python_waits_for_its_global_lock() {
     }
 }
 
+/// That takes a lock for each allocation, and Python reads a clock for each lock.
+#[test]
+fn python_with_a_second_thread_may_trace_its_allocations() {
+    let program = Program { args: "traced".into(), ..Program::script("timed_waits.py") };
+    let mut job = Job::run("-n 2 --machines 3 -k 2", &program);
+    job.tell("stop");
+    job.finish().assert_passed();
+}
+
 /// A known issue. Nothing tells the wait's readings from the one that is sent.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]

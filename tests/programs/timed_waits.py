@@ -10,6 +10,7 @@ import random
 import sys
 import threading
 import time
+import tracemalloc
 
 mpi = ctypes.CDLL("libmpi.so.12")
 WORLD, DOUBLE, MAX = 0x44000000, 0x4C00080B, 0x58000001
@@ -38,6 +39,9 @@ def keep_working():
 pool = concurrent.futures.ThreadPoolExecutor(2)
 if sys.argv[1] == "busy":
     threading.Thread(target=keep_working, daemon=True).start()
+if sys.argv[1] == "traced":
+    pool.submit(work).result()
+    tracemalloc.start()
 for step in itertools.count():
     began = time.monotonic()
     if sys.argv[1] == "pool":

@@ -18,7 +18,7 @@ struct Python {
     running_thread: extern "C" fn() -> usize,
     this_thread: extern "C" fn() -> usize,
     globals: extern "C" fn() -> Object,
-    item: extern "C" fn(Object, *const c_char) -> Object,
+    next_item: extern "C" fn(Object, &mut isize, &mut Object, &mut Object) -> c_int,
     compare: extern "C" fn(Object, *const c_char) -> c_int,
     string_type: usize,
 }
@@ -43,7 +43,7 @@ pub fn find() {
                 .or_else(|| symbol(c"PyThreadState_GetUnchecked"))?,
             this_thread: symbol(c"PyGILState_GetThisThreadState")?,
             globals: symbol(c"PyEval_GetGlobals")?,
-            item: symbol(c"PyDict_GetItemString")?,
+            next_item: symbol(c"PyDict_Next")?,
             compare: symbol(c"PyUnicode_CompareWithASCIIString")?,
             string_type: symbol(c"PyUnicode_Type")?,
         })
@@ -65,10 +65,16 @@ impl Python {
         if running == 0 || running != (self.this_thread)() {
             return false;
         }
-        let globals = (self.globals)();
-        let name = if globals.is_null() { globals } else { (self.item)(globals, c"__name__".as_ptr()) };
+        // A module's name is its first variable. To look it up would allocate, and Python may be in its allocator now.
+        let (globals, mut key, mut name) = ((self.globals)(), std::ptr::null(), std::ptr::null());
+        !globals.is_null()
+            && (self.next_item)(globals, &mut 0, &mut key, &mut name) != 0
+            && self.is_string(key, c"__name__")
+            && WAITING.iter().any(|module| self.is_string(name, module))
+    }
+
+    fn is_string(&self, object: Object, text: &CStr) -> bool {
         // SAFETY: an object begins with its count and its type, and this thread has the lock.
-        unsafe { name.as_ref() }.is_some_and(|&[_, kind]| kind == self.string_type)
-            && WAITING.iter().any(|module| (self.compare)(name, module.as_ptr()) == 0)
+        unsafe { (*object)[1] == self.string_type && (self.compare)(object, text.as_ptr()) == 0 }
     }
 }
