@@ -24,7 +24,19 @@ An added wait that runs out twice in a row is shown its deadline, since it would
 Python reads a clock from the same place for all its code. So what it reads without its global lock, or in the modules `threading`, `queue` and `concurrent.futures._base`, is not recorded at all (`python.rs`). The program never sees those readings.
 
 **Still open:** one function of the program's that reads the clock both for the wait and for a timing, at the same depth of the stack. Nothing then tells the two apart but the rest of the stack, and to unwind that at each reading would take the loader's lock and several microseconds.
-That includes a loop of Python code that works out its own limits, and may include a program with libstdc++ linked statically. Nor does replay stay in step beyond 65,535 readings between two other calls.
+That includes a loop of Python code that works out its own limits, and may include a program with libstdc++ linked statically.
+
+Nor does replay stay in step beyond 65,535 readings between two other calls, which a wait of a millisecond reaches in about a minute. The count overflows into the number of the next call, and the job halts.
+No fix has been tried. More bits for the count would leave too few for the calls of a long job, and to stop recording such readings would halt programs that now survive, which take as many each time and send them.
+
+## What an independent tester found
+
+That tester killed ranks and machines under OpenMP with timers, Fortran's clocks, C++ with libstdc++ linked either way, and Python with pools, locks, events and children. Three things failed, and have been fixed.
+
+- Python with a second thread crashed as soon as it started `tracemalloc`, with no fault. To look up the module's name allocated a string, that took a lock, and Python reads a clock for each lock. The name is now read without an allocation.
+- A wait that ran out twice in replay alone changed a reading that the record had, to that wait's deadline. Only a reading with no outcome in the record is changed now.
+- Replay took a later task's reading if the program took only one between two waits. A future of libstdc++ reads the clock after its wait only if it was woken, and replay passed over the program's reading to find the next of those.
+  It no longer passes over a place that has been seen to come directly after the one that it is at.
 
 ## Cost
 
@@ -35,4 +47,5 @@ A reading that replay adds shows the time of the next recorded one, or the deadl
 
 In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay`,
 `a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again` and `so_it_may_while_python_waits_for_its_global_lock`.
-`so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing` is expected to fail.
+For the tester's finds: `python_with_a_second_thread_may_trace_its_allocations`, `a_wait_that_only_replay_makes_changes_no_recorded_reading`, `and_if_only_one_reading_lies_between_two_waits` and `replay_may_leave_out_sixty_thousand_timed_waits`.
+`so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing` and `so_it_may_seventy_thousand` are expected to fail.

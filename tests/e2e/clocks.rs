@@ -217,6 +217,31 @@ fn so_it_may_in_the_timed_waits_of_cpp() {
 }
 
 #[test]
+fn and_if_only_one_reading_lies_between_two_waits() {
+    replay_team_timers("timed_waits.cpp", "laps", "");
+}
+
+#[test]
+fn a_wait_that_only_replay_makes_changes_no_recorded_reading() {
+    replay_team_timers("timed_waits.cpp", "added", "");
+}
+
+#[test]
+fn replay_may_leave_out_sixty_thousand_timed_waits() {
+    replay_team_timers("timed_waits.cpp", "many", "");
+}
+
+/// A known issue. The count of the readings overflows into the number of the next call.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_may_seventy_thousand() {
+    let program = Program::new("timed_waits.cpp", "too-many");
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    job.wait_for_line("under way").kill_rank(0);
+    job.stop().assert_passed();
+}
+
+#[test]
 fn a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again() {
     let mut job =
         Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("timed_waits.cpp", "cut"));

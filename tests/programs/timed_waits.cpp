@@ -6,6 +6,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <future>
+#include <semaphore.h>
 #include <string>
 #include <sys/syscall.h>
 using namespace std::chrono;
@@ -49,15 +50,49 @@ static void run_endless_task() {
     while (task.wait_for(LIMIT) != std::future_status::ready) {}
 }
 
+/* Takes one reading after each task, and none before the next. Only in every other task is the wait woken, and replay has the others. */
+static uint64_t time_laps() {
+    uint64_t digest = 0;
+    for (int lap = 0; lap < 4; lap++) {
+        std::promise<void> done;
+        auto task = done.get_future();
+        std::thread worker([&] { usleep(1000), done.set_value(); });
+        if (lap % 2 == (syscall(SYS_getpid) == getpid())) task.wait_for(microseconds(10)), task.wait();
+        while (task.wait_for(hours(1)) != std::future_status::ready) {}
+        digest = mix(digest, steady_clock::now().time_since_epoch().count());
+        worker.join();
+    }
+    return digest;
+}
+
+/* Sends readings from one place. A wait runs out after each, in the first incarnation or else in its successors. */
+static uint64_t wait_after_readings(long readings, bool is_in_first) {
+    bool is_waiting = is_in_first == (syscall(SYS_getpid) == getpid());
+    uint64_t digest = 0;
+    sem_t never;
+    sem_init(&never, 0, 0);
+    for (volatile long reading = 0; reading < (is_in_first && !is_waiting ? 1 : readings); reading = reading + 1) {
+        timespec limit;
+        clock_gettime(CLOCK_MONOTONIC, &limit);
+        if (!is_in_first) digest = mix(digest, limit.tv_nsec), limit.tv_nsec = std::min(limit.tv_nsec + 200000, 999999999L);
+        if (is_waiting) sem_clockwait(&never, CLOCK_MONOTONIC, &limit);
+    }
+    return digest;
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut");
+    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut|laps|added|many|too-many");
     std::string how = argv[1];
+    bool is_of_futures = how == "cut" || how == "laps" || how == "added" || how == "many" || how == "too-many";
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
+        if (how == "laps") digest = mix(digest, time_laps());
+        if (how == "added" && step > 0) digest = mix(digest, wait_after_readings(5, false));
+        if (how.find("many") != how.npos && rank == 0 && step == 90) wait_after_readings(how == "many" ? 60000 : 70000, true);
         for (int task = 0; task < 3; task++) {
             auto began = steady_clock::now();
             bool is_cut = how == "cut" && rank == 0 && step == 90 && task == 0;
-            is_cut ? run_endless_task() : run_task(how == "cut" ? "future" : how);
+            is_cut ? run_endless_task() : run_task(is_of_futures ? "future" : how);
             auto ended = steady_clock::now();
             if (is_cut) REQUIRE(ended - began >= milliseconds(100), "a task has ended before the failure that interrupted it");
             if (how == "unsent") REQUIRE(ended - began >= SHORTEST, "a task was timed as shorter than its sleep");

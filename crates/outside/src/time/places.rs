@@ -9,7 +9,7 @@ use super::readings::{Change, Glance};
 use crate::Session;
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A wait takes fewer readings than this in a row from one place.
@@ -49,12 +49,14 @@ enum Role {
 #[derive(Default)]
 pub(super) struct Places {
     roles: BTreeMap<Place, Role>,
+    /// Places that follow a wait, each with one whose reading has come next, with no wait between them.
+    sequels: BTreeSet<(Place, Place)>,
     /// The program's latest reading, and whether the one before was the same in both respects.
     latest: Note,
     is_repeated: bool,
-    /// The place of the latest reading in the record, and the latest glance that has a note.
+    /// The place of the latest reading in the record, and the latest glance that has an outcome there.
     recorded: Place,
-    noted: Call,
+    pub found: Call,
     /// A glance that replay has taken for a reading from another place.
     held: Option<Call>,
 }
@@ -65,6 +67,9 @@ impl Places {
     }
 
     fn learn(&mut self, before: Place, note: Note) {
+        if !note.is_after_wait && self.role(before) == Role::AfterWait {
+            self.sequels.insert((before, note.place));
+        }
         for (place, role) in [(before, Role::BeforeWait), (note.place, Role::AfterWait)] {
             if note.is_after_wait && place != Place::default() {
                 self.roles.insert(place, role.min(self.role(place)));
@@ -72,10 +77,22 @@ impl Places {
         }
     }
 
+    /// Whether replay, which is at `place`, may leave out a reading from `other`. Of two that can follow a wait, the wait's own
+    /// comes first. In libstdc++ a future takes that only if it was woken.
+    fn may_pass(&self, place: Place, other: Place) -> bool {
+        match self.role(other) {
+            Role::BeforeWait => true,
+            Role::AfterWait => {
+                self.role(place) != Role::BeforeWait && !self.sequels.contains(&(place, other))
+            }
+            Role::Apart => false,
+        }
+    }
+
     /// Takes in a note of the record's.
-    pub fn follow(&mut self, call: Call, note: Note) {
+    pub fn follow(&mut self, note: Note) {
         self.learn(self.recorded, note);
-        (self.recorded, self.noted) = (note.place, call);
+        self.recorded = note.place;
     }
 
     /// What a live glance has to record.
@@ -119,7 +136,7 @@ impl Session<'_> {
         match self.pass_on_to(place) {
             None => self.hold(),
             Some(Glance::Replayed)
-                if note.is_after_wait && self.outside.clocks.places.noted != self.recorder.position().0 =>
+                if note.is_after_wait && self.outside.clocks.places.found != self.recorder.position().0 =>
             {
                 self.added()
             }
@@ -157,7 +174,7 @@ impl Session<'_> {
             };
             let before = found.map_or(passed[passed.len() - 1], |_| place);
             places.learn(before, note);
-            if found.is_some() || places.role(before) > places.role(place).min(Role::AfterWait) {
+            if found.is_some() || !places.may_pass(place, before) {
                 return false;
             }
             run = 0;
@@ -168,9 +185,8 @@ impl Session<'_> {
             }
             true
         });
-        let most = places.role(place).min(Role::AfterWait);
         let end = found.or((is_at_end && self.recorder.peek().is_none()).then_some(last));
-        let end = end.filter(|_| passed.iter().all(|&it| places.role(it) <= most))?;
+        let end = end.filter(|_| passed.iter().all(|&it| places.may_pass(place, it)))?;
         for _ in latest & GLANCE_BITS..end & GLANCE_BITS {
             self.take_glance();
         }

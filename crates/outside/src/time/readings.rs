@@ -111,21 +111,22 @@ impl Clocks {
 
     /// Says whether the glance was taken in a parallel region.
     fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
+        self.places.found = call;
         let change = Change::decode(outcome);
         let was_in_region = matches!(change, Some(Change::InRegion(_)));
-        change.into_iter().for_each(|change| self.apply(call, change));
+        change.into_iter().for_each(|change| self.apply(change));
         was_in_region
     }
 
-    fn apply(&mut self, call: Call, change: Change) {
+    fn apply(&mut self, change: Change) {
         match change {
             Change::Clock(source, advance) => self.clocks[source as usize].apply(advance),
             Change::Counters(counters) => self.counters = counters,
             Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
-            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(call, *change)),
+            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(*change)),
             Change::Placed(note, change) => {
-                self.places.follow(call, note);
-                change.into_iter().for_each(|change| self.apply(call, *change))
+                self.places.follow(note);
+                change.into_iter().for_each(|change| self.apply(*change))
             }
         }
     }
@@ -188,7 +189,7 @@ impl Session<'_> {
         };
         self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
-            self.outside.clocks.apply(self.recorder.position().0, change);
+            self.outside.clocks.apply(change);
         }
     }
 
