@@ -785,6 +785,11 @@ fn and_it_is_told_once_that_script_has_ended() {
     assert_eq!(watched_by("watched-unseen-to-its-end").stop().read("all"), "part\n");
 }
 
+#[test]
+fn a_look_at_every_process_does_not_halt_the_job_for_such_a_script() {
+    watched_by("census").stop();
+}
+
 /// A known issue. `/proc` shows that what has the script's id is a zombie.
 #[test]
 #[should_panic(expected = "it was told too early")]

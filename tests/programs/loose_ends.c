@@ -3,6 +3,7 @@
 #include "testing.h"
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <glob.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/file.h>
@@ -235,6 +236,39 @@ int main(int argc, char **argv) {
             _exit(which == 7 || execlp("sh", "sh", "-c", own, NULL));
         }
         gate();
+    } else if (is("thwarted-children")) {
+        /* Each puts into its command what a call has returned. */
+        for (int which = 0; which < 4; which++) {
+            char own[64];
+            if (fork() != 0) {
+                wait(NULL);
+                continue;
+            }
+            for (int fd = 3; which == 2 && fd < 1024; fd++) close(fd);
+            int number = which == 0 ? chdir("missing") : which == 3 ? setsid() : open(which == 1 ? "missing/log" : "log", O_CREAT | O_WRONLY, 0644);
+            sprintf(own, "%d", number);
+            _exit(execlp("true", "true", own, NULL));
+        }
+        gate();
+    } else if (is("group-of-a-child")) {
+        gate();
+        for (int which = 0; which < 2; which++) {
+            siginfo_t info;
+            pid_t child = fork();
+            if (child == 0) _exit(0);
+            REQUIRE(getpgid(child) == getpgrp() && getsid(child) == getsid(0), "its child is in another group");
+            REQUIRE(which ? !waitid(P_PGID, getpgrp(), &info, WEXITED) : waitpid(-getpgrp(), NULL, 0) == child, "its group has no child");
+        }
+    } else if (is("census")) {
+        /* The rank and a child look at every process. Its script does so afterwards. */
+        if (rank == 0) gate();
+        MPI_Barrier(MPI_COMM_WORLD);
+        glob_t found;
+        REQUIRE(!glob("/proc/[0-9]*/stat", 0, NULL, &found), "there is no process");
+        system("cat /proc/[0-9]*/stat >/dev/null 2>&1");
+        MPI_Finalize();
+        if (rank == 0) await("counted");
+        return 0;
     } else if (is("frozen")) {
         put("log", "a", "last\n");
         gate();

@@ -92,6 +92,7 @@ watched-unseen-in-proc)
         env -u LD_PRELOAD sh -c 'grep -qs . "/proc/$(cat pid)/cmdline" && touch found; touch asked'
     fi
     ;;
+census) "$@"; cat /proc/[0-9]*/stat >/dev/null 2>&1; touch counted ;;
 signals-parent) trap : USR1; "$@"; true ;;
 doubled) : >input; ln input link; echo waiting; await go; exec "$@" ;;
 numbered) n=1; until mkdir run.$n 2>/dev/null; do n=$((n + 1)); done; echo waiting; await go; "$@"; echo done >run.$n/state ;;

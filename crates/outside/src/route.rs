@@ -281,8 +281,9 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
         Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
         Kind::Sleep | Kind::Termination => None,
-        Kind::Descriptor if !files::concerns_us(call) => None,
+        Kind::Descriptor if call.number != SYS_getdents64 && !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
+        Kind::Descriptor if !files::concerns_us(call) => script::ids::list_in_rank(call),
         Kind::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))

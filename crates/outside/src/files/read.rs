@@ -64,7 +64,8 @@ impl Session<'_> {
             session.refuse_if_missed(call);
             let mut make = || {
                 if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
-                    return call.with(argument, answer.as_mut_ptr() as usize).execute();
+                    let call = call.with(argument, answer.as_mut_ptr() as usize);
+                    return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
                 }
                 let result = call.execute();
                 // SAFETY: the kernel has just used this buffer.

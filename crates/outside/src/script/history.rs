@@ -471,9 +471,13 @@ fn list(call: Syscall, history: &History) -> Option<Returned> {
 
 /// The same for some paths in the directory.
 pub fn list_without<'a>(call: Syscall, hidden: impl Iterator<Item = &'a [u8]>) -> Returned {
+    let hidden = Vec::from_iter(hidden.filter_map(|path| path.rsplit(|&byte| byte == b'/').next()));
+    list_unless(call, |name| hidden.contains(&name))
+}
+
+pub fn list_unless(call: Syscall, is_hidden: impl Fn(&[u8]) -> bool) -> Returned {
     /// Where an entry has its length and its name.
     const ENTRY: (usize, usize) = (16, 19);
-    let hidden = Vec::from_iter(hidden.filter_map(|path| path.rsplit(|&byte| byte == b'/').next()));
     loop {
         let result = call.execute();
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
@@ -483,11 +487,7 @@ pub fn list_without<'a>(call: Syscall, hidden: impl Iterator<Item = &'a [u8]>) -
         while at < len {
             let end =
                 at + usize::from(u16::from_ne_bytes([entries[at + ENTRY.0], entries[at + ENTRY.0 + 1]]));
-            if entries[at + ENTRY.1..end]
-                .split(|&byte| byte == 0)
-                .next()
-                .is_none_or(|it| !hidden.contains(&it))
-            {
+            if entries[at + ENTRY.1..end].split(|&byte| byte == 0).next().is_none_or(|it| !is_hidden(it)) {
                 entries.copy_within(at..end, kept);
                 kept += end - at;
             }

@@ -64,6 +64,28 @@ fn is_strangers(board: &Board<BorrowedFd>, pid: u32, is_signal: bool) -> bool {
         && !line.any(|pid| Some(pid) == board.first_process())
 }
 
+fn is_noted(board: &Board<BorrowedFd>, pid: u32) -> bool {
+    patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None)
+}
+
+fn is_zombie(pid: u32) -> bool {
+    // The state follows the name, which is in brackets and may contain anything.
+    let status = super::family::read(pid, "stat");
+    status.rsplit(|&byte| byte == b')').next().is_some_and(|it| it.starts_with(b" Z"))
+}
+
+/// Makes a listing of `/proc` without the zombies that keep such ids, since `ps` would go on to ask after each.
+fn list(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    let is_kept = |pid| is_zombie(pid) && is_noted(board, pid);
+    let is_hidden = |name: &[u8]| str::from_utf8(name).is_ok_and(|it| it.parse().is_ok_and(is_kept));
+    (crate::files::path_of(call.int(0)) == b"/proc").then(|| super::history::list_unless(call, is_hidden))
+}
+
+/// The same in the rank, for any call.
+pub fn list_in_rank(call: Syscall) -> Option<Returned> {
+    (call.number == SYS_getdents64).then(|| list(&super::board(), call))?
+}
+
 /// Comes before a call by a script or a child. The result is the call's, if it has been made.
 pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> Option<Returned> {
     let (pid, result) = match (call.number, place) {
@@ -72,6 +94,7 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
             let is_signal = call.number == SYS_kill && call.int(1) != 0;
             (pid, Some(if is_strangers(board, pid, is_signal) { failure(ESRCH) } else { call.execute() }))
         }
+        (SYS_getdents64, _) => return list(board, call),
         (_, Some(place)) => {
             let digits =
                 call.path(place.argument).strip_prefix(b"/proc/")?.split(|&byte| byte == b'/').next()?;
@@ -81,22 +104,14 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
     };
     let is_gone =
         result.map_or_else(|| rustix::fs::stat(format!("/proc/{pid}")).is_err(), |it| it == failure(ESRCH));
-    let is_noted = || patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None);
     // The script may be in its last lines, which would run again. A successor notes the id before it looks for this.
-    if is_gone && board.has_finalized() && !is_noted() {
+    if is_gone && board.has_finalized() && !is_noted(board, pid) {
         let (mark, _lifted) = (missed(&name(pid)), crate::lift_limits());
         if let Err(errno) = patiently(|_| Log::of_rank(board).open(&mark, OFlags::SYNC)) {
             super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));
         }
     }
-    // The state follows the name, which is in brackets and may contain anything.
-    let is_zombie = || {
-        super::family::read(pid, "stat")
-            .rsplit(|&byte| byte == b')')
-            .next()
-            .is_some_and(|it| it.starts_with(b" Z"))
-    };
-    if (is_gone || is_zombie()) && is_noted() {
+    if (is_gone || is_zombie(pid)) && is_noted(board, pid) {
         if call.number == SYS_kill && call.int(1) == 0 {
             return Some(0);
         }
