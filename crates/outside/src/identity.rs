@@ -59,6 +59,27 @@ fn real(number: i64) -> i32 {
     Syscall { number, args: [0; 6] }.execute() as i32
 }
 
+/// Another process that is in the rank's group or its session has the same id for that as the rank.
+pub fn show_group(call: Syscall, result: Returned) -> Returned {
+    match call.number {
+        libc::SYS_getpgid if result == real(call.number).into() => GROUP.load(Relaxed).into(),
+        libc::SYS_getsid if result == real(call.number).into() => SESSION.load(Relaxed).into(),
+        _ => result,
+    }
+}
+
+/// A wait may be for any child in the rank's group.
+pub fn translate_wait(call: Syscall) -> Syscall {
+    let group = GROUP.load(Relaxed);
+    match call.number {
+        libc::SYS_wait4 if group > 1 && call.int(0) == -group => call.with(0, 0),
+        libc::SYS_waitid if call.int(0) == libc::P_PGID as i32 && call.int(1) == group => {
+            call.with(1, real(libc::SYS_getpgid) as usize)
+        }
+        _ => call,
+    }
+}
+
 /// The system calls that take or give the id of the rank's process group or its session.
 pub fn translate_group(call: Syscall) -> Option<Returned> {
     let (pid, group) = (PID.load(Relaxed), GROUP.load(Relaxed));
@@ -71,6 +92,11 @@ pub fn translate_group(call: Syscall) -> Option<Returned> {
         libc::SYS_getsid if is_own => Some(SESSION.load(Relaxed).into()),
         libc::SYS_kill if group > 1 && call.int(0) == -group && group != present() => {
             Some(call.with(0, 0).execute())
+        }
+        libc::SYS_getpriority | libc::SYS_setpriority
+            if call.int(0) == libc::PRIO_PGRP as i32 && call.int(1) == group =>
+        {
+            Some(call.with(1, 0).execute())
         }
         libc::SYS_setpgid if is_own => {
             let wanted = if call.int(1) == 0 { pid } else { call.int(1) };

@@ -287,7 +287,7 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))
-            .or_else(|| script::ids::check_in_rank(call, None)),
+            .or_else(|| script::ids::check_in_rank(call, None).map(|it| identity::show_group(call, it))),
         Kind::Machine if threads::is_recorded_thread() => ask_machine(call),
         Kind::Machine => None,
         Kind::Signal => crate::signals::set_action(call),

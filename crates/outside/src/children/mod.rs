@@ -283,7 +283,8 @@ pub fn address(call: Syscall) -> Option<Returned> {
     }
     threads::enter(Patience::Endless, |session| {
         let is_child = session.outside.children.unreaped.contains_key(&call.int(0).wrapping_abs());
-        is_child.then(|| session.remember(Question::about(call.number, call.args[0]), |_| call.execute()))
+        let make = |_: &mut Session| crate::identity::show_group(call, call.execute());
+        is_child.then(|| session.remember(Question::about(call.number, call.args[0]), make))
     })?
 }
 

@@ -143,7 +143,7 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
     // This may wait for long, and another thread may need a session before the child can end.
     let made = (!is_replayed).then(|| {
         let start = filled.as_mut_ptr() as usize;
-        call.with(status_at, start).with(usage_at, start + INFO).execute()
+        crate::identity::translate_wait(call).with(status_at, start).with(usage_at, start + INFO).execute()
     });
     threads::enter(Patience::Endless, |session| {
         let question = Question::about(call.number, call.args[0] as u32 as usize);
