@@ -90,6 +90,8 @@ So such a process is now started in a session of its own, as MPICH starts every 
 **The cost** is that such a rank ignores `SIGTSTP` unless it has a handler, and that a kernel with `sched_autogroup_enabled` shares out the cores by rank. That was not measured. It is why ranks that are watched stay in their daemon's session.
 So a script that has a process in the background at that `exec` still has the bug: the kernel gives no session to a process while others are in its group. What is left to try is a session for every rank, or a daemon that adopts orphans.
 
+An independent tester read this change, and ran a script that turns into a static wrapper with and without it. That showed no difference.
+
 The tests are `so_does_a_paused_helper_with_protection_off` and `so_does_one_under_a_static_wrapper`. `so_does_one_whose_script_had_started_another_before_that_wrapper` is expected to fail.
 
 ## A helper that has closed every descriptor

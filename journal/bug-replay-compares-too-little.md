@@ -29,6 +29,10 @@ Each `fork` would also have waited about half a second for each gigabyte. So it 
 Instead, replay now lets a copy of the rank go as far as its first `exec`, and compares the digest of all its arguments with the first child's (`outside/src/children/rehearsal.rs`). A filter in the kernel lets the copy change only its own descriptors, signals and memory.
 `chdir`, `setpgid`, `setsid` and the opening of a file for output seem to succeed. Any other call ends it, and so do a look at the processor's counter and a second of work. Each replayed `fork` therefore costs a real one, and up to that second.
 
+An independent tester found no way for the copy to change anything or to hang, but found sound replays that it halted, where the command depended on what a call had returned.
+So nothing is compared if one of the calls that seem to succeed had failed for the first child. `setsid` returns that child's id, and a file can be opened after every descriptor has been closed.
+A command with a number from `std::random_device` survives. One with a number from `rdrand` halts the job, as it would in the rank.
+
 Still open: nothing more is compared if the copy was ended, or if the system allows no such filter. That is so for a child that first asks for its id, the time or a file, as Python's does. A child's calls are not recorded, so its copy cannot be given the same answers.
 
 A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
@@ -47,7 +51,7 @@ In `unrecorded`: `a_replay_that_would_have_made_another_change_or_run_another_co
 
 An independent review tried name lookups, and commands with process ids, times and temporary names, which all survive a failure. One with the id of the
 process group or the session halted, until [those were kept](bug-process-group.md). For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
-For their copies: `so_is_a_command_that_the_child_puts_together` and `to_compare_those_commands_changes_no_file_and_halts_no_sound_replay`. `so_is_that_of_a_child_which_first_looks_at_a_file` is expected to fail.
+For their copies: `so_is_a_command_that_the_child_puts_together`, `to_compare_those_commands_changes_no_file_and_halts_no_sound_replay` and `nor_does_a_child_whose_call_had_failed_or_which_had_closed_every_descriptor`. `so_is_that_of_a_child_which_first_looks_at_a_file` is expected to fail.
 
 For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_do_datagrams_from_two_other_threads`.
 A second review ran commands whose words lay on the heap, in a large array and in a plugin, and sent to `syslog` and to a port. It found [needless halts](bug-marks-halt-needlessly.md) with datagrams.

@@ -234,6 +234,20 @@ fn to_compare_those_commands_changes_no_file_and_halts_no_sound_replay() {
 }
 
 #[test]
+fn nor_does_a_child_whose_call_had_failed_or_which_had_closed_every_descriptor() {
+    let mut job = loose_end("thwarted-children");
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job.stop();
+}
+
+#[test]
+fn a_restarted_rank_finds_its_children_in_its_own_group() {
+    let mut job = loose_end("group-of-a-child");
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job.stop();
+}
+
+#[test]
 fn a_rank_whose_threads_are_busy_on_the_heap_survives_a_command_that_vfork_could_not_run() {
     let mut job = loose_end("launch-beside-a-thread");
     job.wait_for_file("ready").kill_rank(0);

@@ -200,6 +200,16 @@ pub fn note_leaving(call: Syscall) {
     }
 }
 
+/// Comes last in any call. It is made here if it is a child's, and its failure would matter to a [`rehearsal`].
+pub fn note_result(call: Syscall, result: &mut Option<Returned>) {
+    if rehearsal::is_feigned(call)
+        && words::is_before_command()
+        && *result.get_or_insert_with(|| call.execute()) < 0
+    {
+        words::note_failure();
+    }
+}
+
 pub fn started(result: Returned) {
     // A parked thread may have the turn.
     let stores = variables::end_watch();

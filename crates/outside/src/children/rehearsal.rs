@@ -8,16 +8,16 @@
 use super::without_signals;
 use crate::syscall::{Returned, Syscall};
 use libc::*;
-use regrow_shm::fd;
 use std::io::Write;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 /// The copy may hold no descriptor or mapping of its own, since other threads would notice. So it answers by its name.
 const NAME: &str = "regrow-";
 /// The processor time, in seconds, after which a child is taken to have other work than a command.
 const PATIENCE: u64 = 1;
 
-const HARMLESS: [i64; 12] = [
+const HARMLESS: [i64; 13] = [
+    SYS_eventfd2,
     SYS_close,
     SYS_close_range,
     SYS_dup,
@@ -32,9 +32,10 @@ const HARMLESS: [i64; 12] = [
     SYS_exit_group,
 ];
 /// These are not made, and seem to succeed.
-const FEIGNED: [i64; 3] = [SYS_chdir, SYS_setpgid, SYS_setsid];
+const FEIGNED: [i64; 2] = [SYS_chdir, SYS_setpgid];
 
-static IS_COPY: AtomicBool = AtomicBool::new(false);
+/// In a copy: the id of the child that it stands for.
+static COPY_OF: AtomicI64 = AtomicI64::new(0);
 /// The ids of children, each with the digest of what its copy has come to.
 static COMMANDS: [AtomicU64; 256] = [const { AtomicU64::new(0) }; 256];
 
@@ -52,7 +53,7 @@ pub fn rehearse(call: Syscall, pid: Returned) -> Returned {
     // It sends no signal as it ends, so the program's waits do not find it.
     let copy = without_signals(|| {
         let copy = crate::fork::fork(call.with(0, (OF_FORK & !CSIGNAL) as usize)).map_or(-1, |it| it.0);
-        if copy == 0 && !confine() {
+        if copy == 0 && !confine(pid) {
             execute(SYS_exit_group, [0; 4]);
         }
         copy
@@ -81,7 +82,7 @@ pub fn take_command(pid: i32) -> Option<u32> {
 
 /// False if the kernel refuses.
 #[inline(never)]
-fn confine() -> bool {
+fn confine(pid: Returned) -> bool {
     const X86_64: u32 = 0xc000_003e;
     let step = |code: u32, k: u32, jt: usize| sock_filter { code: code as u16, jt: jt as u8, jf: 0, k };
     let (load, equals) = (BPF_LD | BPF_W | BPF_ABS, BPF_JMP | BPF_JEQ | BPF_K);
@@ -96,7 +97,7 @@ fn confine() -> bool {
     filter[4 + CALLS + 1..].copy_from_slice(&[allow, feign]);
     let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
 
-    IS_COPY.store(true, Relaxed);
+    COPY_OF.store(pid, Relaxed);
     let set = |option: i32, value: i32, more: usize| {
         execute(SYS_prctl, [option as usize, value as usize, more, 0]) == 0
     };
@@ -111,7 +112,16 @@ fn confine() -> bool {
 }
 
 pub fn is_copy() -> bool {
-    IS_COPY.load(Relaxed)
+    COPY_OF.load(Relaxed) != 0
+}
+
+fn is_redirection(call: Syscall) -> bool {
+    call.number == SYS_openat && call.int(2) & (O_CREAT | O_EXCL) == O_CREAT
+}
+
+/// Whether a copy is told that this call has succeeded, without making it.
+pub fn is_feigned(call: Syscall) -> bool {
+    FEIGNED.contains(&call.number) || call.number == SYS_setsid || is_redirection(call)
 }
 
 /// A call by the copy. `None` leaves it to the kernel's filter.
@@ -124,9 +134,8 @@ pub fn answer(call: Syscall) -> Option<Returned> {
             Some(execute(SYS_exit_group, [0; 4]))
         }
         // The child redirects its output. Any descriptor will do, since nothing can be written.
-        SYS_openat if call.int(2) & (O_CREAT | O_EXCL) == O_CREAT => {
-            Some(execute(SYS_dup, [fd::BOARD as usize, 0, 0, 0]))
-        }
+        _ if is_redirection(call) => Some(execute(SYS_eventfd2, [0; 4])),
+        SYS_setsid => Some(COPY_OF.load(Relaxed)),
         _ => None,
     }
 }

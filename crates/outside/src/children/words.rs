@@ -19,8 +19,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// The family of the child that is being started, if its words are wanted. A new program starts with zero.
 static FAMILY: AtomicU64 = AtomicU64::new(0);
 
-/// In a child: one more than the digest of the first command that it has tried.
+/// In a child: one more than the digest of the first command that it has tried, or [`INCOMPARABLE`].
 static FIRST_COMMAND: AtomicU64 = AtomicU64::new(0);
+const INCOMPARABLE: u64 = u64::MAX;
 
 /// The child's own frames lie within this much below the rank's.
 const CHILDS_STACK: usize = 64 << 20;
@@ -133,6 +134,16 @@ pub fn digest(call: Syscall) -> u32 {
     hasher.finalize()
 }
 
+/// Whether this is a child that has yet to try its first command.
+pub fn is_before_command() -> bool {
+    FAMILY.load(Relaxed) != 0 && FIRST_COMMAND.load(Relaxed) == 0 && crate::undoing::others::is_child()
+}
+
+/// A call has failed which succeeds for the child's copy, so that may rightly come to another command.
+pub fn note_failure() {
+    FIRST_COMMAND.store(INCOMPARABLE, Relaxed);
+}
+
 /// In a child, before its `execve`.
 pub fn note(call: Syscall) {
     let family @ 1.. = FAMILY.load(Relaxed) else { return };
@@ -153,7 +164,8 @@ impl Session<'_> {
         let mut is_replayed = true;
         let (found, command): (Vec<Word>, Option<u64>) = self.remember(question, |_| {
             is_replayed = false;
-            let command = Board(borrow(fd::BOARD)).words(family).and_then(|note| note[0][0].checked_sub(1));
+            let command = Board(borrow(fd::BOARD)).words(family).map(|note| note[0][0]);
+            let command = command.filter(|&it| it != INCOMPARABLE).and_then(|it| it.checked_sub(1));
             (noted(family).filter(|word| words.is_steady(word) && words.has(word)).collect(), command)
         });
         let is_another = super::rehearsal::take_command(pid)
