@@ -34,7 +34,7 @@ A capture now forgets those that have gone, unless a program that cannot be watc
 ## Cost
 
 None of this was measured. Each such change costs one more small write in the job directory, and a capture reads what has been added to the list. A file that a script has staged is read once more, for its digest.
-After a move, each use of a file on the machine's own disk, outside the operating system's directories, reads the last 256 KiB of the list. A look for one that is missing reads `claims/origin-HOST`, and the lists of the computers named there.
+After a move, each use of a file on the machine's own disk, outside the operating system's directories, reads the last 256 KiB of the list, or all of it if the file is not named there. A look for one that is missing reads `claims/origin-HOST`, and the lists of the computers named there.
 A drain, and `regrow kill` without `--force`, are now refused while a staged file is there, even if the program will never read it again. The board and the receipt of a rank's process id have new fields.
 
 ## Test
@@ -44,6 +44,5 @@ Those in `own_disks`, from `a_file_that_a_script_has_staged_is_not_missed` on. `
 ## Still open
 
 - Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
-- A check reads only the last 256 KiB of each list, which is some thousands of changes. It misses a clash with an older file of another machine's ranks.
 - What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). So it is with a file that such a rank has changed in place after opening it to read and write, which is not listed. To halt at once would halt for every log.
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.

@@ -157,6 +157,13 @@ fn a_rank_that_is_resumed_beside_others_does_not_write_over_their_earlier_file()
     assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["a file of their own at /mnt/f"]);
 }
 
+#[test]
+fn nor_over_one_that_is_far_back_in_the_list() {
+    let steps = "*:wait:go 0:write:/mnt/f 0:run:'cd /mnt; seq -f %0200g 1500 | xargs touch' 1:write:/mnt/f";
+    let commands = "stop; launch resume job --host-list a:2; finish";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["a file of their own at /mnt/f"]);
+}
+
 /// A known issue. Only the calls of a rank that has moved are checked.
 #[test]
 #[should_panic(expected = "the job has missed a file, and exited with 0")]

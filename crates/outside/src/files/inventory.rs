@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd};
 
-/// How much of the end of a computer's list is read for one call.
+/// How much of the end of a computer's list is read first.
 const RECENT: u64 = 256 << 10;
 const SHARE: &str = "Keep a job's files on a file system that every machine shares";
 
@@ -207,12 +207,13 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
     append(board, cut, is_by_script, &[(path, event)])
 }
 
-fn recent(board: &Board<BorrowedFd>, host: u32) -> Result<Vec<Entry>> {
-    let read = Log::of_children(board.claims()).read(&list_of(host), RECENT)?;
+/// Those in the last bytes of a computer's list.
+fn entries(board: &Board<BorrowedFd>, host: u32, most: u64) -> Result<Vec<Entry>> {
+    let read = Log::of_children(board.claims()).read(&list_of(host), most)?;
     Ok(frames(&mut read.unwrap_or_default().0))
 }
 
-/// What ranks of this origin have lately made on other computers, and is not here. Directories above `wanted` are made here too.
+/// What ranks of this origin have made on other computers, and is not here. Directories above `wanted` are made here too.
 fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> {
     let mut apart = Inventory { origin: origin(board), ..Inventory::default() };
     let names = Log::of_children(board.claims()).list(format!("origin-{:x}", apart.origin).as_bytes())?;
@@ -220,7 +221,7 @@ fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> 
     let others = Vec::from_iter(hosts.filter(|&host| host != this_host()));
     for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
         let origin = apart.origin;
-        recent(board, host)?
+        entries(board, host, u64::MAX)?
             .into_iter()
             .filter(|it| it.origin == origin)
             .for_each(|it| apart.apply(host, it));
@@ -241,7 +242,7 @@ fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> 
 /// Why a process of a rank that has moved must not make the call.
 fn check(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
     let left = || frames::<Vec<u8>>(&mut board.left_behind());
-    let recent = || recent(board, this_host());
+    let recent = || entries(board, this_host(), RECENT);
     let origin = origin(board);
     let refuse_any = |mut paths: Vec<Vec<u8>>| -> Result<Option<String>> {
         for entry in if paths.is_empty() { Vec::new() } else { recent()? } {
@@ -302,7 +303,11 @@ fn check(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
         if name.file.is_none() || !is_own {
             continue;
         }
-        let of_path = recent()?.into_iter().rev().filter(|entry| entry.path == path);
+        let mut listed = recent()?;
+        if !listed.is_empty() && !listed.iter().any(|entry| entry.path == path) {
+            listed = entries(board, this_host(), u64::MAX)?;
+        }
+        let of_path = listed.into_iter().rev().filter(|entry| entry.path == path);
         let mut since = Vec::from_iter(of_path.take_while(|it| it.event != Event::Removed));
         // Ranks of two origins can share a file that is the same for both, until one of them changes it.
         if !replaces
