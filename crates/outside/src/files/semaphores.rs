@@ -24,7 +24,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub type Contents = [u8; size_of::<sem_t>()];
 
-const USED: &str = "it used a semaphore through a shared mapping, which cannot be replayed";
 /// Whether replay has a page that must not be touched.
 static IS_TRAPPING: AtomicBool = AtomicBool::new(false);
 
@@ -93,7 +92,10 @@ pub fn contents_if_semaphore(mapping: &Mapping, fd: RawFd) -> Option<Contents> {
 }
 
 extern "C" fn halt_for_use(_: c_int) {
-    crate::script::halt_by(&Board(borrow(fd::BOARD)), USED)
+    crate::script::halt_by(
+        &Board(borrow(fd::BOARD)),
+        "it used a semaphore through a shared mapping, which cannot be replayed",
+    )
 }
 
 /// Comes before the program's `rt_sigaction`, which must neither see the trap nor take it away.
@@ -219,6 +221,7 @@ impl Session<'_> {
     }
 
     pub(super) fn halt_for_semaphore(&mut self) -> ! {
-        self.recorder.halt(USED.into())
+        self.recorder
+            .halt("it may have used a semaphore through a shared mapping, which cannot be replayed".into())
     }
 }
