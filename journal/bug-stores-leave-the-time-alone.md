@@ -13,7 +13,8 @@ The time of the file was taken for proof that nothing had changed. A store sets 
 
 A small, read-only mapping is compared byte by byte, however old the time is, if a rank has mapped the file for writing in this leg, or a running child has claimed it. Otherwise the file is synced once before its time is trusted.
 
-For any other mapping, the reader syncs a file that is under ten minutes old, and lets the clock tick, before it notes the time at `mmap` or at a capture. Every page is then clean, so the next store shows.
+For any other mapping, the reader notes the time at `mmap` or at a capture, lets the clock tick, and syncs a file that is under ten minutes old. Every page is then clean, so the next store shows.
+At first it noted the time last. An independent tester let the writer go on storing meanwhile. The page was then dirty again under the time that was noted, and the job exited with 0 and a wrong sum.
 If the job may have stored into the file, a new time halts replay even if the bytes are the same again. So does any time on tmpfs, where no page is ever clean.
 
 ## Still open

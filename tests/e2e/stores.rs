@@ -26,6 +26,13 @@ fn through_any_other_it_halts_the_job() {
 }
 
 #[test]
+fn so_it_does_if_the_stores_went_on_while_it_mapped_the_file() {
+    let mut job = storing("busy");
+    job.wait_for_line("awaiting stop").kill_rank(1).tell("stop");
+    job.assert_halts(&["/box has changed or gone since the rank mapped it"]);
+}
+
+#[test]
 fn unless_the_stores_had_ended_before_it_mapped_the_file() {
     let mut job = storing("idle");
     job.wait_for_line("awaiting stop").kill_rank(1).wait_for_recovery();

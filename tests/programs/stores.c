@@ -4,6 +4,7 @@
  *   followed  rank 1 has a small, read-only mapping
  *   large     it has one of 16 MiB
  *   private   it has a private, writable one
+ *   busy      like `large`, and rank 0 keeps storing elsewhere in the page while rank 1 maps it
  *   idle      like `large`, and nothing is stored after rank 1 has mapped it
  *   outside   it only reads a large mapping once, when there is a file called `go`
  *   glimpse   it reads a small one when there is a file called `again`, by when the file looks old
@@ -46,6 +47,12 @@ static int watch_stores(int file) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1 && is("private")) box = map(file, SMALL, PROT_READ | PROT_WRITE, MAP_PRIVATE);
     else if (rank == 1) box = map(file, is("followed") ? SMALL : LARGE, PROT_READ, MAP_SHARED);
+    if (is("busy")) {
+        MPI_Request mapped;
+        MPI_Ibarrier(MPI_COMM_WORLD, &mapped);
+        for (int is_mapped = 0; !is_mapped; MPI_Test(&mapped, &is_mapped, MPI_STATUS_IGNORE))
+            if (rank == 0) box[8]++;
+    }
     MPI_Barrier(MPI_COMM_WORLD);
     /* The last is the same as the first. */
     for (int round = 1; round <= 6; round++) {

@@ -277,10 +277,11 @@ impl Session<'_> {
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
             let Found { kind, at, .. } = session.outside.files.table[fd].found.clone();
             let goes_by_time = (is_protected || !is_small_and_read_only) && !is_for_storing(call);
-            if goes_by_time && kind == Kind::Regular {
-                session.sync_stores(borrow(fd), &at.path);
-            }
-            let (since, seen) = (session.read_tick(), version(borrow(fd)));
+            let since = session.read_tick();
+            let seen = match goes_by_time && kind == Kind::Regular {
+                true => session.sync_stores(borrow(fd), &at.path),
+                false => version(borrow(fd)),
+            };
             (call.execute(), seen, since, is_protected)
         });
         if result < 0 {
@@ -591,11 +592,8 @@ impl Session<'_> {
         changes
     }
 
-    fn sync_mapped(&mut self, mapping: &Mapping, file: BorrowedFd) {
-        self.with_descriptor(mapping, file, |session, fd| {
-            session.sync_stores(fd, &mapping.file.at.path);
-            Some(())
-        });
+    fn sync_mapped(&mut self, mapping: &Mapping, file: BorrowedFd) -> Option<Version> {
+        self.with_descriptor(mapping, file, |session, fd| session.sync_stores(fd, &mapping.file.at.path))
     }
 
     /// Live. Puts the real file, as it is now, in the place of the copy of a mapping that is followed.
@@ -747,10 +745,9 @@ impl Session<'_> {
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
                     let goes_by_time = mapping.pages.is_none() && !is_for_storing(mapping.call);
-                    if goes_by_time && !mapping.is_scratch {
-                        self.sync_mapped(mapping, file.as_fd());
-                    }
-                    mapping.seen = version(file.as_fd());
+                    let synced = (goes_by_time && !mapping.is_scratch)
+                        .then(|| self.sync_mapped(mapping, file.as_fd()));
+                    mapping.seen = synced.flatten().or_else(|| version(file.as_fd()));
                     mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
                 }
                 file => mapping.is_orphaned = file.is_none(),

@@ -4,7 +4,7 @@
 //! machine's own disk has nothing to gain from that: its cache survives a crashed rank, and its files
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
-use super::table::{Kind, State, version};
+use super::table::{Kind, State, Version, version};
 use super::{moved, parent, show};
 use crate::Session;
 use crate::outage::is_outage;
@@ -137,16 +137,20 @@ impl Session<'_> {
     }
 
     /// Live. After this, any process's next store through a mapping of the file gives that a new time, unless it is on tmpfs.
-    pub(super) fn sync_stores(&mut self, file: BorrowedFd, path: &[u8]) {
+    /// Returns the version from before, since a later one may already be that of a page which is dirty again.
+    pub(super) fn sync_stores(&mut self, file: BorrowedFd, path: &[u8]) -> Option<Version> {
         /// No page stays dirty for so long after the store that set the time.
         const DIRTY: Duration = Duration::from_secs(600);
         /// The clock of files moves at least once in this time.
         const TICK: Duration = Duration::from_millis(10);
-        let Some((_, seconds, nanoseconds)) = version(file) else { return };
+        let before @ (_, seconds, nanoseconds) = version(file)?;
         let written = Duration::new(seconds.max(0) as u64, nanoseconds);
         let age = || {
             Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default().abs_diff(written)
         };
+        while age() < TICK {
+            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
+        }
         // Only a descriptor for writing can have had an error to report to the program.
         if age() < DIRTY
             && let Err(errno) = sync(file)
@@ -154,9 +158,7 @@ impl Session<'_> {
         {
             self.halt_unstored_at(path, errno);
         }
-        while age() < TICK {
-            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
-        }
+        Some(before)
     }
 
     /// For a change to a scratch file, of which there is no other copy to store again.
