@@ -247,6 +247,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bug-vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |
 | [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
 | [Replay forgot a child's stores to the C library, and those of a child of `clone`](bug-children-in-shared-memory.md) | the digest left out the one, and was not taken for the other |
+| [A script that ran again wrote over what Python had printed](bug-offset-shared-with-python.md) | replay did not move the offset that they share |
 | [A script that ran again saw its later lines through a descriptor](bug-script-looks-through-a-descriptor.md) | only a file's own name was followed, and only written files got new times |
 | [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
 | [A restarted rank had another process group](bug-process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |

@@ -29,3 +29,4 @@ Each start of a child makes one or two more system calls. The receipt has a new 
 ## Test
 
 In `unrecorded`, `a_childs_store_to_a_variable_of_the_c_library_is_not_forgotten` and the three tests after it failed without the fix. `and_its_rank_survives_a_failure_afterwards` is expected to fail.
+A second independent tester killed ranks and machines after `system`, `popen`, `posix_spawn`, `execute_command_line`, Python's `subprocess` and `multiprocessing.Process`, and children of `vfork` that set signals, redirect, close descriptors or fail, and found nothing.

@@ -13,12 +13,25 @@ An independent tester compared short scripts with and without a failure before t
 
 ## Fix
 
-A look through a name in `/dev` or `/proc` is judged by the file that it leads to, and `fstat` shows the hollow file. Nearly every program asks that of its output, so only `stat` and `wc` oblige the script to finish the file.
-A directory or a symbolic link that is made again is touched, and so is a directory that the script has made, when a name is made in it again.
+A look through a name in `/dev` or `/proc` is judged by the file that it leads to, and `fstat` shows the hollow file. Nearly every program asks that of its output, so only `stat` and `wc` of their input oblige the script to finish the file.
+A directory or a symbolic link that is made again is touched, and so is any directory in which a name is made again.
 An empty file shows the time of a hollow file. It is given that time in `MPI_Init`.
 
 An empty file that the rank had locked was left out at first, since a successor takes a new time of a locked file for a stranger's change. Now the old and the new version are written down in the job directory,
 and a successor accepts only a version to which those entries lead from the one that it had seen. So a stranger's change is still noticed.
+
+## What a second tester found
+
+An independent tester compared some fifty scripts with and without a failure, among them `cp -a`, `touch -d`, `gzip`, `flock`, Perl and Python.
+
+| What went wrong | Fix |
+|---|---|
+| `wc` and `stat` ask about their output too. The first fix then halted the job if that had over 1 MiB, or if the program printed to it before `MPI_Init` | Only their input counts |
+| A seek to the end of an unfinished file showed the first run's length | It halts the job, as a read does, unless the descriptor is for appending, where `fopen` always seeks |
+| A file that `: >>stamp` had made, and an old directory with a new name in it, kept the first run's time | They get new times too |
+
+It also found that [Python's lines were written over](bug-offset-shared-with-python.md).
+A script that asks `[ -p /dev/stdout ]` still halts if that is an unfinished file of over 1 MiB, as it does for `[ -f log ]`. Nothing shows that it ignores the length.
 
 ## Cost
 
@@ -27,3 +40,4 @@ Only a script that runs again pays. It reads its history at each `fstat` of a fi
 ## Test
 
 `scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. The two tests after that one kill the rank a second time, without and with a stranger's change.
+`wc_and_stat_may_print_to_a_long_log_again`, `a_script_does_not_seek_to_the_end_of_its_later_lines` and the test after it failed without the later fixes.

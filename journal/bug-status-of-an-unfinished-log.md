@@ -11,7 +11,7 @@ The file still holds what the first run wrote later, and its status shows that l
 ## Fix
 
 A script that runs again keeps a hollow file in the job directory for each file that it empties, and lengthens that with each write (`script/lengths.rs`). A status has the length and the times of that.
-The bytes that are left out may have been another writer's, such as a Python's, and then the length was wrong. So the job halts unless the script has itself written all of them, in order, by `MPI_Init` or by its own end.
+The bytes that are left out may have been another writer's, such as a Python that has opened the file itself, and then the length was wrong. So the job halts unless the script has itself written all of them, in order, by `MPI_Init` or by its own end.
 It can change no file before that.
 
 **Still open.** A script that edits a file in place halts, as it did before either fix: `sed -i` makes a file with a random name and renames it, and the line before it would write the old bytes over the new.

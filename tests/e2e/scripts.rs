@@ -734,6 +734,49 @@ fn a_length_that_lacks_what_python_had_written_halts_the_job() {
     }
 }
 
+fn run_again(how: &str) -> regrow_tests::Outcome {
+    let mut job = wrapped(how);
+    job.wait_for_line("waiting").kill_rank(0).tell("go");
+    job.stop()
+}
+
+#[test]
+fn a_script_that_runs_again_does_not_write_over_what_python_has_printed() {
+    assert_eq!(run_again("python-printing").read("log"), "first\nlast\n");
+}
+
+#[test]
+fn nor_does_it_read_again_what_python_has_read() {
+    assert_eq!(run_again("python-reading").read("seen"), "two\n");
+}
+
+#[test]
+fn nor_does_python_write_over_what_its_command_has_printed() {
+    assert_eq!(run_again("python-driving").read("notes"), "one\ntwo\n");
+}
+
+#[test]
+fn wc_and_stat_may_print_to_a_long_log_again() {
+    assert_eq!(run_again("counting").read("notes").lines().count(), 300_002);
+}
+
+#[test]
+fn the_length_of_a_log_counts_what_python_has_printed_to_it() {
+    assert_eq!(run_again("asking-the-kind").read("seen"), "8\n");
+}
+
+#[test]
+fn a_script_does_not_seek_to_the_end_of_its_later_lines() {
+    let mut job = wrapped("seeking");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.assert_halts(&["had changed", "/notes the first time"]);
+}
+
+#[test]
+fn a_file_that_is_made_for_appending_and_an_old_directory_keep_their_order_in_time() {
+    assert_eq!(run_again("ordering-more").read("seen"), "a b . a b\n");
+}
+
 /// A known issue. The second run would have to make its changes to a copy, which every later look would have to find.
 #[test]
 #[should_panic(expected = "the script could not run again")]

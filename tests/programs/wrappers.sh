@@ -62,10 +62,25 @@ stamping*)
     echo waiting; await go; "$@"; find input -newer stamp >seen
     ;;
 mixed*)
-    exec 3>notes; echo one >&3; python3 -c 'print("two")' >&3
+    exec 3>notes; echo one >&3; python3 -c 'print("two", file=open("notes", "a"))'
     [ "$2 $(stat -c %s notes)" != "mixed-quitting 4" ] || exit 0
     echo waiting; await go; exec "$@"
     ;;
+python-printing) { echo one; python3 -c 'print("two")'; } >notes; exec 3>log; python3 -c 'print("first")' >&3
+    echo waiting; await go; "$@"; echo last >&3 ;;
+python-reading) printf 'one\ntwo\n' >input; { python3 -c 'import os; os.read(0, 4)'; read -r it; } <input
+    echo waiting; await go; "$@"; echo $it >seen ;;
+python-driving)
+    python3 -c 'import os, sys; os.system(sys.argv[1]); os.write(3, b"two\n")' 3>notes \
+        'echo one >&3; echo waiting; until [ -e go ] || [ ! -e "$PWD" ]; do sleep 0.1; done'
+    exec "$@" ;;
+counting) { seq 300000; wc -l "$0"; stat -c %s "$0"; } >notes; echo waiting; await go; exec "$@" ;;
+asking-the-kind) exec 3>notes; echo one >&3; [ -p /dev/fd/3 ] || python3 -c 'print("two")' >&3
+    seen=$(stat -c %s notes); echo three >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
+seeking) exec 3>notes; seen=$(perl -e 'open F, ">&=3"; print 0 + sysseek F, 0, 2; sysseek F, 0, 0')
+    echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
+ordering-more) echo one >a; sleep 0.1; : >>b; sleep 0.1; mkdir c; seen=$(ls -dtr a b)
+    [ . -nt a ] && seen+=' .'; echo waiting; await go; "$@"; echo $seen $(ls -dtr a b) >seen ;;
 editing) echo old >input; sed -i s/old/new/ input; echo waiting; await go; exec "$@" ;;
 timed) timeout 1h "$@"; exit $? ;;
 timed-shell) timeout 1h bash -c 'trap "touch cleaned" EXIT; "$@"' - "$@"; exit $? ;;

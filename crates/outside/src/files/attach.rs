@@ -221,7 +221,11 @@ impl Session<'_> {
             // Unless a listing has begun, ext4 does not notice a later return to its start.
             let _ = RawDir::new(&opened, &mut [MaybeUninit::uninit(); 512]).next();
         }
-        let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
+        // Before `MPI_Init`, a child is part of the script and has run again. `follow_offset` will find how far it got.
+        let is_ahead = || rustix::fs::tell(&opened).is_ok_and(|offset| offset > file.found.offset);
+        if self.recorder.has_joined() || !is_same || !is_ahead() {
+            let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
+        }
         if file.is_copy {
             file.found.version = version(opened.as_fd()).unwrap_or(file.found.version);
         }

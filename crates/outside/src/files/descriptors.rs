@@ -156,7 +156,16 @@ pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&session.outside.files.table[fd].name());
         }
-        action(session)
+        let before = session.outside.files.table[fd].found.offset;
+        let result = action(session);
+        if !session.recorder.has_joined() && is_listed(fd) {
+            // Replay moves no offset by itself, and a script that shares this one may go on from there.
+            let file = &session.outside.files.table[fd];
+            if file.state == State::Detached && file.found.offset != before {
+                let _ = rustix::fs::seek(borrow(fd), rustix::fs::SeekFrom::Start(file.found.offset));
+            }
+        }
+        result
     })
 }
 

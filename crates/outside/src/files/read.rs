@@ -129,9 +129,18 @@ impl Session<'_> {
         if file.state == State::Scratch || !matches!(file.found.kind, Kind::Regular | Kind::Input) {
             return false;
         }
+        let recalled = self.recorder.recall();
+        // A child that is part of the script runs again, and may have moved it since the last receipt.
+        if matches!(recalled, Recalled::Live)
+            && !self.recorder.has_joined()
+            && !self.outside.files.run.is_in_doubt
+        {
+            self.attach();
+        }
+        let file = &self.outside.files.table[fd];
         let is_real = file.state == State::Attached && !self.outside.files.run.is_in_doubt;
         let (known, question) = (file.found.offset, Question::about(SYS_lseek, fd as usize));
-        let offset = match self.recorder.recall() {
+        let offset = match recalled {
             Recalled::Missed => return false,
             Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
             Recalled::Live => {

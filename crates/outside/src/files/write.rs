@@ -245,6 +245,9 @@ impl Session<'_> {
         };
 
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
+        if !self.recorder.has_joined() && crate::script::is_watched() {
+            crate::script::lengths::extend(fd, start, len as u64);
+        }
         let files = &mut self.outside.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         files.remade.note_write(file.found.at.id, start, &bytes[..len]);

@@ -253,7 +253,7 @@ impl History {
         earlier > own
     }
 
-    /// The script has had a wrong length unless it has since written all that was in the file. Some may have been Python's.
+    /// The script has had a wrong length unless it has since written all that was in the file. Python may have opened it too.
     fn refuse_unfilled(&self) {
         for (_, step, path) in self.0.iter().filter(|entry| entry.0 == board().incarnation()) {
             if let &Step::Shortened(file, len) = step
@@ -266,8 +266,8 @@ impl History {
 
     /// From here on nobody is shown hollow files, so each empty one gets its time.
     fn stamp_empty_files(&self) {
-        let emptied = self.0.iter().filter(|it| it.0 == board().incarnation() && it.1 == Step::Emptied);
-        for (path, target) in emptied.filter_map(|it| Some((&it.2, open_target(AT_FDCWD, &it.2).ok()?))) {
+        let changed = self.0.iter().filter(|it| it.0 == board().incarnation() && it.1 == Step::Begun);
+        for (path, target) in changed.filter_map(|it| Some((&it.2, open_target(AT_FDCWD, &it.2).ok()?))) {
             let Some((_, hollow)) = self.unfinished(target.as_raw_fd()).filter(|it| it.0.st_size == 0) else {
                 continue;
             };
@@ -352,7 +352,11 @@ pub fn follow(
     answer: impl FnOnce(Syscall) -> Option<Returned>,
 ) -> Option<Returned> {
     // Opening a file to read and write it has counted as a change, and not as a look.
-    let reads_own = matches!(call.number, SYS_read | SYS_pread64 | SYS_readv)
+    // `fopen` seeks there unasked if it is to append.
+    let asks_for_end = call.number == SYS_lseek
+        && call.int(2) > SEEK_CUR
+        && rustix::fs::fcntl_getfl(borrow(call.int(0).max(0))).is_ok_and(|it| !it.contains(OFlags::APPEND));
+    let reads_own = (asks_for_end || matches!(call.number, SYS_read | SYS_pread64 | SYS_readv))
         && super::is_repeating()
         && crate::undoing::calls::is_writable(call.int(0));
     let is_status = is_stat(call) && super::is_repeating();
@@ -366,7 +370,8 @@ pub fn follow(
             return answer(call);
         }
         // Nearly every program asks this of its output, only to learn what kind of file that is.
-        return look(call, &History::read(), b"", Some(call.int(0)), is_command(&["stat", "wc"]), answer);
+        let is_heeded = call.int(0) == STDIN_FILENO && is_command(&["stat", "wc"]);
+        return look(call, &History::read(), b"", Some(call.int(0)), is_heeded, answer);
     }
     if reads_own {
         named_file(call.int(0)).inspect(|_| History::read().refuse_look(b"", Some(call.int(0)), true));
@@ -526,8 +531,7 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
     // The files that the script writes again get new times, so what it makes again must too, to keep their order.
     if result >= 0 && history.is_hidden(&paths[0]) {
         let is_own = is_mkdir || matches!(call.number, SYS_symlink | SYS_symlinkat);
-        let above = Some(parent(&paths[0])).filter(|it| history.is_made(it));
-        is_own.then_some(&paths[0][..]).into_iter().chain(above).for_each(touch);
+        is_own.then_some(&paths[0][..]).into_iter().chain([parent(&paths[0])]).for_each(touch);
     }
     if result < 0 {
         stale.inspect(|path| refuse(path));
@@ -540,6 +544,10 @@ fn change(call: Syscall, place: Place, history: &History, make: impl FnOnce() ->
         }
         if flags & (O_TRUNC | O_EXCL) != 0 {
             note(Step::Emptied, &paths);
+            lengths::begin(result as RawFd);
+        } else if history.is_hidden(&paths[0])
+            && named_file(result as RawFd).is_some_and(|it| it.st_size == 0)
+        {
             lengths::begin(result as RawFd);
         }
     }

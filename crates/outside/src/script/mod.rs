@@ -18,7 +18,7 @@ pub mod ids;
 mod input;
 mod keeping;
 mod last_lines;
-mod lengths;
+pub mod lengths;
 mod nameless;
 mod sharing;
 mod tee;

@@ -1,0 +1,28 @@
+# A script that ran again wrote over what Python had printed
+
+## How it showed
+
+An independent tester of scripts killed a rank before its first checkpoint. Each of these gave another result, and the job exited with 0.
+
+- With `exec >log; python3 -c 'print(2)'; ./model`, the program's output took the place of Python's line.
+- With `{ python3 first_line.py; read it; } <input`, the shell read the line that Python had read.
+- A Python driver that had failed while it waited for a command wrote over that command's lines.
+
+## Cause
+
+Until another process calls `MPI_Init`, a Python is recorded as the rank is. Replay drops its reads and writes, and keeps the offset only in its table. But the script shares the kernel's offset, and runs again for real.
+So the script never learnt how far Python had got. And as replay ended, Python put its own offset in the place of its command's.
+
+## Fix
+
+Before `MPI_Init`, replay moves the kernel's offset with its own. When replay ends there, an offset that is further on stays, and becomes a receipt as it would have without a failure.
+Such writes also lengthen the [hollow file](bug-status-of-an-unfinished-log.md), so a script that has asked about its log no longer halts for what Python, or the program before `MPI_Init`, has printed to it.
+
+## Cost
+
+Before `MPI_Init`, each replayed read or write makes an `lseek`, and a write may make one in the job directory. This was not measured.
+
+## Test
+
+`scripts::a_script_that_runs_again_does_not_write_over_what_python_has_printed`, the two tests after it, and `the_length_of_a_log_counts_what_python_has_printed_to_it` failed without the fix.
+In `a_length_that_lacks_what_python_had_written_halts_the_job`, Python now opens the file itself. Through the script's descriptor the length is right, which the last of those tests requires.
