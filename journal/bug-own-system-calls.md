@@ -33,6 +33,10 @@ To refuse every second change to a file would halt a program that only writes it
 
 The tester also ran Python with NumPy, HDF5, netCDF and SQLite, with and without a failure.
 
+A second independent tester found that replay still undid a recorded call that had emptied the file, had made an empty one, or had renamed another over it. The job exited with 0.
+The claims are now read for an empty file too, and for the name. So a restarted rank may halt needlessly at its first own change to a file that the C library has lately made.
+`nor_does_it_fill_a_file_that_was_emptied_later` and the two tests after it failed without that. Own calls of `mremap`, `mprotect`, `madvise` and a fixed `mmap` on a mapped file were right or halted.
+
 ## A change that is not recorded either
 
 Replay still wrote over what a user, or another rank's own call, had put in such a file since. To halt for every file that is ahead would also halt a program that only shows its progress there, as the promise check's does.

@@ -15,6 +15,9 @@ fn changed_once(way: &str) -> Job {
         compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/programs/own_calls.c"));
         assert!(compiler.status().unwrap().success());
     }
+    if way == "replaced" {
+        std::fs::write(job.path("other"), "y").unwrap();
+    }
     job.tell("go").wait_for_line("first");
     job
 }
@@ -93,6 +96,21 @@ fn assert_halts_or_leaves(way: &str, log: &str) {
 #[test]
 fn an_own_write_in_replay_does_not_undo_a_later_one() {
     assert_halts_or_leaves("superseded", "y");
+}
+
+#[test]
+fn nor_does_it_fill_a_file_that_was_emptied_later() {
+    assert_halts_or_leaves("emptied", "");
+}
+
+#[test]
+fn nor_write_to_one_that_took_the_name_later() {
+    assert_halts_or_leaves("replaced", "y");
+}
+
+#[test]
+fn nor_does_an_own_call_remove_an_empty_file_that_was_made_later() {
+    assert_halts_or_leaves("marked", "");
 }
 
 #[test]

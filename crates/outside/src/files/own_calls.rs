@@ -9,7 +9,7 @@
 
 use super::claims::{Action, Claim, Log, Tick};
 use super::location::{Location, path_of};
-use super::{flags_of, own_contents, second_place, show};
+use super::{Name, flags_of, own_contents, second_place, show};
 use crate::outage::patiently;
 use crate::script::is_a_file;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
@@ -62,7 +62,7 @@ enum Use<'a> {
     Look,
     /// With the offset and the bytes, if it is a plain write. No bytes empty the file.
     Overwrite(Option<(u64, &'a [u8])>),
-    /// It has just been emptied.
+    /// It has just been emptied or created.
     Empty,
     /// To do it twice is not the same as to do it once.
     Other,
@@ -103,10 +103,15 @@ pub fn make(call: Syscall) -> Option<Returned> {
     if empties {
         at(place, true, Use::Overwrite(Some((0, &[]))));
     }
+    let is_missing = || {
+        let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
+        rustix::fs::statat(directory, call.path(place.argument), AtFlags::empty()).is_err()
+    };
+    let creates = flags & O_CREAT != 0 && IS_RESTARTED.load(Relaxed) && is_missing();
     let opened = call.execute();
     if let Some((word, bit)) = bit_of(opened as RawFd) {
         word.fetch_or(bit, Relaxed);
-        if empties {
+        if empties || creates {
             note(opened as RawFd, Use::Empty);
         }
     }
@@ -181,8 +186,10 @@ fn note(fd: RawFd, how: Use) {
     let Some(status) = (fd >= 0).then(|| status_of(borrow(fd), b"")).flatten() else { return };
     let path = path_of(fd);
     let allows = |files: &mut Files| {
-        let is_repeated = matches!(how, Use::Overwrite(_)) && files.is_ahead(&path, &status);
-        files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd, &path))
+        let is_repeated =
+            matches!(how, Use::Overwrite(_) | Use::Other) && files.may_have_changed(&path, &status);
+        let is_ahead = files.is_ahead(&path, &status);
+        files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd, &path, is_ahead))
     };
     if !is_a_file(&path) {
         return;
@@ -201,26 +208,33 @@ fn note(fd: RawFd, how: Use) {
 
 impl Files {
     fn is_ahead(&self, path: &[u8], status: &Statx) -> bool {
+        let has_version = self.by_path.get(path).is_some_and(|file| file.version.is_some());
+        (status.stx_size > 0 || has_version) && self.may_have_changed(path, status)
+    }
+
+    fn may_have_changed(&self, path: &[u8], status: &Statx) -> bool {
         let Some((since, until)) = self.lost else { return false };
         let is_new = status.stx_mask & STATX_BTIME != 0 && status.stx_btime.tv_sec > until + SKEW;
         match self.by_path.get(path) {
             _ if is_new => false,
             Some(File { is_level: true, .. }) => false,
             Some(File { version: Some(version), .. }) => *version != version_of(status),
-            _ => status.stx_size > 0 && status.stx_ctime.tv_sec >= since - SKEW,
+            _ => status.stx_ctime.tv_sec >= since - SKEW,
         }
     }
 
-    /// Whether a recorded call has changed the file since the checkpoint, or anybody else has. Replay will not make that again.
-    fn may_undo_a_change(&mut self, fd: RawFd, path: &[u8]) -> bool {
+    /// Whether a recorded call has changed the file or its name since the checkpoint, or anybody else has. Replay will not make that again.
+    fn may_undo_a_change(&mut self, fd: RawFd, path: &[u8], is_ahead: bool) -> bool {
         let file = self.by_path.entry(path.to_vec()).or_default();
-        if !std::mem::replace(&mut file.is_vouched_for, true) && own_contents::may_be_anothers(fd) {
+        if is_ahead && !std::mem::replace(&mut file.is_vouched_for, true) && own_contents::may_be_anothers(fd)
+        {
             return true;
         }
         let log = Log::of_rank(&Board(borrow(fd::BOARD)));
         let since = self.captured.as_ref().filter(|it| it.0 == log.directory).map_or(0, |it| it.1);
         let claim = || Location::of(borrow(fd)).map(|at| Claim::whole(at.key(), Action::Write));
-        patiently(|_| log.is_claimed(&[claim()?], since)) != Ok(false)
+        let name = || Name::of(AT_FDCWD, path).map(|name| name.claim(Action::MakeName));
+        patiently(|_| log.is_claimed(&[claim()?, name()?], since)) != Ok(false)
     }
 
     fn allows(&mut self, path: &[u8], status: &Statx, how: Use) -> bool {
