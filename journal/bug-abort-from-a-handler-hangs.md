@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, a handler of `SIGALRM` or `SIGSEGV`, or a watchdog's thread, called `MPI_Abort` while the rank was inside MPI. The call never
 returned, and the job stayed `running`. So did `MPI_Wtime` in such a handler.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. After a rank had moved to a machine that had been up for longer, a timer for an hour from now struck at once. So would a watchdog that was set in replay.
+It was found by reading. Who found it was not recorded. After a rank had moved to a machine that had been up for longer, a timer for an hour from now struck at once. So would a watchdog that was set in replay.
 
 ## Cause
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 In three ways, `regrow stop` ended a healthy job and every resume then halted. Somebody had deleted a log that a rank had open. A rank had a file open
 under a name that it had removed, and later removed the file's other name. Or a rank held a lock on one range of a file while another rank wrote its
 own range.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A job ended while an archive was being written. In a job directory with room for three, every later archive and `regrow stop` was then refused.
 So they were after a rank that held an `epoll` had exited.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Under Slurm the job ended as FAILED, and was not requeued, if the batch host was shut down in order, or woke after a deputy had taken over.
 A job that lost its quorum while a deputy looked after it kept its allocation until the time limit.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of [leases for scripts](bug-scripts-had-no-lease.md) found it.
 Under `sh -c 'ulimit -f 0; mkdir d; exec ./model'` the script died of `SIGXFSZ` fifty times, and the job exited with 153.
 
 ## Cause

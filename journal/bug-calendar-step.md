@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The project's own tests found it, and an independent review of commit 7481b8d found its cause.
 Three `clocks::` tests failed with "sem_timedwait ended early" on a virtual machine whose host stepped its calendar. A step backwards
 would have made the wait too long.
 

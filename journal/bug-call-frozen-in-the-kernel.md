@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent check of the promises reproduced it.
 A machine froze after its rank had entered `write`, and woke after the successor had gone on. The old bytes replaced newer ones, and the job
 ended with 0. A first fix halted the job for each such call of a rank's, even a harmless one, and missed those of scripts and children.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure and a stack limit of 512 MiB, a reduction's function with an automatic array of 80 MB got `SIGSEGV`. A smaller overrun would have
 written over the library's variables.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The journal already mentioned it, and an independent review of commit 7481b8d reproduced it.
 With no failure, `sleep(600)`, `sem_timedwait` or `poll` in a second thread returned at the first checkpoint. A watchdog thread fired there.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded. It is what [an earlier fix](bug-command-cut-short.md) had left open.
 A rank was killed while it waited for the first output of `popen("sleep 4; hostname")`, and the job halted. The same command survived with `system`.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 After one `execute_command_line(..., wait=.false.)` that had ended long ago, the rank's next failure halted the job, and the job could not be stopped
 or archived.
 

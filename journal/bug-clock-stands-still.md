@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A program read `MPI_Wtime` often as it started, and seldom afterwards. After a kill, a drain, or a stop and a resume, its clock showed
 0.7 s after 15 s of new work, so its time limit did not strike.
 

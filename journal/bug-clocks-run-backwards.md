@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 After a restore, processor time started again from zero in other threads, and for `getrusage(RUSAGE_THREAD)` in any thread. With no
 failure, the main thread's monotonic clock went back by 0.26 s after a reading that it took while another thread was in MPI.
 

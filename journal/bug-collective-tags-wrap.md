@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, the 2^31st nonblocking collective on a communicator swapped its data with a persistent collective that was still alive.
 
 ## Cause

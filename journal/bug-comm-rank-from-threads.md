@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, two threads that called `MPI_Comm_rank` on a duplicate ended the job with `RefCell already borrowed` and code 134.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent check of the promises reproduced it.
 One machine was lost while its rank waited for `system("sleep 4")` or `system("gzip restart")`, and the job halted. So it did if a restarted rank failed again while it waited for its first lease in order to start a child.
 
 ## Cause

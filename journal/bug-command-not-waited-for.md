@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded. It is what [an earlier fix](bug-child-reaped-unseen.md) had left open.
 A model ran `execute_command_line(..., wait=.false.)`, and the command ended. Until the rank's next checkpoint, which may be minutes away, one failure halted the job. Ignoring `SIGCHLD` did the same.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found the leak. Who found the rest was not recorded.
 Each `system` made the rank grow by about the size of its environment. And `ulimit -f 1; rm -r many` died of SIGXFSZ, though it writes no file.
 
 ## Cause

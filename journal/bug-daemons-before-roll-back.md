@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Daemons that a service manager kept starting joined the new leg while `regrow resume --no-start` still waited for the old leases. Ranks read files that had not
 been put back, and gave a wrong answer with code 0. The same followed a resume that was killed or that failed at that point.
 

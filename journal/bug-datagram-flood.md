@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Four processes sent short garbage to one machine's gossip port. The kernel dropped most of what came, so the machine was declared lost and its rank restarted.
 
 ## Cause

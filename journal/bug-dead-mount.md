@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 An outage of over 20 s reached the program if it struck a rank's very first look at a mount. A model may take that for a missing restart file, and end with 0 and a wrong result.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With `--store runs`, a job that ended with 0 deleted the user's own `runs/m1/code`. A job of `--machines` was moved aside, a new one got its
 name, and resuming the old one deleted every checkpoint of the new one.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Another user made the store first, and swapped a file that was about to be reused for one of their own, or for a link. They read a rank's memory, or had a
 file of the job's user replaced by a checkpoint. One who made the job directory first had `regrow resume --check` run their program.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 The property test `a_directory_may_move_between_any_look_and_its_call` failed once in some thousands of cases. After a roll-back, a directory had a subdirectory that it had not had at the cut.
 
 ## Cause

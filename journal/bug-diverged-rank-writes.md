@@ -4,6 +4,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 A rank printed a value that is not recorded. Its successor had another value, and therefore first sent a message and wrote a file. The job halted only when it came to print.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With mixed CPUs, a drain that was ordered while machines of its kind were suspect was accepted, and lowered `can_lose` when it ended. It showed in 3 of 6,000 random histories.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of the fix for hangups showed it by a test.
 A user's `SIGINT` reached a bash wrapper that had no trap for it. The wrapper and the program went on to their ends, and the job then halted.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of [the fix for structs](bug-struct-with-a-resized-member.md) found it.
 With no failure, `MPI_Type_vector(3, 0, 2, MPI_INT)` had an extent of 0 for 16, and a struct of an `int` at 0 and an `unsigned` at 5 had 12 for 9.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. In a program that asked for `MPI_THREAD_MULTIPLE`, after an error handler had left by `longjmp`, any other thread waited for
+An independent review of commit 7481b8d found it by reading. In a program that asked for `MPI_THREAD_MULTIPLE`, after an error handler had left by `longjmp`, any other thread waited for
 ever in its next call.
 
 ## Cause

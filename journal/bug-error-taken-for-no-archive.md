@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 One `stat` of the newest index failed with ESTALE. `regrow resume` went back to the archive before without a word, and the confirmed one was lost.
 Without `job.json`, `resume --check` gave 1 beside a good archive, so the batch script ran the job again over its own output.
 

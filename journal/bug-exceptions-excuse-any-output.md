@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. The tests listed under "The tool interface" and "Fails under MPICH" could fail only by a panic, though a test is meant to be
+An independent review of commit 7481b8d found it by reading. The tests listed under "The tool interface" and "Fails under MPICH" could fail only by a panic, though a test is meant to be
 excused only if its output shows the reason.
 
 ## Cause

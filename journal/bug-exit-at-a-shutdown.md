@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A reboot or a time limit sends SIGTERM to a daemon and its ranks. If the program exited from its handler, that code was kept though the rank
 was recovered. If it aborted, the whole job ended. With a code of 0, `regrow resume` then refused the unfinished job as finished.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent check of the promises reproduced it.
 A machine was lost after `./model; mkdir -p results`, and the job halted with all its work done. Lines that had changed nothing yet did run again, but halted at
 their first change. Lines that had only asked a server for something, as `sbatch` does, asked again.
 

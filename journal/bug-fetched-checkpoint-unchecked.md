@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 One bit went wrong in one of three copies, after a fetch had checked it and before it was used. The rank was restored with it, or an archive got a good checksum over it.
 The job exited with 0 and a wrong answer. A read error in the same place made every deposit fail, until the job halted.
 

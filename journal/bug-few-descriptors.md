@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it by reading the project's own notes.
 A rank lowered `ulimit -n` to 1 after it had been given lanes, and then used a whole core while it waited.
 
 ## Cause

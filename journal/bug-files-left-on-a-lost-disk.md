@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A rank staged its output on its machine's own disk, and collected it later with a command. After the machine was lost, what it had held was missing.
 There was a warning, and the job exited with 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, a model whose rank 0 or script joins the ranks' files after `MPI_Finalize` found some missing or short, and ended with code 0. The
 standard does not promise a barrier there, but MPICH has one, and programs rely on it.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 Only `regrow run` was killed, while the first leg started. The batch script requeued the job, and then ended with 2.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With three racks, one was lost and came back. Its first machine became a preferred logger and vault of all 120 ranks, and stayed so when the others were back. The median machine had 6.
 
 ## Cause

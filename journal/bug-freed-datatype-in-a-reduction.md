@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, a program freed a datatype while an `MPI_Iallreduce` used it, as the standard allows, and made another. Its operation asked for the
 size of the datatype, got the other's, and gave `2 4 3 4` for `2 4 6 8`.
 

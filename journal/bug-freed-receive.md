@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A program freed an `MPI_Irecv`, and knew that the data had come by a later message of the same source. After one kill the job
 ended with code 0 and a wrong sum. A forgotten `MPI_Wait` did the same.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A machine with one busy link lost its large packets. The other end was replaced, and then so was the machine that had taken over its ranks.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With clocks that differed by a day, the summary counted 12 of the 24 lost machines that `regrow events` listed. The events all had one time, so the failures seemed to overlap.
 
 ## Cause

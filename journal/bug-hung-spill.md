@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A rank had more for a receiver than its log holds, and that receiver waited for another rank first. While the sender's store hung, the job was deadlocked, though all that it needed was in memory.
 
 ## Cause

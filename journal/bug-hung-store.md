@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With one store hung, a rank that was placed on its machine was never restored. With archives, that machine's ranks took no checkpoint for four hours, so the job stood still.
 A checkpoint whose tail had been spilled to that store waited for ever. Nothing was reported.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With too few `ranks` in `job.json` a resume hung, and with a `k` of 0 every daemon panicked. `--log-memory 256TiB` wrapped to no pages, and the job hung. A hosts file could ask for 2^32-1 ranks.
 
 ## Cause

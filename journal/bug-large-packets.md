@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it, though a part of it was already known.
 One machine's large packets were lost, as with a wrong MTU, and its rank talked to 79 others. The job stood still for good, as `running`. If that machine was the first leader from the start, the job could not start.
 A link that carried short frames, and that every long one reset, stalled the job likewise.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 If a second thread was in `system` or a file call as a restored program exited, the rest of its script never ran, and the job exited with 0. With no
 failure, `_exit(0)` inside a script was taken for a kill and the job halted, and `ln -sf second tool; ./tool` ran the program that the link had led to
 before.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded. It is what [an earlier fix](bug-exit-at-a-shutdown.md) had left open.
 A program that ends its work early on SIGTERM exited with 0, and counted as finished, if its daemon got the signal over 2 s later, or never. One that took the signal
 by `sigwait` or `signalfd` had 0.1 s. Apart from that, `sigaction` reported `SA_SIGINFO` after a handler with `SA_RESETHAND` had run.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 `(sleep 2; seq 10) | regrow run -- ./sum` printed `sum 0`, with a warning and code 0. Any error in opening the stored copy gave an empty stdin too.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Only `regrow run` could not reach the daemons' ports, for `--wait-for-machines`. It ended them all, and advised trying `regrow attach`.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by reading, and then shown on the seeded network. After the loss of a voter, `can_lose` stayed at 1 for good, with other machines that could have voted.
+An independent review of commit 7481b8d found it by reading, and it was then shown on the seeded network. After the loss of a voter, `can_lose` stayed at 1 for good, with other machines that could have voted.
 
 ## Cause
 

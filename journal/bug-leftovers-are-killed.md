@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it, though a part of it was already known.
 With no failure, `exec > >(tee log)` in a wrapper lost the end of the log and of stdout, and `system("gzip restart &")` was cut off when the rank
 exited. `regrow stop` cut it off too, with only a warning after the resume. The job exited with 0. MPICH waits for them, wherever their output goes.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 The job directory took just over a second to answer while ranks started. Some ranks of a program that was linked against MPICH then had two copies of Regrow's
 library, which both wrote to the daemon's memory. The job halted, and blamed the program.
 

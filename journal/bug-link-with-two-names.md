@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 The random test `any_history_can_be_taken_back` failed now and then, when it ran as root. A symbolic link had two hard links at the archive.
 The job changed its owner and then moved or removed one name. The roll-back left one of the names with the later owner.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 An archive fell in the middle of a long `readdir`, by a rank that deleted each file that it listed. After a resume it found 2,022 tasks of 3,000, and exited with 0.
 
 ## Cause

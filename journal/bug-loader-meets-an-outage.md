@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of [the fix for short outages](bug-short-outage.md) found it.
 A rank with no checkpoint restarted while the file server gave errors. The job halted, and said that replay had diverged.
 
 ## Cause

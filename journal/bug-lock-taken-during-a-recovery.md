@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A rank failed while it or its script held a lock. A static child of another rank, or a process outside the job, took the lock and updated a counter in
 another file. The restored rank then wrote over that update, and the job exited with 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Only the first of these needed a fault.
 
 - Stores had room for a dozen checkpoints, and Regrow chose logs of 1 GiB. When one rank was killed, whole tails did not fit, and the job halted.

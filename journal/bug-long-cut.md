@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A machine was cut off for longer than `--wait-for-machines`. Its daemon exited and logged that no rank could be recovered, while the job went on without it.
 
 ## Cause

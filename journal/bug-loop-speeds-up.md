@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of [the fix for shared timers](bug-shared-timers.md) found it.
 `clocks::every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution` failed once on a busy machine, and its message was not kept.
 It failed again when the ranks were paused for most of their first 19 s: `getrusage` showed 0.16 s for 0.18.
 

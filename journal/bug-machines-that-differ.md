@@ -4,7 +4,7 @@ Both are still open.
 
 ## How it showed
 
-Both were found by reading, and one computer can show them. A rank that has a file open halts the job when it is restored under a mount that numbers inodes otherwise.
+An independent review of commit 7481b8d found both by reading, and one computer can show them. A rank that has a file open halts the job when it is restored under a mount that numbers inodes otherwise.
 `regrow resume` refuses under a kernel whose vdso has other symbols.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 `faults::hangs::so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing` waited for ever.
 
 ## Cause

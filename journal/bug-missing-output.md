@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 `regrow run` or `regrow attach` exited with 0 after printing too little or too much:
 
 - `attach` while the console that had the lock was paused;

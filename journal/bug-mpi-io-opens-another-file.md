@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, `MPI_File_open` made another file if the name was in Latin-1 or began with `UFS:`. A Fortran name that ended with `char(0)` failed to
 open, and a program that did not look at the code ended with 0 and no file.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A paused machine was replaced under its name at another address, and then woke. Each daemon ousted the other 30 times a second. The next failure put ranks on that name, and they never recovered.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, equal sums of NaNs of both signs got different signs, according to each item's place in its rank's share. So the bits changed with
 the number of machines.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 After `regrow run` had been killed, a rank that had printed as much as `--log-spill` waited for good, while `regrow status` said that the job was running.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A firewall let one machine keep its connections, and open no new one. The job halted with `its checkpoint cannot be stored`, with a spare idle.
 
 ## Cause

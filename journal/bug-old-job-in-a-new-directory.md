@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 `regrow run` was killed, so its job went on. The user moved the job directory away, and ran again under the same name. When the old job
 ended, the new one printed its last lines and exited with its 0 in place of its own 3.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 One machine's mount of the file server gave errors for good. After five minutes the job halted, with spares idle.
 
 ## Cause

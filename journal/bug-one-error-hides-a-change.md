@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A file server gave one `EIO` just before an `open` with `O_TRUNC`, or just after any `open`. The file was emptied or written with no record for the
 archive, so a later resume gave a wrong result with exit code 0.
 

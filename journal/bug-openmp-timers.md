@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Threads timed the blocks of a `schedule(dynamic)` loop, and the main thread printed how long the step took, by two readings outside the loop.
 One kill halted the job. So it did with no time ever printed, if the main thread took some 100,000 readings in the loop.
 

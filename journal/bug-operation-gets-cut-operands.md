@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, an `MPI_Allreduce` of 101 pairs, counted as 202 doubles and with an operation of the program's, gave 43 wrong pairs. The standard
 allows cutting between any two items, but MPICH never does, and programs rely on that.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A rank made a directory as a request, and failed before it had written that down. A server outside the job removed it. The successor made the
 request a second time, and the job ended with 0.
 

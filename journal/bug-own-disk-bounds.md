@@ -1,8 +1,8 @@
 # Two bounds on the list of a machine's own files were not safe
 
-An independent review of the bound on a child's receipt found them.
-
 ## How it showed
+
+An independent review of the bound on a child's receipt found them.
 
 - A rank wrote 65,536 temporary files and then a result to its machine's own disk, and deleted the former. The machine was lost, and the job exited with 0 without the result.
 - A command deleted 3,000 files that its rank had written there. The machine was lost, and the job halted for those files.

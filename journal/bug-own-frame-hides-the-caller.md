@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 After a change to the heap, which has nothing to do with clocks, a test of timers under `--clock-slack` failed in CI. In 8 of 8 further runs the totals were 6 to 65% of the truth.
 The default, exact clocks were not affected.
 

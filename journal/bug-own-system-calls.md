@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A program appended a line with a `syscall` instruction of its own. After a failure or a resume the line was there twice, and the job ended with 0.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A machine was paused as its rank was about to write, and woke after the successor had finished. An old value replaced the last, or a line
 was appended a second time. The job ended with 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d saw real-time signals become one. Who found the rest was not recorded.
 Signals are blocked during a capture, so a fast timer's is often pending in the checkpoint. After a restore its handler got no `sival_ptr`, and the rank crashed each time.
 A periodic `setitimer` never fired again. Queued real-time signals came back as one, without their values.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A rank called `MPI_Iprobe` in every step, for news from a rank that was computing or asleep. Once both had been restarted, the probe
 blocked until the other came back to MPI, and the whole job stood still.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A job deleted a file of mode 0600 after its archive. Another user opened it while a resume was putting it back, and read it.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A message with a count of 0 and `MPI_DATATYPE_NULL`, or a negative color in `MPI_Comm_split`, aborted the job. A Fortran program that passed a
 `type(MPI_Comm)` as `class(*)` did not link, and one that sent `a(indices)` did not compile with Regrow's `mpi_f08`.
 

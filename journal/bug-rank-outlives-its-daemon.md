@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Under two levels of script, a daemon that was killed left the inner shell and the rank running, with their memory and locks.
 
 ## Cause

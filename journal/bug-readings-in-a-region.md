@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded. It is what [an earlier fix](bug-openmp-timers.md) had left open.
 The main thread read a clock up to 5,000 times in a parallel region, as often as timing said, and sent the reading that followed. One kill halted the job.
 Under LLVM 14's runtime a few readings were enough, and before the first checkpoint none were needed.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it by reading the project's own notes.
 With `--failure-timeout 30s`, a firewall rejected all that came to one machine for 5 s. The machine was replaced.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Another user took the port of a lost machine. When the job's user ran `regrow status`, it passed the handshake on to a live daemon, and kept the
 connection. It could then end the job, or make it finish early with code 0.
 

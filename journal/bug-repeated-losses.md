@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent check of the promises found it.
 A job in which machines were lost 74 times, each within the recovery from the last, ended with "1 failure (9 machines lost)".
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it, though a part of it was already known.
 A value that is not recorded, such as another thread's clock, went into the new name of a `rename` or into a command for `popen`. Replay had another
 value and went on with it, though the documents said that it would halt. A request through a local socket was sent a second time in replay. The job
 exited with 0.

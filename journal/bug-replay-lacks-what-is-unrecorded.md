@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 A rank had handled `SIGUSR1`, had had a child of `vfork` store in its memory and exit, or had read a file in `/usr/local/share` that then changed.
 After a failure the job printed another result, and exited with 0.
 

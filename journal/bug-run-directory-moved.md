@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 The directory with a job and its files was renamed before a resume. A file that the job had made since its archive stayed, and a line was appended to it twice.
 
 ## Cause

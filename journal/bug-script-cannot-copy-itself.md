@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 With no failure, `cp "$0" run/` in a wrapper printed that the file had been replaced while it was being copied, and made no copy. The job exited with
 0. A test's own script did this, and nothing looked at the copy.
 

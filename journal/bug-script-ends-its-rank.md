@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 When `timeout 1h ./model` fired, the rank was restarted and ran on. A trap for `TERM` that asked the program to end never ran.
 
 ## Cause

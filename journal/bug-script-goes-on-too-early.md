@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 When a machine sent `SIGTERM` to every process, a wrapper ran its `trap ... EXIT`. When an inner shell was killed, the outer one ran its last lines.
 The rank was restarted, and the restored script ran the same lines again. The job exited with 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it, though a part of it was already known.
 A rank failed before its first checkpoint, and the job exited with 0 and wrong files. The script skipped a file that it had half made, or took the
 next free `run.N`. `./model > out` did not empty `out`. A Python driver lost all that it wrote to its log. A program that loads MPI with `dlopen` read
 again an input that it had changed since.

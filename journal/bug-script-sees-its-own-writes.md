@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found the halt for a lock. Who found the rest was not recorded.
 After `exec 3>notes`, a script that ran again found what it had written there the first time, and the job exited with 0. On a machine with a copy of the
 job directory it took a half-made file for a whole one. It halted for `mktemp -d`, a hard link, a read between two writes, and `exec 9>lock`.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 One rank's script waited with `kill -0` for another's to write a file. That rank had been restarted, so the first script went on too early, and the
 job exited with 0 and an empty result.
 

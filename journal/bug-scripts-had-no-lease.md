@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A machine was paused in a wrapper or in a command, and woke after it had been replaced. `> out` then emptied the finished output, or a line was
 appended a second time, and the job exited with 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review found it by reading.
 Under `strace`, a rank whose command had written to another file system than that of its working directory recorded the command's end with no `syncfs` of that one. Replay does not run the
 command again, so a machine that was lost in the next seconds could take the data with it, with exit code 0.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it by reading the project's own notes.
 Three of the five first voters of a job of nine machines came back with unused copies of the job directory, while they could reach no other machine.
 After `--wait-for-machines` they started the job again. After a power cut they did so at once, with all the others.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Slurm requeued a job within its first `--archive-every`, which is an hour. The example's script moved the job directory aside and started again.
 A file to which the model appends 40 lines had 65, and Slurm said `COMPLETED`.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, two receives of `mpi_f08` into `a(1, 5:)` and `a(1, 1:)`, of four items each, left zeros where the first had put its data. What the
 program stored in the rest of such a section meanwhile was lost too.
 

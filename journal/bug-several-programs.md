@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 `regrow run -n 1 -- ./ocean : -n 2 ./ice` ran `./ocean` alone, with the rest as its arguments, and exited with 0.
 Other launchers take that line for a job of two programs.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The project's own tests had shown it, and an independent review of commit 7481b8d listed it as a bug.
 With `total[kind] += now() - start` for kinds in no fixed order, and with the timers of an interpreted program, a total over 20 s missed the aim of 5%.
 The tests' bounds had been moved to fit.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 While the file server gave errors:
 
 - the loss of one machine halted the job within seconds, and blamed the kept programs or a file "deleted or replaced";

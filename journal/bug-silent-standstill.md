@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d and an independent check of the promises both found it.
 While a restarted rank [read its tail for ever](bug-tail-read-for-ever.md), `regrow status` said `running`, and the events said that the rank had caught up.
 
 ## Cause

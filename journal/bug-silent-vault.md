@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent check of the promises reproduced it.
 Two machines fell silent that only held checkpoints. Ranks that never talked to a failed rank stood still for 2 to 4 s, if their logs were full.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, `regrow run` and `regrow resume` halted with "the daemons of all machines are gone" if srun or ssh took over 2 s to bring up
 the first daemon. A busy controller, a prolog or a cold file server is enough.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 Another user sent the daemon a TCP socket whose closing lingers, and no rank could be started on that machine until they let go. After a daemon was
 killed, another user bound its name, and told a subshell that had lived on which program to run.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found all three.
+
 1. A rank received from `MPI_ANY_SOURCE`, called `ftell` and printed who had sent. After one kill it printed another order.
 2. A rank that only sent, and timed each send, survived one kill, and halted at a second before its next checkpoint.
 3. A program that first called `MPI_Wtick` in the tick in which the resolution widened could be told another value in replay.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 A rank had `ulimit -s unlimited` from a wrapper script or from the first leg, and the daemon that restored it had 8 MiB. Its stack then ended at 128 MiB, and the job
 exited with 139. New mappings also got other addresses than the first time, so replay could diverge.
 

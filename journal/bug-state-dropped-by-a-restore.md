@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it, though a part of it was already known.
 After a restore, unlocking a robust, a priority-inheriting or a C11 recursive mutex failed, and so did a condition wait with an error-checking one. `timer_create` with `SIGEV_THREAD`
 and a thread's CPU clock gave `EINVAL`, and an open `/proc/thread-self/stat` halted the job. A stack that `mlock` or `madvise` had split could not grow, so the rank died of SIGSEGV.
 `MADV_WIPEONFORK` and the like, `mlock`, `nice`, affinity, `PR_SET_DUMPABLE` and the permission to use AMX were forgotten without a word.

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 With `exec 3>log; [ -f log ] && echo note >&3`, a failure before the first checkpoint halted the job.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d and an independent check of the promises both found it.
 A rank was restarted, and the job was stopped soon after. The first leg had printed up to line 100, and `regrow resume` began at line 86. In another job, a file had 100 of the 162 lines that had been flushed to it, until the resume.
 
 ## Cause

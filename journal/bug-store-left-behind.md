@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it by reading the project's own notes.
 After a job with `--store`, the checkpoints of a machine that had been killed were still there.
 
 ## Cause

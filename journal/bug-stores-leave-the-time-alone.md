@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it first.
 One rank stored through a shared mapping, and another read the file through a mapping of its own, in an order that barriers decided. The reader was killed. Its replay saw other bytes, and the job exited with 0.
 A test of [writable mappings](bug-writable-mapping.md) showed it for a small, read-only mapping. An independent tester then showed it for one of 16 MiB, and for a private, writable one.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 After a power cut, whoever listened at one of the job's old addresses and answered as a daemon with another key made `regrow resume` refuse, even on other machines.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, a struct of a resized member and a plain one had an extent of 16 where MPICH gives 24, so an array of them arrived garbled. Members
 that were subarrays, had size 0 or held an `MPI_UB` differed too.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d and an independent check of the promises both found it.
 After one failure the whole job stood still, until some receiver next took a checkpoint. The new daemon read the same part of the fetched checkpoint again and again. It struck six of seven jobs of 512 ranks with small logs.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d and an independent check of the promises both found it.
 With `./model | tee log` and no failure, the log ended at the first change to a file after an archive or a resume, and the job exited with 0. A pipe
 from `popen` stopped being recorded at the same point, so a later failure halted the job.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 `a_thread_that_is_busy_at_the_exit_does_not_lose_the_rest_of_a_restored_script` sometimes took minutes on a busy computer. One call to `access` waited for as long, beside a thread that called `system` in a loop.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+The documents already admitted it, and an independent review of commit 7481b8d reproduced it.
 Each thread of a rank wrote its own file, with fixed contents. After a failure the job halted, and said that its replay had diverged.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of exact clocks found it.
 Once [clocks were exact by default](bug-timers-under-ticks.md), `audit/frozen/check build timers` failed on four cores. A kernel of 0.3 ms that took 2.2 s in all was shown as 2.6 to 2.8 s.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Independent reviews of two earlier fixes showed the first two cases by tests. Who found the third was not recorded.
 Ten timers that were read at one place, and whose kind was in no register, had totals that were off by 29% in the simulation, and by 56% in a job on a loaded computer.
 A rank that was restarted just as its readings became rare was shown 31 ns for a second. The halo benchmark printed a median step of 0.3 us, where it was about 200.
 

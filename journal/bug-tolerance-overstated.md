@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With `sh -c './model | cat'`, `can_lose` was 2, and the loss of one machine halted the job. With racks of 5, 1 and 1 machines, nothing said that the job could not lose the large one.
 
 ## Cause

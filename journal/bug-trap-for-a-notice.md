@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review found it by reading.
 Batch systems send `SIGUSR1` or `SIGUSR2` before a time limit. With `trap 'kill $!' USR1; ./model & wait; wait; echo done`, the program died and the job exited with 0, as under MPICH.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d and an independent check of the promises both found it.
 A link was down for 4 s, worked for 8 s, and was down for 4 s. One of its ends was replaced, which a single cut of 8 s does not bring about.
 
 ## Cause

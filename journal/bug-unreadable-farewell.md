@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. With an error in reading `farewells` or `views`, `regrow resume --check` said of a finished job that it could go on, or that it had no archive. A batch
+It was found by reading. An independent review of commit 7481b8d found the case of the wrong bit, and who found the rest was not recorded. With an error in reading `farewells` or `views`, `regrow resume --check` said of a finished job that it could go on, or that it had no archive. A batch
 script would then take its results back, or run it again. A wrong bit in the code could also make an unfinished job seem finished.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded.
 A child of `vfork` stored in a large array, or on the heap of a rank with threads. After a failure the job printed the old value, and exited with 0. A timer's handler that ran just before the child was
 taken for it, which halted the job needlessly. And a replay that had another command for Python's `subprocess`, or for a `vfork` beside threads, went on as if it had run that one.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no failure, a rank that streamed with `MPI_Isend`, and waited for that send or for the word to stop, never saw the word. The standard demands
 that these two calls are fair.
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it, when it was run with other seeds.
 In the simulated job of 128 machines with cold paths, the last machine of a rack was declared lost after up to 5.6 s, on 3 seeds of 12. The test asks for 5 s, and ran only a seed that passed.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of the lanes found it.
 One rank overwrote a word in the memory of a lane. Another rank on its machine received that word, and the job exited with 0.
 
 ## Cause

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+Who found it was not recorded. It is what [an earlier fix](bug-wild-pointer-in-a-lane.md) had left open.
 A rank overwrote a message in its own sender log after it had been received. The receiver was restarted, got the other bytes, and the job exited with 0.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. A program that sent or printed the address from `MPI_Win_allocate_shared` could have sent another in replay, and halted the
+An independent review of commit 7481b8d found it by reading. A program that sent or printed the address from `MPI_Win_allocate_shared` could have sent another in replay, and halted the
 job.
 
 ## Cause

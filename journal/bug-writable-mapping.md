@@ -4,6 +4,7 @@ This bug is still open. A fix was built, and was undone because it gave a wrong 
 
 ## How it shows
 
+The documents already admitted it, and an independent check of the promises reproduced it.
 `lost-with-a-mapping` of the promise check ends with code 70: "it wrote to mapped.1 through a shared mapping, which cannot be replayed".
 So does a job whose rank has a `numpy.memmap`, an SQLite database with a write-ahead log, or a semaphore that keeps its name. One that is unlinked at once, as by `multiprocessing.Lock` and `tqdm`, [no longer halts it](bug-nameless-semaphore.md).
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With a copy of the job directory on each machine, a machine was lost just before one write and the rank was killed just before the next. The second
 write was never made, and the job exited with 0.
 

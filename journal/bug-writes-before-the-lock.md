@@ -2,6 +2,7 @@
 
 ## How it showed
 
+One of the project's own tests found it.
 `drain::a_rank_takes_its_locks_with_it` failed now and then: after a recovery the file had grown, and its lock was free.
 The restart for `SIGKILL` that followed in the log was only the test clearing up.
 

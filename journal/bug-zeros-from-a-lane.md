@@ -2,6 +2,7 @@
 
 ## How it showed
 
+An independent review of commit 7481b8d found it.
 With no fault and default options, a receiver got zeros for part of a long message, and the job exited with 0. The receiver was busy elsewhere, and the sender's machine ran short of memory meanwhile.
 
 ## Cause
