@@ -42,6 +42,6 @@ and `an_exit_without_finalize_does_not_outlive_its_machine` in `crates/control/t
 `endings::a_handler_does_nothing_before_the_daemon_has_had_its_signal_too` and `endings::nor_does_a_trap_that_would_skip_the_last_lines_of_a_script`.
 `endings::a_sigterm_that_is_pending_does_not_come_back_after_a_resume` covers the archive.
 An independent review tried handlers that print, append to a file, set a flag, abort, or exit after `MPI_Finalize`, with the daemon's signal at once and 0.3 s later.
-An independent review added `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`, in `crates/snapshot`, which is expected to fail.
+An independent review added `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`, in `crates/snapshot`, which [now passes](bug-pending-signals.md).
 A second review compared what `sigaction` reports, traps, Python's handlers and `timeout` with MPICH. A forked child of a rank was given Regrow's wrapper as its old
 handler, and crashed if it called that. It is now given the program's: `endings::a_forked_child_is_told_the_programs_own_handler`.

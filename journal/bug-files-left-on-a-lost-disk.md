@@ -13,7 +13,7 @@ Only an `open` of the very path by the rank itself halted the job.
 ## Fix
 
 A successor on another computer halts the job if the rank had written a file to the lost one's own disk, and had not deleted it. Python's caches do
-not count. Files that are out of reach at a resume still get a warning and the check in `open`, since a halt there would leave no way to go on.
+not count. Files that are out of reach at a resume get a warning, and halt the job only if it [looks for one](bug-inventory-of-own-disks.md), since a halt at the resume would leave no way to go on.
 
 A file that a command has deleted, or moved to a shared file system, does not count either. A child lists the paths that it deletes there in `deleted-RANK` among the
 claims, and after each child the rank records those of its files that are listed and have gone. It keeps them if a child has ever made a name on that computer's own disk, since they may live on under another.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Who found it was not recorded.
+An independent review of [another fix](bug-thread-starves-others.md) found it.
 With no failure, a rank that forked while three other threads called `access` waited for ever for a child. So did a rank's child, and a process of its script.
 
 ## Cause

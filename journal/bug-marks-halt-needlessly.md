@@ -34,5 +34,5 @@ Signals are [blocked around a program's own `vfork`](bug-vfork-stores.md), so no
 In `unrecorded`: `the_signals_of_a_pause_or_a_terminal_do_not_halt_a_replay`, `a_hangup_or_an_interrupt_leaves_a_daemon_that_gets_it_too_the_time_to_end_the_rank`,
 `a_signal_is_handled_and_marked_on_a_small_alternate_stack`, `the_datagrams_of_one_other_thread_are_sent_once`, `a_rank_that_has_sent_a_datagram_from_any_port_is_replayed` and
 `a_handlers_store_is_not_taken_for_that_of_a_child_of_vfork`.
-`nor_is_that_of_a_handler_which_runs_just_before_the_child` is expected to fail.
+`nor_is_that_of_a_handler_which_runs_just_before_the_child` was expected to fail, and [now passes](bug-vfork-stores.md).
 A second review shut down, killed and paused machines under C and Fortran models with eight wrappers, and found [a gap for `SIGHUP` and `SIGINT`](bug-hangup-to-a-wrapper.md).

@@ -35,8 +35,8 @@ An independent review made errors come and go many times a second, during a loss
 and gave a good job the code 1, which `a_start_waits_for_the_working_directory`, `a_program_that_cannot_be_read_just_now_is_not_taken_for_a_static_one`
 and `an_outage_at_the_last_reading_is_waited_out` now cover.
 
-## Still open
+## What this left open
 
-If errors come and go while a rank with no checkpoint is started again, its program may end before it has been loaded, most likely because the dynamic loader meets one.
-The job then halts, and says that replay has diverged. That struck 2 of 9 such runs.
-`faults::outages::a_start_outlasts_an_error_that_the_dynamic_loader_meets` gives the loader such an error, gets that halt, and is expected to fail.
+If errors came and went while a rank with no checkpoint was started again, its program could end before it had been loaded, most likely because the dynamic loader met one.
+The job then halted, and said that replay had diverged. That struck 2 of 9 such runs.
+`faults::outages::a_start_outlasts_an_error_that_the_dynamic_loader_meets` gives the loader such an error, and passes since [a later fix](bug-loader-meets-an-outage.md).

@@ -20,4 +20,4 @@ Threads that use files at once change turns more often. That was not measured.
 ## Test
 
 `loose_ends::a_thread_that_runs_one_command_after_another_does_not_keep_the_others_from_files`.
-An independent review ran three threads that use files beside one that forks. A child then hung on the lock of Regrow's heap, as it did before this fix, and that is in the README.
+An independent review ran three threads that use files beside one that forks. A child then hung on the lock of Regrow's heap, as it did before this fix, which [has been fixed since](bug-fork-beside-threads.md).
