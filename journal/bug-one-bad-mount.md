@@ -33,4 +33,9 @@ An independent tester put a dead FUSE mount over one machine's directory, let it
 the deletion of its open file, and halted the job. So did one on a spare whose mount was dead.
 
 That machine is now the last choice (`that_machine_is_not_taken_for_a_spare_at_the_next_failure`). And before a successor does anything live, it waits until the path of each open file gives an answer, or else asks to be restarted elsewhere (`await_server`).
-It has written nothing by then, so that is always safe. The test is `faults::outages::a_successor_moves_on_from_a_spare_whose_mount_is_dead`. The files of a restored script were not tried.
+It has written nothing by then, so that is always safe. The test is `faults::outages::a_successor_moves_on_from_a_spare_whose_mount_is_dead`.
+
+A second independent tester found that this covered only open files. With a dead FUSE mount on the spare, the job still halted if replay read a protected input again, which was said to have changed,
+or if only the rank's script had a file open there. A successor that had mapped a file there had not moved after ten minutes.
+It now waits in the same way for the files of its mappings and of its script, and in replay for an input or a mapped file. That costs one more look at each.
+The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script`, which needs `/dev/fuse`. A restored script that only looks at such a mount is given the error, as any script is.

@@ -11,6 +11,7 @@
 #include <pthread.h>
 #include <stddef.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -110,6 +111,19 @@ static int hold_open(void) {
     return pass("outage");
 }
 
+/* Reads or maps `shared/input`, closes it, and waits until there is a file called `stop`. */
+static int use_input(int maps) {
+    char first = 0, *text = &first;
+    int file = open("shared/input", O_RDONLY);
+    if (maps) text = mmap(NULL, 1 << 20, PROT_READ, MAP_SHARED, file, 0);
+    else DO(read(file, &first, 1));
+    DO(close(file));
+    puts("holding"), fflush(stdout);
+    while (access("stop", F_OK)) usleep(10000);
+    REQUIRE(*text == '1', "its input has changed");
+    return pass("outage");
+}
+
 /* Looks for a file many times. On a machine where `server` is a mount, that fails for good, after one answer if it `has_lived`. */
 static int look_in_vain(int has_lived) {
     struct stat status;
@@ -134,10 +148,12 @@ static int look_first(const char *path, int seconds) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|first-look|linked");
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked");
     const char *what = argv[1];
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
+    if (!strcmp(what, "input") || !strcmp(what, "private")) return use_input(0);
+    if (!strcmp(what, "mapped")) return use_input(1);
     if (!strcmp(what, "hold")) return hold_open();
     if (!strcmp(what, "dying-append")) return append_in_vain();
     if (!strcmp(what, "dead") || !strcmp(what, "dying")) return look_in_vain(!strcmp(what, "dying"));

@@ -98,6 +98,48 @@ fn a_successor_moves_on_from_a_spare_whose_mount_is_dead() {
     assert!(outcome.stdout.contains("holding") && outcome.status.ranks[0].incarnation == 2);
 }
 
+fn assert_moves_on(every: &str, program: Program) {
+    let options = format!("-n 1 --machines 3 --spares 1 -k 2 --checkpoint-every {every}");
+    let mut cluster = Cluster::init(&options, &program);
+    cluster.shell("mkdir shared && mount -t ramfs shared shared && ln -s shared/notes");
+    // Replay goes back to a file only if it is protected. So would a restore, which has a wait of its own.
+    let mode = if every == "1h" { "a-w" } else { "u+w" };
+    cluster.shell(&format!("seq 1000000 >shared/input && chmod {mode} shared/input"));
+    cluster.boot_all().give_cores_back();
+    cluster.wait_for_line("holding");
+    if every != "1h" {
+        let count = cluster.status().ranks[0].checkpoints;
+        cluster.wait_for_checkpoints(count + 2);
+    }
+    let others = ["m1", "m2", "m3"];
+    let dead = "mount -n -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 dead shared 3<>/dev/fuse";
+    others.iter().for_each(|name| _ = cluster.shell_on(name, dead));
+    cluster.crash(&["m0"]).wait_for_warning("will try for up to five minutes");
+    let status = cluster.wait_to_see("the successor", |status| status.ranks[0].incarnation == 1);
+    let home = status.ranks[0].machine.clone().unwrap();
+    others
+        .iter()
+        .filter(|&&name| name != home)
+        .for_each(|name| _ = cluster.shell_on(name, "umount -n -l shared"));
+    cluster.may_restart([0]).tell("stop");
+    assert_eq!(cluster.finish().status.ranks[0].incarnation, 2);
+}
+
+/// The four jobs wait for their five minutes together.
+#[test]
+fn so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script() {
+    if std::fs::File::options().write(true).open("/dev/fuse").is_err() {
+        return eprintln!("skipped: /dev/fuse cannot be opened");
+    }
+    let program = |what| Program::new("outage.c", what);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_moves_on("1h", program("input")));
+        scope.spawn(|| assert_moves_on("1h", program("mapped")));
+        scope.spawn(|| assert_moves_on("1s", program("mapped")));
+        scope.spawn(|| assert_moves_on("1s", program("private").through("wrappers.sh")));
+    });
+}
+
 /// A known issue. The mount might yet deliver the write, after a successor has gone further.
 #[test]
 #[should_panic(expected = "one machine's mount has halted the job")]

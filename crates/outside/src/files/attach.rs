@@ -2,6 +2,7 @@
 
 use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
+use super::mapping::Mapping;
 use super::read::Asked;
 use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
@@ -14,6 +15,7 @@ use regrow_shm::clock;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags, RawDir, SeekFrom};
 use rustix::io::Errno;
+use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
@@ -129,7 +131,7 @@ impl Session<'_> {
     fn attach_all(&mut self) {
         let _lifted = crate::lift_limits();
         self.require_children();
-        self.await_server();
+        self.await_servers();
         self.require_unchanged_system();
         self.arrive();
         self.report_left_behind();
@@ -147,16 +149,24 @@ impl Session<'_> {
         self.require_no_handler_news();
     }
 
-    /// A file that is out of reach would be taken for one that has been deleted. This process has written nothing
-    /// yet, so it is free to try another machine.
-    fn await_server(&mut self) {
-        for fd in self.outside.files.table.select(|file| file.state == State::Detached) {
-            let path = self.outside.files.table[fd].found.at.path.clone();
-            let doing = format!("open {} again", super::show(&path));
-            let look = || open_path(CWD, &path).err().filter(|&errno| is_outage(errno)).map_or(Ok(()), Err);
-            if let Err(errno) = self.patiently(&doing, |_| look()) {
-                self.recorder.leave_machine(waited_in_vain(&doing, errno))
-            }
+    fn await_servers(&mut self) {
+        let Files { table, mappings, .. } = &self.outside.files;
+        let open = table.select(|file| file.state == State::Detached).into_iter().map(|fd| &table[fd].found);
+        let all = open
+            .chain(mappings.values().filter_map(Mapping::detached))
+            .chain(self.outside.script.lost_files());
+        for path in BTreeSet::from_iter(all.map(|found| found.at.path.clone())) {
+            self.await_server(&path);
+        }
+    }
+
+    /// Not live. A file that is out of reach would be taken for one that has been deleted. This process has written
+    /// nothing yet, so it is free to try another machine.
+    pub(super) fn await_server(&mut self, path: &[u8]) {
+        let doing = format!("open {} again", super::show(path));
+        let look = || open_path(CWD, path).err().filter(|&errno| is_outage(errno)).map_or(Ok(()), Err);
+        if let Err(errno) = self.patiently(&doing, |_| look()) {
+            self.recorder.leave_machine(waited_in_vain(&doing, errno))
         }
     }
 

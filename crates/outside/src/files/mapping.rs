@@ -102,6 +102,11 @@ impl Mapping {
         self.file.shown == shown
     }
 
+    /// Its file, if that has yet to be found again.
+    pub(super) fn detached(&self) -> Option<&Found> {
+        (self.is_replayed && !self.is_orphaned).then_some(&self.file)
+    }
+
     /// Live. `None` if the file has been deleted.
     fn file_now(&mut self) -> Option<OwnedFd> {
         let Range { start, end } = self.addresses();
@@ -636,6 +641,7 @@ impl Session<'_> {
 
     /// The file, if it is as it was.
     fn open_mapped(&mut self, mapping: &Mapping) -> OwnedFd {
+        self.await_server(&mapping.file.at.path);
         let opened = self.open_again(&mapping.file, THOROUGH).ok();
         let is_unchanged =
             mapping.file.at.is_on_another_host() || self.is_unchanged(mapping, opened.as_ref());

@@ -241,6 +241,7 @@ impl Session<'_> {
         if !rustix::fs::open(&at.path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
             .is_ok_and(&mut is_in)
         {
+            self.await_server(&at.path);
             let moved = at.find(THOROUGH).and_then(|file| reopen(file.as_raw_fd(), OFlags::RDONLY).ok());
             if let Some(path) = moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))
             {

@@ -6,6 +6,7 @@ use super::sharing::{Named, argument};
 use super::waiting::{IMAGE, REFUSAL};
 use super::{board, family, last_lines, nameless, witness};
 use crate::Session;
+use crate::files::Found;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Turn, fd};
@@ -81,6 +82,12 @@ pub struct Images {
 }
 
 impl Script {
+    /// What the rank will have to open again as it exits.
+    pub(crate) fn lost_files(&self) -> impl Iterator<Item = &Found> {
+        let named = if let Script::Lost(images) = self { &images.named[..] } else { &[] };
+        named.iter().map(|it| &it.found)
+    }
+
     /// It continues a sentence that starts with the rank's name.
     pub fn flaw(&self) -> Option<String> {
         let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };

@@ -18,7 +18,7 @@ const KCMP_FILE: usize = 0;
 /// An open file description, or a working directory.
 pub struct Named {
     /// As it was when the script was captured.
-    found: Found,
+    pub found: Found,
     /// The rank's number for the description, if it has it too.
     own: Option<u64>,
     /// Places in the line of ancestors, each with a descriptor or `AT_FDCWD`.
