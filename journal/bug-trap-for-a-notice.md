@@ -11,7 +11,7 @@ A rank that [its own script ends](bug-script-ends-its-rank.md) has not failed, a
 
 ## Fix
 
-A script's handlers of other signals, apart from `CHLD` and those of a crash, are wrapped too, and note on the board a signal from outside the job. If that script exits and its program has not called `MPI_Finalize`, the job halts in place of exiting with 0.
+A script's handlers of other signals, apart from `CHLD` and those of a fault, are wrapped too, and note on the board a signal from outside the job. If that script exits and its program has not called `MPI_Finalize`, the job halts in place of exiting with 0.
 Any other code stays, since batch scripts act on it. So does the 0 of a program that was asked to end, and did so in order.
 
 ## Cost
@@ -24,3 +24,7 @@ One more word on the board. A program that never calls `MPI_Finalize` halts at i
 
 The first fix listed five signals. An independent tester still got 0 from traps for `TSTP` and `CONT`, which Slurm sends when it suspends or preempts a job, and for `RTMIN`, in a script that also traps `TERM` or `USR1`. Without such a second trap the rank was restarted, and finished. The test now has `TSTP`, `CONT` and `PWR`.
 A trap that only exits, one that does no harm, a signal to `timeout`, and protection off all gave the right result.
+
+A second independent tester still got 0 from a trap for `ABRT`, which scripts often list beside `TERM`. It is now wrapped in a script, though not in a rank, and the test has it.
+A real Slurm's `scontrol suspend` halted a job whose trap killed the program, and did no harm to one without a trap. `WINCH`, a failure after a harmless trap, and `VTALRM` with a trap for `EXIT` all held.
+A harmless trap for `CONT` around a program that never calls `MPI_Finalize` now halts the job after a pause.

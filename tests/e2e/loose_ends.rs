@@ -558,7 +558,7 @@ fn a_trap_that_asks_the_program_to_end_still_runs() {
 
 #[test]
 fn a_job_does_not_succeed_if_a_trap_for_a_batch_systems_notice_has_killed_the_program() {
-    for signal in [Signal::USR1, Signal::USR2, Signal::CONT, Signal::TSTP, Signal::POWER] {
+    for signal in [Signal::USR1, Signal::USR2, Signal::CONT, Signal::TSTP, Signal::POWER, Signal::ABORT] {
         let job = signalled_within("warned", signal);
         assert_eq!(job.assert_halts(&["its script another signal", "its code was 0"]).read("log"), "done\n");
     }

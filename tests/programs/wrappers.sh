@@ -31,7 +31,7 @@ peeking) exec 3>notes; [ -s notes ] && it=full || it=empty; echo note >&3; echo 
 rereading) echo deep >input; it=$(<input); echo deep >input; echo waiting; await go; "$@"; echo $it >seen ;;
 updating) exec 3<>notes; read -r it <&3; echo note >&3; echo waiting; await go; "$@" ;;
 relaying) trap 'kill $!' TERM; "$@" & wait; wait; echo done >>log ;;
-warned) trap 'kill $!' USR1 USR2 CONT TSTP PWR; "$@" & wait; wait; echo done >>log ;;
+warned) trap 'kill $!' USR1 USR2 CONT TSTP PWR ABRT; "$@" & wait; wait; echo done >>log ;;
 warned-failing) trap 'kill $!' USR1; "$@" & wait; wait; exit 99 ;;
 lingering) "$@"; touch ended; await go; echo line >log ;;
 # A shell that exited before it had seen the program die would end the job with its own code. A wait would end the trap's mark.

@@ -27,7 +27,8 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 /// These say that the rank has crashed, whoever sends them. The last two are the C library's.
-const UNWRAPPED: [i32; 9] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
+/// So does `SIGABRT`, but a script may trap that as a request to end.
+const UNWRAPPED: [i32; 8] = [SIGILL, SIGTRAP, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
 /// Fortran's handlers of these only print a backtrace, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// These end a daemon too.
@@ -92,7 +93,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
                 board.note_script_signalled();
             }
         }
-        _ if !DUMPING.contains(&signal) => mark(signal, sender),
+        _ if !DUMPING.contains(&signal) && signal != SIGABRT => mark(signal, sender),
         _ => {}
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
@@ -344,7 +345,7 @@ pub fn is_wrapped_in_script(signal: i32) -> bool {
 /// `rt_sigaction`, in the rank, and for a signal that [`is_wrapped_in_script`].
 pub fn set_action(call: Syscall) -> Option<Returned> {
     crate::files::semaphores::before_action(call);
-    exchange_action(call, true)
+    exchange_action(call, call.int(0) != SIGABRT || !threads::is_rank())
 }
 
 /// The same in any other process. It wraps nothing, since it may share the rank's memory, but it may have inherited the wrapper.
