@@ -62,3 +62,5 @@ An independent tester found that the search at first passed over every name that
 **Still open:** what such a program writes elsewhere on that disk is not counted (`a_file_that_an_unwatched_program_has_left_anywhere_else_on_that_disk_halts_the_job`), and what it deletes still is. Short of searching the whole disk, nothing tells its `rm` from its `gzip`, or shows what it has made.
 Such a search would take minutes after each command, and count the temporary files of every other rank. The kernel reports changes to a whole file system only to root.
 To halt after every such program would stop jobs that never use that disk.
+
+A second independent tester compared the names that the search passes over with all that a daemon writes to its store, and found none missing.

@@ -24,3 +24,4 @@ Older copies of the script lack this.
 
 An independent tester found that the script at first took any file called `started` for its mark, and so deleted a directory of the user's that had the job's name and such a file. It now compares what the file says
 (`the_script_removes_no_directory_of_the_users_that_has_the_jobs_name`). That tester ran the script without Slurm.
+A second killed the first launcher under a real Slurm as it ran srun. The job was requeued, its marked directory was removed, and it finished.

@@ -103,3 +103,6 @@ With protection off the daemon now also waits for every living process in the ra
 **Still open** with protection on (`so_is_one_that_a_program_which_cannot_be_watched_has_started`). Regrow's own processes may then be in that group, such as the one that feeds a late stdin, and nothing yet tells them from a user's. No fix has been tried.
 
 That tester also tried helpers under `timeout`, with an empty environment and with a session of their own, and `tail -f` with a long interval, which all held. An orphaned `sleep` that is killed does set off whatever waits for its end, by a pipe or by `tail --pid`.
+
+A second independent tester saw that `tail --pid` is set off in that way, sooner than the `sleep` would have done by itself. With protection off, a `sleep` that Python had started was left with code 0,
+and a `vmstat` now ends the job with 1, as any idle worker does. A helper under `timeout` has left the group, and is still not waited for.
