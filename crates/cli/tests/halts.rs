@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 /// What halts a job, when it is called or constructed.
 const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 /// Functions that compose a message for a halt elsewhere. All of their sentences count.
-const COMPOSERS: [&str; 8] = [
+const COMPOSERS: [&str; 9] = [
     "obstacle",
     "report_damaged_message",
     "report_no_connections",
@@ -19,9 +19,10 @@ const COMPOSERS: [&str; 8] = [
     "complaint",
     "wait_out",
     "waited_in_vain",
+    "why_missed",
 ];
 /// Functions that only hand on a message that is found elsewhere.
-const RELAYS: &str = "await_lease_keeping finish_recall flush grant halt halt_by handle handle_rank is_open judge load replace restart_alone stalled unless_repeating wait_out";
+const RELAYS: &str = "await_lease_keeping finish_recall flush grant halt halt_by handle handle_rank is_open judge load refuse_if_missed replace restart_alone stalled unless_repeating wait_out";
 const NOT_SHIPPED: [&str; 3] = ["sim", "model", "garbage"];
 
 #[derive(Default)]

@@ -240,7 +240,7 @@ fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> 
 }
 
 /// Why a process of a rank that has moved must not make the call.
-fn check(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
+fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
     let left = || frames::<Vec<u8>>(&mut board.left_behind());
     let recent = || entries(board, this_host(), RECENT);
     let origin = origin(board);
@@ -333,7 +333,8 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     let is_look =
         crate::route::place_of(call).is_some() || matches!(call.number, SYS_getdents64 | SYS_execve);
     let attempt = |_| {
-        let refusal = if board.has_moved() { unless_absent(check(board, call))?.flatten() } else { None };
+        let refusal =
+            if board.has_moved() { unless_absent(why_missed(board, call))?.flatten() } else { None };
         refusal.map_or_else(
             || list(board, board.cut(), crate::script::is_watched(), call).map(|()| None),
             |it| Ok(Some(it)),
@@ -444,7 +445,7 @@ impl Session<'_> {
     pub(super) fn refuse_if_missed(&mut self, call: Syscall) {
         if self.outside.files.inventory.has_moved
             && let Some(refusal) =
-                self.in_job_directory(|_| unless_absent(check(&own_board(), call))).flatten()
+                self.in_job_directory(|_| unless_absent(why_missed(&own_board(), call))).flatten()
         {
             self.recorder.halt(refusal);
         }
