@@ -263,3 +263,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [What scripts, ended ranks and earlier legs had put on a machine's own disk went missing](bug-inventory-of-own-disks.md) | each rank knew only the files that it had written itself |
 | [A resume took nothing back on a disk that it could not see](bug-resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |
 | [A failure while a rank waited for a child of `popen` halted the job](bug-child-of-popen-cut-short.md) | only `system` kept a trail |
+| [A rehearsal killed what a rank had left running, and the job exited with 0](bug-rehearsal-after-an-exit.md) | the rank's exit counted all the same |

@@ -66,6 +66,16 @@ fn a_job_waits_for_what_a_rank_has_left_in_the_background() {
     }
 }
 
+#[test]
+fn a_rehearsal_that_comes_after_the_ranks_exit_does_not_cut_that_short() {
+    let mut job = packing(ONE, "");
+    job.tell("stop").wait_for_warning("the job waits for").regrow("kill job --rank 0");
+    // The order is carried out at the daemon's next tick, and nothing shows that it has been passed over.
+    std::thread::sleep(Duration::from_secs(2));
+    job.tell("more");
+    assert_eq!(job.finish().read("packed"), "first\nsecond\n");
+}
+
 /// The rank has run this command and exited, and the job has ended.
 fn leaving(options: &str, command: &str) -> Job {
     leaving_by(&program("command"), options, command)

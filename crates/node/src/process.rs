@@ -8,6 +8,7 @@ use regrow_job::Description;
 use regrow_shm::{Board, RankEnd, RankFiles, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use std::cell::Cell;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
@@ -57,6 +58,8 @@ pub struct Process {
     is_muted: bool,
     /// Whether [`Process::reap`] has said how it ended.
     has_ended: bool,
+    /// Whether a rehearsal has killed its group before that.
+    is_struck: Cell<bool>,
     /// The directory in which a rank notes the ids of its script.
     claims: PathBuf,
 }
@@ -202,6 +205,7 @@ impl Launcher {
             pipes: pipes.map(File::from),
             is_muted: false,
             has_ended: false,
+            is_struck: Cell::new(false),
             claims: OsString::from_vec(Board(files.board).claims()).into(),
         };
         for pipe in &process.pipes {
@@ -300,7 +304,11 @@ impl Process {
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let status = rustix::process::waitid(WaitId::PidFd(self.pidfd.as_fd()), peek).ok()??;
         self.has_ended = true;
-        if status.exited() {
+        // It may have been exiting already, but what it left running has died unfinished.
+        if self.is_struck.get() {
+            self.kill();
+            return Some(Death::Killed(libc::SIGKILL));
+        } else if status.exited() {
             let _ = rustix::process::kill_process_group(group, Signal::CONT);
         }
         status.exit_status().map(Death::Exited).or_else(|| {
@@ -317,6 +325,14 @@ impl Process {
     #[expect(clippy::disallowed_methods, reason = "it has ended already")]
     pub fn release(&mut self) {
         self.child.take().map(|mut child| child.wait());
+    }
+
+    /// Kills it in a rehearsal. Once it has exited there is only what it left running, whose end would pass for success.
+    pub fn strike(&self) {
+        if !self.has_ended {
+            self.is_struck.set(true);
+            self.kill();
+        }
     }
 
     pub fn kill(&self) {

@@ -29,7 +29,7 @@ impl Rehearsal {
             .rank_processes
             .values()
             .filter(|rank_process| orders.doomed_ranks.contains(&rank_process.incarnation_id))
-            .for_each(RankProcess::kill);
+            .for_each(RankProcess::strike);
         let Some(&failure) = orders.doomed_machines.get(&state.me) else { return };
         let since = *self.doomed_since.get_or_insert_with(|| {
             tracing::warn!("this machine fails now, in a rehearsal");

@@ -332,6 +332,10 @@ impl RankProcess {
         self.process.iter().for_each(Process::kill);
     }
 
+    pub fn strike(&self) {
+        self.process.iter().for_each(Process::strike);
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.is_some() || self.is_starting()
     }
