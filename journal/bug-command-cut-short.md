@@ -34,3 +34,4 @@ at each call. This was not measured. The receipt that announces a command has ch
 `cut_short`, `loose_ends::a_rank_that_fails_while_it_waits_for_a_lease_has_left_no_child_in_doubt`, and `promises/lost-during-a-child`.
 An independent review tried ranks that open or read the command's file, inherited named pipes, two failures in a row, Python, and a script that tees its output.
 An independent review killed ranks in commands that had read a file or a pipe as stdin, written through a mapping or taken a session of their own, and woke a paused one. None acted twice.
+`a_rank_survives_a_failure_just_after_the_status_of_a_command` is expected to fail. A seccomp filter holds the rank at that moment.

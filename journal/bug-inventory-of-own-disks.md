@@ -44,5 +44,5 @@ Those in `own_disks`, from `a_file_that_a_script_has_staged_is_not_missed` on. `
 ## Still open
 
 - Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
-- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). So it is with a file that such a rank has changed in place after opening it to read and write, which is not listed. To halt at once would halt for every log.
+- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). To halt at once would halt for every log. A file that such a rank has changed in place after opening it to read and write is not listed, so even a look for it halts nothing (`so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place`).
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.

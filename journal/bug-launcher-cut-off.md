@@ -35,3 +35,4 @@ A third found that the console's guess could hide a daemon's own farewell with t
 (`a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more` in `crates/job/tests/directory.rs`). One with an older roster still gives way, since the job had gone on without that daemon.
 An independent tester added `faults::network::and_for_as_long_as_it_cannot_see_the_job_directory_either` and its fix, which have not been tried under a real Slurm, and only read the order of farewells.
 A second put a dead FUSE mount over the launcher's job directory under a real Slurm, with the network whole. The job ran to its end, and the launcher then said that it could not read the output, and exited with 1.
+`faults::network::and_if_a_firewall_rejects_all_its_calls` is expected to fail.

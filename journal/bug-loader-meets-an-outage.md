@@ -22,3 +22,4 @@ A script that sends the line to a file still halts the job, and so does an error
 
 `faults::outages::a_start_outlasts_an_error_that_the_dynamic_loader_meets`.
 An independent review only read this fix. The loader prints that line before any locale is set.
+`so_it_does_if_a_script_sends_the_loaders_line_to_a_file` is expected to fail.

@@ -25,3 +25,4 @@ While a replaced process is alive, a call that does not wait may wait for the lo
 ## Test
 
 `locks::a_lock_is_not_refused_for_that_of_a_rank_that_has_been_replaced` and the next.
+`a_query_does_not_show_the_lock_of_a_rank_that_has_been_replaced` is expected to fail.

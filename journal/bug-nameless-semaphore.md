@@ -34,4 +34,4 @@ Receipts of `sem_unlink` and `sem_close` have changed, and an image has a new ki
 
 ## Test
 
-`semaphores::`, of which one is expected to fail. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.
+`semaphores::`, of which four are expected to fail. In those, a descriptor with `O_PATH` stands for an `open` that is held up, and a seccomp filter for a kernel without leases. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.

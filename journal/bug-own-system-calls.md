@@ -64,5 +64,5 @@ A file that another rank or a user has changed may be taken to be ahead too, whi
 
 ## Test
 
-`own_calls::`, of which three are expected to fail. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which twelve are expected to fail. They show each case that is still open, except the loss of a call that was not synced, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).

@@ -48,4 +48,4 @@ A reading that replay adds shows the time of the next recorded one, or the deadl
 In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay`,
 `a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again` and `so_it_may_while_python_waits_for_its_global_lock`.
 For the tester's finds: `python_with_a_second_thread_may_trace_its_allocations`, `a_wait_that_only_replay_makes_changes_no_recorded_reading`, `and_if_only_one_reading_lies_between_two_waits` and `replay_may_leave_out_sixty_thousand_timed_waits`.
-`so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing` and `so_it_may_seventy_thousand` are expected to fail.
+`so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing`, `so_it_may_seventy_thousand` and `nor_does_it_make_the_clock_run_backwards` are expected to fail.

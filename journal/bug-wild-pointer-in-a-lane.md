@@ -28,4 +28,5 @@ An independent review overwrote each word of the outlets and inlets, with and wi
 
 ## Still open
 
-A sender can overwrite its own outlets. A store into its own log [is noticed](bug-wild-store-into-a-log.md).
+A sender can overwrite its own outlets. In one trial without a failure the next message still arrived. But a receiver that is then restarted waits for ever for a message that was forecast and never sent
+(`faults::lanes::a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job`, which is expected to fail). A store into its own log [is noticed](bug-wild-store-into-a-log.md).

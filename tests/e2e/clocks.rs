@@ -226,6 +226,16 @@ fn a_wait_that_only_replay_makes_changes_no_recorded_reading() {
     replay_team_timers("timed_waits.cpp", "added", "");
 }
 
+/// A known issue. A wait that runs out twice is shown its deadline, and the next reading is the recorded one.
+#[test]
+#[should_panic(expected = "a reading was earlier than the one before")]
+fn nor_does_it_make_the_clock_run_backwards() {
+    let program = Program::new("timed_waits.cpp", "backwards");
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    assert!(!job.stop().stdout.contains("backwards"), "a reading was earlier than the one before");
+}
+
 #[test]
 fn replay_may_leave_out_sixty_thousand_timed_waits() {
     replay_team_timers("timed_waits.cpp", "many", "");

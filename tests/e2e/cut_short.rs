@@ -142,6 +142,22 @@ fn so_it_does_in_one_that_is_making_a_file() {
     assert_eq!(job.stop().read("out"), "first\nsecond\n");
 }
 
+/// A known issue. With its status saved the command is not run again, and what it has left has no receipt yet.
+#[test]
+#[should_panic(expected = "it has halted for a command that had ended")]
+fn a_rank_survives_a_failure_just_after_the_status_of_a_command() {
+    const IN_TEE: &str = "276 ";
+    let mut job = running("WAIT", "stuck");
+    let rank = job.tell("go").process_of(1);
+    job.wait("the rank to look into its pipe", |_| rank.read("syscall").starts_with(IN_TEE).then_some(()));
+    job.kill_rank(1).tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(
+        !job.has_warned_of("while a child process was running"),
+        "it has halted for a command that had ended"
+    );
+    assert_eq!(job.finish().stdout, "0 1 a\nb\n");
+}
+
 #[test]
 fn a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again() {
     for how in ["popen", "spawn"] {

@@ -65,6 +65,18 @@ fn nor_is_a_childs() {
     assert_not_refused("child_after_reader");
 }
 
+/// A known issue. The kernel answers the query, and the paused process still has its lock there.
+#[test]
+#[should_panic(expected = "it was shown a lock that no rank holds")]
+fn a_query_does_not_show_the_lock_of_a_rank_that_has_been_replaced() {
+    let mut job = locking("query_after_reader", "1h");
+    job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
+    // The query may wait for the paused process.
+    job.comes_within(60, |job| job.stdout().contains("it is"));
+    job.resume_machines();
+    assert!(job.stop().stdout.contains("it is free"), "it was shown a lock that no rank holds");
+}
+
 #[test]
 fn a_wait_for_a_lock_ends_with_a_signal_or_a_deadlock() {
     locking("given_up", "1h").finish().assert_passed();

@@ -1,6 +1,8 @@
 //! File calls that a program makes by `syscall` instructions of its own.
 
 use regrow_tests::{Job, Program};
+use rustix::process::Signal;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 const HALT: &[&str] = &["/log by a `syscall` instruction of its own"];
@@ -9,14 +11,18 @@ const WAYS: [&str; 6] = ["append", "plugin", "own-open", "seek", "count", "rotat
 
 fn changed_once(way: &str) -> Job {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("own_calls.c", way));
-    if way == "plugin" {
+    if matches!(way, "plugin" | "relocated") {
         let mut compiler = Command::new("gcc");
+        compiler.args(["-DRELOCATED", "-Wl,-z,notext"].iter().filter(|_| way == "relocated"));
         compiler.args(["-O2", "-shared", "-fPIC", "-DPLUGIN", "-o"]).arg(job.path("plugin.so"));
         compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/programs/own_calls.c"));
         assert!(compiler.status().unwrap().success());
     }
     if way == "replaced" {
         std::fs::write(job.path("other"), "y").unwrap();
+    }
+    if way == "protected" {
+        std::fs::write(job.path("log"), "y").unwrap();
     }
     job.tell("go").wait_for_line("first");
     job
@@ -85,7 +91,7 @@ fn replay_does_not_bring_back_a_mapping_that_an_own_call_has_ended() {
 
 fn assert_halts_or_leaves(way: &str, log: &str) {
     let mut job = changed_once(way);
-    if way == "overtaken" {
+    if matches!(way, "overtaken" | "twice") {
         std::fs::write(job.path("log"), log).unwrap();
     }
     job.kill_rank(0).tell("stop");
@@ -146,6 +152,107 @@ fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
 #[should_panic(expected = "it was written twice")]
 fn an_instruction_that_lies_in_no_function_appends_once() {
     assert_halts_or_leaves("unseen", "x");
+}
+
+/// A known issue. Only direct jumps are followed.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn so_does_one_behind_the_table_of_a_switch() {
+    assert_halts_or_leaves("table", "x");
+}
+
+/// A known issue. A library whose code the loader changes is not diverted.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn so_does_one_in_relocated_code() {
+    assert_halts_or_leaves("relocated", "x");
+}
+
+/// A known issue. Only the descriptor that the own call has opened is watched.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn so_does_a_write_to_a_copy_of_an_own_descriptor() {
+    assert_halts_or_leaves("copied", "x");
+}
+
+/// A known issue. It looks as if the second of two writes had not yet been made.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn an_own_write_is_not_made_again_to_a_file_that_a_user_has_put_back() {
+    assert_halts_or_leaves("twice", "x");
+}
+
+fn await_end(job: &mut Job) {
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+}
+
+/// A known issue. Such a call is not diverted.
+#[test]
+#[should_panic(expected = "the mode was changed twice")]
+fn an_own_call_does_not_change_a_mode_again() {
+    let mut job = changed_once("protected");
+    let mode = |job: &Job| job.path("log").metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode(&job), 0o600);
+    std::fs::set_permissions(job.path("log"), PermissionsExt::from_mode(0o640)).unwrap();
+    await_end(job.kill_rank(0));
+    assert!(mode(&job) == 0o640, "the mode was changed twice");
+}
+
+/// Replay is between its two writes, or the job has ended.
+fn between_two_writes() -> Job {
+    let mut job = changed_once("twice");
+    job.tell("hold").kill_rank(0).tell("stop");
+    job.wait("the first write", |job| (job.path("held").exists() || job.has_ended()).then_some(()));
+    job
+}
+
+/// A known issue. Replay makes each of those writes again.
+#[test]
+#[should_panic(expected = "the file has its old contents again")]
+fn a_reader_does_not_see_an_earlier_own_write_during_replay() {
+    let job = between_two_writes();
+    assert!(std::fs::read(job.path("log")).unwrap() == b"y", "the file has its old contents again");
+}
+
+/// A known issue. A successor reads the file only before its first write.
+#[test]
+#[should_panic(expected = "the user's change has been undone")]
+fn an_own_write_does_not_undo_a_change_that_is_made_during_replay() {
+    let mut job = between_two_writes();
+    std::fs::write(job.path("log"), "z").unwrap();
+    std::fs::remove_file(job.path("hold")).unwrap();
+    await_end(&mut job);
+    assert!(std::fs::read(job.path("log")).unwrap() == b"z", "the user's change has been undone");
+}
+
+/// A known issue. Nobody keeps the bytes that such a call replaces.
+#[test]
+#[should_panic(expected = "the write has not been taken back")]
+fn a_resume_takes_back_an_own_write() {
+    let mut job = changed_once("next");
+    job.stop_with_archive();
+    job.resume("").tell("again").wait_for_line("second").cut_all_power();
+    std::fs::remove_file(job.path("again")).unwrap();
+    job.resume("");
+    assert!(job.stop().read("log") == "x", "the write has not been taken back");
+}
+
+/// A known issue. Such a call does not ask for a lease.
+#[test]
+#[should_panic(expected = "a replaced rank has written")]
+fn a_rank_that_has_been_replaced_makes_no_own_write() {
+    let options = "-n 1 --machines 5 --checkpoint-every 1h";
+    let mut job = Job::run(options, &Program::new("own_calls.c", "late"));
+    let old = job.tell("go").tell("hold").tell("again").wait_for_file("held").process_of(0);
+    let machine = job.status().ranks[0].machine.clone().unwrap();
+    job.pause_machine(&machine).wait("the rank to stop", |_| old.is_stopped().then_some(()));
+    std::fs::remove_file(job.path("hold")).unwrap();
+    job.wait_for_line("second");
+    std::fs::write(job.path("log"), "y").unwrap();
+    std::fs::create_dir(job.path("held")).unwrap();
+    old.signal(Signal::CONT);
+    job.comes_within(60, |job| !job.path("held").exists() || !old.is_alive());
+    assert!(std::fs::read(job.path("log")).unwrap() == b"y", "a replaced rank has written");
 }
 
 /// A known issue. Only a record of each call could tell a successor what to leave out.

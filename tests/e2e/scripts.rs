@@ -772,6 +772,29 @@ fn a_script_does_not_seek_to_the_end_of_its_later_lines() {
     job.assert_halts(&["had changed", "/notes the first time"]);
 }
 
+/// A known issue. `fopen` always seeks there, so a halt would strike every script that appends with it.
+#[test]
+#[should_panic(expected = "it was shown the length of its later lines")]
+fn nor_does_it_through_a_descriptor_for_appending() {
+    let mut job = wrapped("seeking-to-append");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    if !job.has_warned_of("halted") {
+        assert!(job.finish().read("seen") == "0\n", "it was shown the length of its later lines");
+    }
+}
+
+/// A known issue. Nothing shows that the script ignores the length.
+#[test]
+#[should_panic(expected = "it has halted for its log")]
+fn a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again() {
+    let mut job = wrapped("asking-of-a-long-log");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!(job.has_warned_of("halted") && job.has_warned_of("/notes")), "it has halted for its log");
+    assert_eq!(job.finish().read("notes").lines().count(), 300_001);
+}
+
 #[test]
 fn a_file_that_is_made_for_appending_and_an_old_directory_keep_their_order_in_time() {
     assert_eq!(run_again("ordering-more").read("seen"), "a b . a b\n");

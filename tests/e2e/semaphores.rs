@@ -1,6 +1,9 @@
 //! A rank fails that has a named semaphore whose name it has removed.
 
 use regrow_tests::{Job, Program};
+use rustix::fs::{Mode, OFlags};
+use std::io::Write;
+use std::os::fd::AsRawFd;
 
 fn counting(way: &str, every: &str) -> Job {
     let options = format!("-n 2 --machines 5 --checkpoint-every {every}");
@@ -75,4 +78,55 @@ fn a_job_survives_a_failure_if_it_has_used_a_semaphore_that_had_a_name() {
     job.kill_rank(0).tell("again").tell("stop");
     let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
     assert!(status.state == "finished", "it has halted");
+}
+
+fn assert_survives(job: &mut Job) {
+    job.kill_rank(0).tell("unlink").tell("again").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(
+        !job.has_warned_of("a shared mapping, which cannot be replayed"),
+        "it has halted for the semaphore"
+    );
+}
+
+/// A known issue. Nothing else proves that no other process has it.
+#[test]
+#[should_panic(expected = "it has halted for the semaphore")]
+fn so_it_does_with_a_nameless_one_on_a_kernel_that_grants_no_leases() {
+    let mut job = counting("no-leases", "1h");
+    assert_survives(&mut job);
+    assert!(job.finish().stdout.contains("count 1\n"));
+}
+
+/// Rank 0 has made a semaphore, and unlinks it when it is told to. The path removes that file if it never does.
+fn before_unlink() -> (Job, tempfile::TempPath) {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("semaphores.c", "slow"));
+    let stdout = job.wait_for_line("awaiting unlink").stdout();
+    let name = stdout.lines().find_map(|line| line.strip_prefix("made ")).unwrap();
+    (job, tempfile::TempPath::try_from_path(format!("/dev/shm/sem.{name}")).unwrap())
+}
+
+/// A known issue. Replay ends while it still has its name.
+#[test]
+#[should_panic(expected = "it has halted for the semaphore")]
+fn and_between_sem_open_and_sem_unlink() {
+    let (mut job, _path) = before_unlink();
+    assert_survives(&mut job);
+    assert!(job.finish().stdout.contains("count 0\n"));
+}
+
+/// A known issue. A lease does not show a process that has only looked the name up. `O_PATH` stands for an `open` that is held
+/// up just after that.
+#[test]
+#[should_panic(expected = "the other process's post has been lost")]
+fn a_post_by_a_process_that_was_opening_the_semaphore_as_its_name_went_is_not_lost() {
+    let (mut job, path) = before_unlink();
+    let found = rustix::fs::open(&*path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+    job.tell("unlink").wait_for_line("awaiting again");
+    let opened = std::fs::File::options().write(true).open(format!("/proc/self/fd/{}", found.as_raw_fd()));
+    // The count is the first word.
+    opened.unwrap().write_all(&[1]).unwrap();
+    job.kill_rank(0).tell("again").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.stdout().contains("count 0\n"), "the other process's post has been lost");
 }

@@ -4,13 +4,31 @@
  * for a file called `meddle` and then append to `out`, run `meddling`, or open `out` and read it after the command. */
 #include "testing.h"
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <spawn.h>
+#include <stddef.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 extern char **environ;
 
 static void await(const char *name) {
     while (access(name, F_OK) != 0) usleep(2000);
+}
+
+/* The first incarnation never returns from `tee`, by which Regrow looks into a pipe once a command has ended. */
+static void stick_in_tee(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_tee, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, syscall(SYS_getpid) == getpid() ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    REQUIRE(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter) >= 0, "there is no filter");
 }
 
 static int run(const char *how) {
@@ -26,6 +44,7 @@ static int run(const char *how) {
         REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
         return status;
     }
+    if (!strcmp(how, "stuck")) stick_in_tee();
     if (strcmp(how, "popen")) return system("sh command");
     FILE *output = popen("sh command", "r");
     while (fgets(line, sizeof line, output)) fputs(line, stdout), fflush(stdout);

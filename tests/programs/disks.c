@@ -12,8 +12,8 @@ int main(int argc, char **argv) {
         FILE *file;
         glob_t found;
         if (*who != '*' && atoi(who) != rank) {
-        } else if (!strcmp(verb, "write") || !strcmp(verb, "append")) {
-            file = fopen(path, *verb == 'w' ? "w" : "a");
+        } else if (!strcmp(verb, "write") || !strcmp(verb, "append") || !strcmp(verb, "update")) {
+            file = fopen(path, *verb == 'w' ? "w" : *verb == 'a' ? "a" : "r+");
             printf(file && fprintf(file, "%d\n", rank) && !fclose(file) ? "wrote\n" : "missing\n");
         } else if (!strcmp(verb, "read")) {
             file = fopen(path, "r");

@@ -50,6 +50,19 @@ static void read_then_write(const char *command) {
     REQUIRE((command ? system(command) : flock(file, LOCK_EX | LOCK_NB)) == 0, "a lock that nobody holds was refused");
 }
 
+/* The same order, but rank 0 only asks who has the lock. It then waits for a file called `stop`. */
+static void read_then_ask(void) {
+    struct flock whole = {.l_type = rank == 1 ? F_RDLCK : F_WRLCK};
+    if (rank == 1) REQUIRE(fcntl(file, F_SETLK, &whole) == 0, "no lock");
+    if (rank == 1) await_test(), close(file);
+    barrier();
+    if (rank == 1) return;
+    puts("asking"), fflush(stdout);
+    REQUIRE(fcntl(file, F_GETLK, &whole) == 0, "the query failed");
+    puts(whole.l_type == F_UNLCK ? "it is free" : "it is locked"), fflush(stdout);
+    while (access("stop", F_OK) != 0) usleep(2000);
+}
+
 static void ignore(int signal) { (void)signal; }
 
 static void give_up(void) {
@@ -94,6 +107,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "ahead") && rank == 1) write_ahead();
     if (!strcmp(argv[1], "after_reader")) read_then_write(NULL);
     if (!strcmp(argv[1], "child_after_reader")) read_then_write("flock -n count true");
+    if (!strcmp(argv[1], "query_after_reader")) read_then_ask();
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {

@@ -12,6 +12,9 @@ static void put(const char *path, int flags, char letter) {
     raw(SYS_write, file, (long)&letter, 1), raw(SYS_close, file, 0, 0);
 }
 
+#ifdef RELOCATED
+__asm__(".text; .quad loaded");
+#endif
 #ifdef PLUGIN
 __attribute__((constructor)) static void loaded(void) { put("log", O_APPEND, 'x'); }
 #else
@@ -28,6 +31,15 @@ __asm__(".text; data_in_a_function: .cfi_startproc; lea 1f(%rip), %rax; ret; 1: 
 long own_write(long, long, long), own_read(long, long, long);
 __asm__(".text; own_write: .cfi_startproc; mov $1, %eax; 1: mov %rcx, %r10; syscall; ret; .cfi_endproc;"
         "own_read: .cfi_startproc; mov $0, %eax; jmp 1b; .cfi_endproc");
+
+/* It reaches its instruction only by an indirect jump, as a case of a `switch` with a table does. */
+long behind_a_table(long, long, long, long number);
+__asm__(".text; behind_a_table: .cfi_startproc; lea 1f(%rip), %rax; jmp *%rax; 1: mov %rcx, %rax; syscall; ret; .cfi_endproc");
+
+/* Makes the directory `held` and waits, for as long as there is a file `hold`. None of these calls is diverted. */
+static void hold(void) {
+    while (raw(SYS_access, (long)"hold", F_OK, 0) == 0) raw(SYS_mkdir, (long)"held", 0777, 0), raw(SYS_poll, 0, 0, 10);
+}
 
 /* Whether the carry flag is the same after a call, as the kernel leaves it. */
 __attribute__((noinline)) static int keeps_flags(long file) {
@@ -54,7 +66,7 @@ static void change(void) {
     static long file;
     char letter = 'x', name[64];
     if (is("append")) put("log", O_APPEND, 'x');
-    if (is("plugin")) REQUIRE(dlclose(dlopen("./plugin.so", RTLD_NOW)) == 0, "the library cannot be loaded");
+    if (is("plugin") || is("relocated")) REQUIRE(dlclose(dlopen("./plugin.so", RTLD_NOW)) == 0, "the library cannot be loaded");
     if (is("own-open")) write(file = file ?: raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644), "x", 1);
     if (is("own-write")) raw(SYS_write, file = file ?: open("log", O_CREAT | O_WRONLY | O_APPEND, 0644), (long)"x", 1);
     if (is("seek")) {
@@ -88,6 +100,12 @@ static void change(void) {
         file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_TRUNC, 0644);
         raw(SYS_write, file, (long)"x", 1), write(file, "yz", 2), close(file);
     }
+    if (is("protected")) raw(SYS_chmod, (long)"log", 0600, 0);
+    if (is("twice")) put("log", 0, 'x'), hold(), put("log", 0, 'y');
+    if (is("next")) put("log", 0, 'x' + file++);
+    if (is("late") && file++) hold(), put("log", 0, 'x'), raw(SYS_rmdir, (long)"held", 0, 0);
+    if (is("copied")) write(dup(raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644)), "x", 1);
+    if (is("table")) behind_a_table(behind_a_table((long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644, SYS_open), (long)"x", 1, SYS_write);
     if (is("unseen")) {
         long opened = SYS_open, written = SYS_write;
         __asm__ volatile(UNSEEN : "+a"(opened) : "D"("log"), "S"(O_CREAT | O_WRONLY | O_APPEND), "d"(0644) : "rcx", "r11", "memory");

@@ -1,9 +1,16 @@
 /* Counts in a named semaphore that rank 0 unlinks at once, as Python's `multiprocessing.Lock` does. */
+#define _GNU_SOURCE
 #include "testing.h"
+#include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
+#include <stddef.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 static const char *way;
@@ -54,6 +61,20 @@ static void share(void) {
     if (rank == 1 && is("held")) sem_post(counter);
 }
 
+/* As a kernel does whose `fs.leases-enable` is 0. */
+static void refuse_leases(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[1])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETLEASE, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};
+    REQUIRE(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), "there is no filter");
+}
+
 int main(int argc, char **argv) {
     way = argv[1];
     if (is("early") || is("doomed")) {
@@ -67,6 +88,12 @@ int main(int argc, char **argv) {
     int count = 0, is_own = rank == 0 && (is("own") || is("child"));
     if (is("held") || is("posted") || is("taken")) share();
     if (is("named") && rank == 0) counter = make(), sem_post(counter), sem_unlink(name);
+    if (is("no-leases") && rank == 0) refuse_leases(), counter = make_nameless(), sem_post(counter);
+    if (is("slow")) {
+        if (rank == 0) counter = make(), printf("made %s\n", name + 1);
+        await("unlink");
+        if (rank == 0) sem_unlink(name);
+    }
     if (is_own) {
         sem_close(make_nameless());
         counter = make_nameless(), gate = make_nameless();

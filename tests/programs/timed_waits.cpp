@@ -80,14 +80,31 @@ static uint64_t wait_after_readings(long readings, bool is_in_first) {
     return digest;
 }
 
+/* Only successors wait, with a reading before each wait. Says whether the reading after those is earlier than the last of them. */
+static bool runs_backwards() {
+    bool is_waiting = syscall(SYS_getpid) != getpid();
+    timespec latest, next;
+    sem_t never;
+    sem_init(&never, 0, 0);
+    for (volatile int reading = 0; reading < (is_waiting ? 5 : 1); reading = reading + 1) {
+        clock_gettime(CLOCK_MONOTONIC, &latest);
+        timespec limit = {latest.tv_sec, std::min(latest.tv_nsec + 5000000, 999999999L)};
+        if (is_waiting) sem_clockwait(&never, CLOCK_MONOTONIC, &limit);
+    }
+    clock_gettime(CLOCK_MONOTONIC, &next);
+    return next.tv_sec < latest.tv_sec || (next.tv_sec == latest.tv_sec && next.tv_nsec < latest.tv_nsec);
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut|laps|added|many|too-many");
+    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut|laps|added|many|too-many|backwards");
     std::string how = argv[1];
-    bool is_of_futures = how == "cut" || how == "laps" || how == "added" || how == "many" || how == "too-many";
+    bool is_of_futures = how == "cut" || how == "laps" || how == "added" || how == "many" || how == "too-many" || how == "backwards";
+    bool has_run_backwards = false;
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
         if (how == "laps") digest = mix(digest, time_laps());
         if (how == "added" && step > 0) digest = mix(digest, wait_after_readings(5, false));
+        if (how == "backwards" && step > 0 && step <= 30) has_run_backwards |= runs_backwards();
         if (how.find("many") != how.npos && rank == 0 && step == 90) wait_after_readings(how == "many" ? 60000 : 70000, true);
         for (int task = 0; task < 3; task++) {
             auto began = steady_clock::now();
@@ -101,5 +118,6 @@ int main(int argc, char **argv) {
         digest = pass_round(how == "unsent" ? digest : mix(digest, bits_of(MPI_Wtime())));
         if (rank == 0 && step == 100) puts("under way"), fflush(stdout);
     }
+    if (has_run_backwards) puts("the clock has run backwards");
     return pass("timed waits");
 }

@@ -279,6 +279,18 @@ impl Job {
         }
     }
 
+    /// Whether `condition` comes to hold within this many seconds, for what need never happen.
+    pub fn comes_within(&mut self, seconds: u64, mut condition: impl FnMut(&mut Job) -> bool) -> bool {
+        let deadline = Instant::now() + Duration::from_secs(seconds);
+        while !condition(self) {
+            if Instant::now() > deadline {
+                return false;
+            }
+            std::thread::sleep(POLL);
+        }
+        true
+    }
+
     /// One `regrow status`, which may fail while the job starts. Every look checks survivors' pids.
     pub(crate) fn look(&mut self) -> Option<Status> {
         let output = output_of(&mut self.workspace.regrow("status job --json"));

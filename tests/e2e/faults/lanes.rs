@@ -315,6 +315,21 @@ fn nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent() {
     cluster.finish().assert_passed();
 }
 
+/// A known issue. An outlet has no check.
+#[test]
+#[should_panic(expected = "the job hangs")]
+fn a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
+    let mut cluster = Cluster::run(
+        "-n 3 --machines 3 --slots 3 -k 2 --checkpoint-every 1h",
+        &Program::new("wild_sender.c", ""),
+    );
+    cluster.wait_for_lanes(0, 1, NONE);
+    cluster.tell("go").wait_for_line("waiting").tell("scribble").wait_for_line("scribbled");
+    cluster.kill_rank(0).tell("enough");
+    assert!(cluster.comes_within(12, Job::has_ended), "the job hangs");
+    cluster.finish().assert_passed();
+}
+
 #[test]
 fn a_wild_store_into_a_log_does_not_change_a_message_in_replay() {
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("wild_log.c", ""));

@@ -179,6 +179,18 @@ fn and_for_as_long_as_it_cannot_see_the_job_directory_either() {
     cluster.wait("the console to give up", |job| job.has_ended().then_some(()));
 }
 
+/// A known issue. Calls that are all refused pass for proof that the daemons are gone, long before a sign of life is due.
+#[test]
+#[should_panic(expected = "the console has taken the daemons for gone")]
+fn and_if_a_firewall_rejects_all_its_calls() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 1h");
+    cluster.lose_console().attach_under_slurm().wait_for_progress();
+    let has_ended = cluster.reject_console().comes_within(60, |job| job.has_ended());
+    let is_misled = cluster.has_warned_of("the daemons of all machines are gone");
+    assert!(!is_misled, "the console has taken the daemons for gone");
+    assert!(!has_ended);
+}
+
 #[test]
 fn what_a_slow_link_cannot_take_yet_stays_in_the_sender_log_and_is_not_copied() {
     let torrent = Program::repeated("bench/programs/torrent.c", "-r 200 -s 2 -m 1");

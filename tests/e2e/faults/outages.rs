@@ -208,6 +208,21 @@ fn a_start_outlasts_an_error_that_the_dynamic_loader_meets() {
     job.finish();
 }
 
+/// A known issue. The daemon knows that error only by the line that the loader prints.
+#[test]
+#[should_panic(expected = "one error has halted the job")]
+fn so_it_does_if_a_script_sends_the_loaders_line_to_a_file() {
+    let program = Program::new("uninitialized.c", "").path.display().to_string();
+    let program = Program::new("unreadable.c", &program).through("errors_to_file.sh");
+    let mut job = Job::run("-n 1 --machines 5", &program);
+    job.wait_for_line("ready").tell("errors").kill_rank(0).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let has_met_it =
+        std::fs::read_to_string(job.path("log")).unwrap().contains("while loading shared libraries");
+    assert!(!(has_met_it && job.has_warned_of("halted")), "one error has halted the job");
+    job.finish();
+}
+
 #[test]
 fn a_stop_waits_for_the_job_directory() {
     let mut cluster = Cluster::run_orphans("-n 3 --machines 3 -k 2");

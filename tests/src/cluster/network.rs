@@ -53,6 +53,13 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// The same, but each of its packets is answered by a reset.
+    pub fn reject_console(&mut self) -> &mut Cluster {
+        let rule = "ip saddr 127.0.0.1 tcp flags & rst == 0 reject with tcp reset";
+        self.rules.push(("console".into(), rule.into()));
+        self.apply_rules()
+    }
+
     /// Attaches a console that takes itself to be part of a batch script.
     pub fn attach_under_slurm(&mut self) -> &mut Cluster {
         let workspace = &self.job.workspace;
