@@ -25,3 +25,6 @@ The receipts of a start have changed.
 ## Test
 
 `cut_short::a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again` failed without the fix, and the test after it guards the limits. `so_it_does_in_a_child_of_popen_from_which_it_has_read` is expected to fail.
+
+An independent tester killed ranks whose children had read stdin, an inherited file or a named pipe, or had written to an inherited file, a scratch file or a file that `posix_spawn` had opened. Others had a session of their own, were static,
+or were started by a second thread or after `MPI_Finalize`. Each job gave the right answer or halted. Of 30 jobs that started children in a loop while ranks were killed at random or a machine fell silent, 28 were right and two halted.

@@ -39,3 +39,5 @@ For a small one they were needless. A checkpoint of up to 32 MiB now goes to mem
 The wait was not the whole cause. At the 750 deliveries a second of that run, 60 s give 45,000 with no recovery at all, and in earlier runs side by side the rate was the same with no hung store. So the scenario can still miss its limit at such a load.
 
 It costs up to 32 MiB for each rank that is restored on a store which stalls for 3 s. `a_step_that_is_allowed_less_is_given_up_before_the_patience_ends` tests the shorter limit. No test bounds the time of the recovery, which depends on the load.
+
+An independent tester made every call to every store take 4 s, and then killed a rank, killed two machines, or stopped and resumed the job. Each gave the right answer. The recoveries took 48 s, and 158 s without this change.

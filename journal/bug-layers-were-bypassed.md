@@ -39,5 +39,9 @@ A profiler that used to be bypassed now runs, and is replayed like the rest of t
 
 ## Test
 
-`linking::`, of which one is expected to fail. `a_layer_in_c_wraps_the_calls_of_fortran` and `a_layer_that_looks_mpi_up_for_itself_wraps_the_calls` had been expected to fail.
+`linking::`, of which two are expected to fail. `a_layer_in_c_wraps_the_calls_of_fortran` and `a_layer_that_looks_mpi_up_for_itself_wraps_the_calls` had been expected to fail.
 A layer that counts every C call was run around the three Fortran test programs, on one rank. The counts were MPICH's, but for its own calls to `MPI_File_c2f` and `MPI_File_f2c`.
+
+An independent tester found no change from the definition of `dlsym` with jemalloc, tcmalloc, libfaketime, fakeroot, Java, Python, chains of `RTLD_NEXT`, local libraries, `dlerror` or another library that defines `dlsym`.
+Layers that wrap both languages gave MPICH's answers, and a Fortran program under two layers survived the loss of a rank and of a machine, before and after a checkpoint.
+With or without this change, a program that is built with the shared runtime of AddressSanitizer or with ThreadSanitizer does not start, and nor does Valgrind. No fix was tried. `a_program_with_the_address_sanitizer_runs` is expected to fail.

@@ -106,3 +106,8 @@ That tester also tried helpers under `timeout`, with an empty environment and wi
 
 A second independent tester saw that `tail --pid` is set off in that way, sooner than the `sleep` would have done by itself. With protection off, a `sleep` that Python had started was left with code 0,
 and a `vmstat` now ends the job with 1, as any idle worker does. A helper under `timeout` has left the group, and is still not waited for.
+
+## A helper that outlives the job directory
+
+An independent tester removed the directory of a finished job that had left a server running. The server then killed itself at its next change to a file, with no message, since it could not write its claim.
+A process that is no longer waited for now goes on if the place for its claims is missing. `nor_is_it_killed_for_a_change_once_the_job_directory_has_gone` failed without that.

@@ -58,3 +58,6 @@ That leaves a lock on a file with data, a lock that the program inherits, and a 
 one that is steered under `flock FILE ./model`, and one whose input arrives as it runs. `a_user_may_steer_a_rank_that_fails_with_a_lock_on_its_data` and the expected failure after it differ only in whether the writer had the lock, which nothing records.
 
 It costs a needless halt if a user edits such a file shortly before a failure, without the lock. Each read looks through the rank's open files, and a rank with such a lock keeps about 50 bytes for each file that it reads. Neither was measured.
+
+An independent tester killed a rank that held such a lock and read its input at each step, while its script or its commands made that input again. None of that halted the job, and nor did a user's edit that the rank had read since.
+An edit just before the failure did halt it.

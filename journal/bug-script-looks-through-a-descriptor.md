@@ -42,3 +42,5 @@ Only a script that runs again pays. It reads its history at each `fstat` of a fi
 `scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. The two tests after that one kill the rank a second time, without and with a stranger's change.
 `wc_and_stat_may_print_to_a_long_log_again`, `a_script_does_not_seek_to_the_end_of_its_later_lines` and the test after it failed without the later fixes.
 `nor_does_it_through_a_descriptor_for_appending`, in which a seek shows the first run's length and the job exits with 0, and `a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again` are expected to fail.
+
+An independent tester read the change for locked files and its tests, and found no fault, but ran no case of their own against it.

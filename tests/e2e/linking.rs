@@ -138,6 +138,14 @@ fn fortrans_arguments_pass_through_wrappers_in_c() {
     }
 }
 
+/// A known issue. Its runtime refuses to start unless it is the first library, which Regrow's is.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 1")]
+fn a_program_with_the_address_sanitizer_runs() {
+    let build = "mpicc.mpich -fsanitize=address $S/world_size.c -o program";
+    assert_size("4", build, "--env ASAN_OPTIONS=detect_leaks=0");
+}
+
 #[test]
 fn ranks_that_load_the_real_mpich_do_not_run_as_jobs_of_one() {
     let build = format!(

@@ -107,6 +107,18 @@ fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
 }
 
 #[test]
+fn nor_is_it_killed_for_a_change_once_the_job_directory_has_gone() {
+    let mut job = leaving("-n 1 --wait-for-machines 1h", SERVER);
+    let mut connection = std::os::unix::net::UnixStream::connect(job.path("socket")).unwrap();
+    std::fs::rename(job.path("job"), job.path("moved")).unwrap();
+    job.tell("more");
+    // This waits for the helper to end.
+    let _ = std::io::Read::read(&mut connection, &mut [0]);
+    std::fs::rename(job.path("moved"), job.path("job")).unwrap();
+    assert_eq!(job.finish().read("packed"), "first\nsecond\n");
+}
+
+#[test]
 fn what_it_changes_after_a_later_archive_refuses_a_resume_and_is_left_as_it_is() {
     let mut job = Job::init("-n 2 --wait-for-machines 1h", &Program::new("after_archive.c", "leave"));
     std::fs::write(job.path("command"), SERVER).unwrap();

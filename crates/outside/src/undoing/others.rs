@@ -95,8 +95,12 @@ pub fn is_alive(family: u64) -> bool {
 
 /// Halts the job unless `claim` succeeds. The board must have been lent.
 pub fn insist_on(claim: impl Fn() -> rustix::io::Result<()>) {
-    if let Err(errno) = patiently(|_| claim()) {
-        crate::script::halt_by(&Board(borrow(fd::LENT_BOARD)), &complaint(errno));
+    let board = Board(borrow(fd::LENT_BOARD));
+    match patiently(|_| claim()) {
+        // A process that a rank has left running may outlive the job directory.
+        Err(rustix::io::Errno::NOENT) if board.is_dismissed() => {}
+        Err(errno) => crate::script::halt_by(&board, &complaint(errno)),
+        Ok(()) => {}
     }
 }
 
