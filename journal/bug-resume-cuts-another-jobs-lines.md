@@ -23,6 +23,7 @@ Nothing is refused, and the other's bytes are only in `JOB/set-aside`, in these 
 
 - The job has changed the file's length or attributes by any other call, or one child has made over 1,000 appends. To count there would cost a round trip to a file server for each write that is otherwise cached.
 - The job has made the file since the archive, and has written nothing to it.
+- The resume prints to that file, or the file grew while a program of the job was being loaded with it as its `stderr`.
 - The job directory is on a computer's own disk, and the file on another file system. A power cut could then lose the marks and keep the bytes, which would refuse ordinary resumes.
 
 ## Cost
@@ -33,5 +34,23 @@ Marks are not synced. They precede their changes on a file server and in the jou
 
 ## Test
 
-`undoing::a_resume_refuses_to_take_away_what_another_job_has_added`, and in `crates/undo` `what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is`. Of the two after that, the second is expected to fail.
+`undoing::a_resume_refuses_to_take_away_what_another_job_has_added`, and in `crates/undo` `what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_file_is`. Of the three after that, the last two are expected to fail.
 `what_is_in_the_way_is_set_aside_and_other_files_are_left_alone` now expects the refusal first, and accepts it.
+
+## What an independent tester tried
+
+The tester looked for needless refusals of jobs that have no writers but their own, and found four. Each job could be resumed before this fix.
+
+| What was taken for another job's | Why | Fix |
+|---|---|---|
+| The dynamic loader's `no version information available`, after `tool >>log 2>&1` | It writes before Regrow's library runs. | An `exec` leaves a mark with the length of its `stderr`, and the new program removes that if the length is the same. This costs a symbolic link and its removal. |
+| A file that a script made as another of its processes made the directory | There was no directory yet when the call was looked at, so the name got no mark. | It gets one. |
+| The old bytes of a log that the job deleted, a resume made again, and the job then appended to and renamed | It has another inode, so it counts as new, and had more bytes than were counted. `any_history_can_be_taken_back` failed for this now and then. | A roll-back leaves a mark with the length of each file that it makes again. |
+| The launcher's lines, in a log that a rank appends to as well | A launcher leaves no marks. | Nothing is refused for a file that the resume itself prints to. |
+
+The tests are `what_the_dynamic_loader_has_appended_for_a_child_is_the_jobs_own` and the two after it in `undoing`, and `a_file_is_the_jobs_own_if_its_directory_was_made_at_the_last_moment` and the next in `crates/undo`.
+The two after those are expected to fail, for the needless refusals that remain: a lost mark, and a program's own system calls. The tester had neither Lustre nor btrfs.
+
+No refusal came of ranks and children that append, rename and make directories while ranks are killed and the power is cut at random, of MPI-IO, of two resumes in a row,
+or of `cp`, `tar`, `sed -i`, `tee -a`, `git`, Perl, SQLite and a compiler in a new directory.
+The changed test had stopped checking that a file beside the new directory causes no refusal, and the model had stopped making appends that are not counted. Both are checked again.

@@ -303,6 +303,38 @@ fn a_resume_refuses_to_take_away_what_another_job_has_added() {
     assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
 }
 
+fn cut_after_command(command: &str) -> Job {
+    let mut job = Job::run("-n 1", &Program::new("after_archive.c", "command"));
+    fs::write(job.path("data"), "old\n").unwrap();
+    fs::write(job.path("command"), command).unwrap();
+    job.wait_for_line("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_line("changed").cut_all_power();
+    job
+}
+
+#[test]
+fn what_the_dynamic_loader_has_appended_for_a_child_is_the_jobs_own() {
+    let job = cut_after_command("echo own >>data; LD_PRELOAD=$LD_PRELOAD:/missing.so /bin/true 2>>data");
+    assert!(fs::read_to_string(job.path("data")).unwrap().contains("missing.so"));
+    job.regrow("resume job --no-start");
+    assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
+}
+
+#[test]
+fn another_jobs_line_is_still_noticed_where_the_loader_had_nothing_to_say() {
+    let mut job = cut_after_command("/bin/echo own >>data 2>&1");
+    fs::write(job.path("data"), "old\nown\nB\n").unwrap();
+    job.assert_refuses("resume job --check", "seems to have appended to");
+}
+
+#[test]
+fn what_the_launcher_has_printed_is_the_jobs_own_if_the_next_prints_there_too() {
+    let job = cut_after_command("echo >>console.out");
+    let log = fs::OpenOptions::new().append(true).open(job.path("console.out")).unwrap();
+    let mut check = Command::new(regrow_tests::staged_build().join("bin/regrow"));
+    assert!(check.args(["resume", "--check"]).arg(job.path("job")).stdout(log).status().unwrap().success());
+}
+
 /// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.
 fn stopped(options: &str, way: &str) -> Job {
     let mut job = Job::init(&format!("{options} --machines 5"), &Program::new("after_archive.c", way));

@@ -75,6 +75,7 @@ int main(int argc, char **argv) {
         append("data"), append("data"), append("results/rank");
         REQUIRE(!system("echo child >>data; (echo child >>data); echo child >results/child"), "the command failed");
     }
+    if (IS("command")) REQUIRE(!system("sh command"), "the command failed");
     if (IS("time-unwatched") || IS("time-own")) print_time(IS("time-own"));
     if (IS("grow")) grow(map(O_RDWR, PAGE, BOTH), BOTH);
     if (IS("grow-protected")) grow(map(O_RDWR, PAGE, PROT_READ), PROT_READ);

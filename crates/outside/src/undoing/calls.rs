@@ -22,6 +22,9 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
         let flags = call.input::<u64>(2).unwrap_or(0) as usize;
         return keep_for(keeper, Syscall { number: SYS_openat, ..call.with(2, flags) });
     }
+    if matches!(call.number, SYS_execve | SYS_execveat) {
+        return keeper.before_loading(borrow(STDERR_FILENO));
+    }
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(keeper, call, place);
     }

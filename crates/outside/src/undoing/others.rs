@@ -117,6 +117,11 @@ pub fn watch() {
     if HAS_LOAN.load(Relaxed) {
         insist_on(crate::files::claim_for_program);
     }
+    if let Some(board) = Board::lent().or_else(Board::inherited)
+        && let cut @ 1.. = board.cut()
+    {
+        Keeper::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO));
+    }
 }
 
 fn note_loan() {

@@ -241,7 +241,7 @@ impl Keeper {
                 let directory = follow(parent(path))?;
                 if self.was_at(parent(path))?.is_none() {
                     // The call will fail, unless its directory is made first. That then has a record.
-                    let Some(directory) = directory else { return Ok(()) };
+                    let Some(directory) = directory else { return self.mark_name(path, MADE) };
                     if directory.kind.is_dir() {
                         let id = self.volume(&directory)?.identify(directory.file.as_fd())?;
                         self.note(&Record::Entered(parent(path).to_vec(), id.file))?;

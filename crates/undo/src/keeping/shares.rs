@@ -3,6 +3,7 @@
 //! ```text
 //! SHELF/marks/FILE.TOKEN.120.appended   a process has appended up to 120 bytes. It renames this before each append
 //! SHELF/marks/FILE.grown                the job may have made the file longer by any amount
+//! SHELF/marks/FILE.PID.120.loading      the dynamic loader may have written to it, unseen, since it had 120 bytes
 //! SHELF/marks/NAME.made                 the job has made this name, which has no record because its directory is new
 //! SHELF/marks/NAME.brought              the job has moved a directory here, so anything in it may be the job's
 //! ```
@@ -21,6 +22,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 pub const APPENDED: &str = "appended";
 pub const GROWN: &str = "grown";
+pub const LOADING: &str = "loading";
 pub const MADE: &str = "made";
 pub const BROUGHT: &str = "brought";
 
@@ -36,11 +38,29 @@ pub fn key_of_share(file: FileId) -> Key {
     digest(&file)
 }
 
-fn appended(token: Key, len: u64) -> String {
+pub fn appended(token: Key, len: u64) -> String {
     format!("{token:032x}.{len}.{APPENDED}")
 }
 
+/// The mark of this process for a regular file as it is now.
+fn loading(file: BorrowedFd) -> Option<(Key, String)> {
+    glance(file).ok().filter(|(kind, ..)| kind.is_file())?;
+    let (process, len) = (rustix::process::getpid().as_raw_pid(), fs::fstat(file).ok()?.st_size);
+    Some((key_of_share(FileId::of(file).ok()?), format!("{process}.{len}.{LOADING}")))
+}
+
 impl Keeper {
+    /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
+    pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
+        let Some((key, kind)) = loading(errors) else { return Ok(()) };
+        self.durably(|keeper| keeper.mark(key, &kind, b"-").map(drop))
+    }
+
+    /// It has started. The mark stays if the file's length has changed.
+    pub fn after_loading(&self, errors: BorrowedFd) {
+        let _ = loading(errors).map(|(key, kind)| fs::unlink(self.path_of_mark(key, &kind)));
+    }
+
     /// Up to `len` bytes are about to be appended.
     pub fn before_appending(&mut self, file: BorrowedFd, len: u64) -> Result<()> {
         let Ok((FileType::RegularFile, device, _)) = glance(file) else { return Ok(()) };

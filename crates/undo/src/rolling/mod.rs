@@ -75,6 +75,7 @@ impl Undo {
             past.shelves[1..].iter().rev().try_for_each(crate::shelf::Shelf::remove)?;
             // Those who left them are gone. One that stays costs only a needless copy.
             let _ = std::fs::remove_dir_all(past.shelves[0].marks());
+            past.mark_remade()?;
         }
         let let_go = || {
             unless_gone(std::fs::remove_file(self.directory.join(NEWEST)))?;

@@ -1,7 +1,8 @@
 //! Finds what somebody else has added to a file that the job has appended to, or to a directory that it has made.
 
 use super::past::{Past, identify};
-use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, MADE, key_of_share};
+use crate::identity::FileId;
+use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, LOADING, MADE, appended, key_of_share};
 use crate::record::{Key, Was, key_of_name};
 use crate::{Error, Undo, as_path, directory};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +26,7 @@ impl Shares {
                 let sum = self.growth.entry(key).or_default();
                 *sum = sum.saturating_add(len.parse().ok()?);
             }
-            [GROWN] => _ = self.growth.insert(key, u64::MAX),
+            [GROWN] | [_, _, LOADING] => _ = self.growth.insert(key, u64::MAX),
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
             _ => {}
@@ -41,12 +42,31 @@ fn is_made_by_system(path: &[u8]) -> bool {
 }
 
 impl Past {
+    /// A file that has come back with another inode is a new one to the records, and all that it holds is the job's.
+    pub fn mark_remade(&self) -> Result<(), Error> {
+        let marks = self.shelves[0].marks();
+        for (old, file) in &self.files {
+            for path in &file.names {
+                if let Some((_, id)) = identify(path)?.filter(|it| it.1 != old.file) {
+                    let mark = format!("{:032x}.{}", key_of_share(id), appended(0, file.original.len));
+                    // Without it a later resume may be refused, which is no reason to refuse this one.
+                    let _ = directory::make(&marks).and_then(|_| rustix::fs::symlink("-", marks.join(mark)));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Each continues "after the archive".
     pub fn added_by_others(&self, undo: &Undo) -> Result<BTreeSet<String>, Error> {
         let (mut shares, mut doubts) = (Shares::default(), BTreeSet::new());
         for shelf in &self.shelves {
             let marks = directory::list(&shelf.marks()).map_err(Error::io("read", shelf.marks()))?;
             marks.iter().for_each(|mark| _ = shares.add(mark));
+        }
+        // A launcher leaves no marks. The last one has probably printed where this one does, as in a batch job.
+        for output in [std::io::stdout().as_fd(), std::io::stderr().as_fd()] {
+            shares.growth.extend(FileId::of(output).map(|id| (key_of_share(id), u64::MAX)));
         }
         // A file server has a mark before the change is made, and so has one disk's journal. Another disk may not.
         let job = std::fs::File::open(&undo.job).map_err(Error::io("look at", &undo.job))?;

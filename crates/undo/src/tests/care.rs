@@ -153,7 +153,9 @@ fn what_is_in_the_way_is_set_aside_and_other_files_are_left_alone() {
     fs::write(world.path("plot"), "mine").unwrap();
     let later = fs::read(world.path("a")).unwrap();
     assert_refused(&mut world, "/e/notes, which is set aside with the job's new directory");
-    let aside = world.undo().roll_back(1, OnDoubt::GoOn).unwrap().set_aside_in.unwrap();
+    let report = world.undo().roll_back(1, OnDoubt::GoOn).unwrap();
+    assert_eq!(report.doubts.len(), 1);
+    let aside = report.set_aside_in.unwrap();
     assert_eq!(fs::read(aside.join("e/notes")).unwrap(), b"mine");
     assert_eq!(fs::read(aside.join("a")).unwrap(), later);
     assert_eq!(fs::read(world.path("plot")).unwrap(), b"mine");
@@ -197,6 +199,66 @@ fn another_jobs_lines_stay_in_a_file_that_this_one_made_after_its_archive() {
 #[should_panic(expected = "their lines have gone")]
 fn so_do_they_in_one_that_it_has_lengthened_otherwise() {
     assert_nothing_of_theirs_is_taken(model(false).0, &[Write("a", 100, 10)], "a");
+}
+
+/// A known issue. Without a mark, the job may have written it unseen.
+#[test]
+#[should_panic(expected = "their lines have gone")]
+fn so_do_they_in_one_that_it_has_made_and_never_written_to() {
+    assert_nothing_of_theirs_is_taken(model(false).0, &[Hold("c")], "c");
+}
+
+#[test]
+fn an_append_that_is_not_counted_is_taken_back() {
+    let (mut world, at_cut) = model(false);
+    let mut file = OpenOptions::new().append(true).open(world.path("a")).unwrap();
+    world.keeper().before_writing(file.as_fd(), 0..0).unwrap();
+    file.write_all(b"own").unwrap();
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), at_cut);
+}
+
+#[test]
+fn a_file_is_the_jobs_own_if_its_directory_was_made_at_the_last_moment() {
+    let (mut world, at_cut) = model(false);
+    world.keeper().before_creating(at(&world.path("e/own"))).unwrap();
+    world.run(&[MakeDirectory("e")]);
+    File::create(world.path("e/own")).unwrap();
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), at_cut);
+}
+
+#[test]
+fn so_is_what_a_file_held_when_an_earlier_resume_made_it_again() {
+    for passes_cut in [false, true] {
+        let (mut world, at_cut) = model(false);
+        world.run(&[Remove("a")]);
+        world.roll_back(1).unwrap();
+        passes_cut.then(|| world.pass_cut());
+        world.run(&[Append("a", 1), Move("a", "c")]);
+        world.roll_back(1).unwrap();
+        assert_eq!(world.listing(), at_cut);
+    }
+}
+
+/// A known issue. Marks are not synced.
+#[test]
+#[should_panic(expected = "seems to have appended")]
+fn the_jobs_own_lines_are_taken_back_after_their_mark_is_lost() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 10)]);
+    fs::remove_dir_all(crate::shelf::Shelf::new(world.undo().directory(), 1).marks()).unwrap();
+    world.roll_back(1).unwrap();
+}
+
+/// A known issue. This is what a program does by its own system calls.
+#[test]
+#[should_panic(expected = "seems to have made")]
+fn so_is_a_file_that_it_has_made_unseen_in_its_new_directory() {
+    let (mut world, _) = model(false);
+    world.run(&[MakeDirectory("e")]);
+    File::create(world.path("e/own")).unwrap();
+    world.roll_back(1).unwrap();
 }
 
 #[test]
