@@ -29,3 +29,6 @@ If the rank fails before its first checkpoint in the new leg, and the file has c
 ## Test
 
 In `undoing`: `a_mapping_can_be_made_writable_after_a_resume` and the three after it.
+
+An independent tester stopped and resumed jobs with shared and private mappings, also after a power cut, and resumed one on other computers. It went on where their own disks had the same file,
+and halted where one byte differed. The tester found nothing.

@@ -22,3 +22,6 @@ A child or a script that has mapped a file for writing reads `/proc/self/maps` a
 ## Test
 
 In `undoing`: `what_is_stored_in_a_mapping_that_has_grown_is_taken_back` and the six after it.
+
+An independent tester lengthened or shortened a mapping at every step, across a stop, a power cut and the death of the rank. Each job gave the right answer, but for the one that had stored through the mapping and was killed, which halted.
+The tester only read the change to `fexecve`.

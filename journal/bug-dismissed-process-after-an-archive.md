@@ -21,3 +21,5 @@ A job whose server writes a log after its rank has exited needs `--accept-wrong-
 ## Test
 
 `loose_ends::what_it_changes_after_a_later_archive_refuses_a_resume_and_is_left_as_it_is`.
+
+An independent tester read the change and found nothing, but ran no case other than that test.
