@@ -44,7 +44,10 @@ Replay still wrote over what a user, or another rank's own call, had put in such
 
 So before an own write, the rank notes its number, and the length and checksum of the file before and after that write, in the extended attribute `user.regrow.written` (`outside/src/files/own_contents.rs`).
 A successor reads a file that is ahead before it first writes over it, and halts unless it holds one of the two. Neither a lost machine nor an outage of the job directory comes between the file and that note.
-The result is known without reading only if the call empties the file, covers all of it, or writes at its end. After any other change, such as `writev` or a write into its middle, a failure now halts the job.
+The checksum is a weighted sum of the file's words, so a write or a truncation reads only the bytes that it is about to replace or remove. A change that somebody else has made meanwhile leaves it wrong, which halts a successor.
+
+An independent tester found that the first version, a CRC, made one failure halt tracers that had survived: those that use `writev`, open with both `O_TRUNC` and `O_APPEND`, set the length first, or write into the middle of the file.
+It also read the program's buffer directly, so a write from unmapped memory killed the rank where the kernel returns `EFAULT`. The buffer is now copied by `process_vm_readv`, where that is allowed.
 
 Two other rules were considered. To drop such writes in replay would lose those that a lost machine had not synced. To go by the time of the file needs a note after each write, and a failure just before that note would halt the job.
 
@@ -56,13 +59,15 @@ Two other rules were considered. To drop such writes in replay would lose those 
 - Whatever reads such a file meanwhile sees its old contents again, and a resume does not take such changes back.
 - Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
 - These calls are made without a lease, and are not synced. So a paused machine can make one late, and a lost one can lose it.
-- The job halts where it could survive.
+- The job halts where it could survive. Since the attribute, it also does so if threads have written the file at once, or own calls have changed it by `sendfile`, `fallocate` or a mapping, or in its middle while it was locked.
+  So it does when a restarted rank first writes over a file that somebody else has written since a minute before its checkpoint.
 
 ## Cost
 
-A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims, and the first reads the file. The attribute takes two more calls and a checksum for each own write, and stays on the file. None of that was measured.
+A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims, and the first reads the file. None of that was measured.
+The attribute takes several more calls and a checksum for each own write, and stays on the file. On a busy machine with ext4, a write of 16 bytes took 11 µs before all these fixes, 23 µs with the CRC, and 29 µs with the sum.
 
 ## Test
 
-`own_calls::`, of which twelve are expected to fail. They show each case that is still open, except the loss of a call that was not synced, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which thirteen are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).

@@ -21,10 +21,16 @@ fn changed_once(way: &str) -> Job {
     if way == "replaced" {
         std::fs::write(job.path("other"), "y").unwrap();
     }
-    if way == "protected" {
+    if matches!(way, "protected" | "result") {
         std::fs::write(job.path("log"), "y").unwrap();
     }
-    job.tell("go").wait_for_line("first");
+    job.tell("go");
+    if way == "spoilt" {
+        job.wait_for_line("spoil");
+        std::fs::write(job.path("log"), "ONE two three").unwrap();
+        job.tell("spoilt");
+    }
+    job.wait_for_line("first");
     job
 }
 
@@ -119,13 +125,18 @@ fn nor_does_an_own_call_remove_an_empty_file_that_was_made_later() {
     assert_halts_or_leaves("marked", "");
 }
 
+fn has_attributes() -> bool {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    rustix::fs::setxattr(file.path(), "user.test", b"", rustix::fs::XattrFlags::empty()).is_ok()
+}
+
 #[test]
 fn nor_does_it_undo_one_that_is_not_recorded() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    if rustix::fs::setxattr(file.path(), "user.test", b"", rustix::fs::XattrFlags::empty()).is_err() {
+    if !has_attributes() {
         return eprintln!("skipped: the file system has no extended attributes");
     }
     assert_halts_or_leaves("overtaken", "y");
+    assert_halts_or_leaves("spoilt", "ONE two three");
 }
 
 #[test]
@@ -133,6 +144,31 @@ fn a_file_that_only_own_calls_have_written_piece_by_piece_is_written_again() {
     let mut job = changed_once("pieces");
     job.kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().read("log"), "xyz");
+}
+
+#[test]
+fn so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place() {
+    for way in ["anew", "gathered", "patched", "sized"] {
+        let mut job = changed_once(way);
+        job.kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().read("log"), "one two three", "{way}");
+    }
+}
+
+#[test]
+fn an_own_write_from_memory_that_is_not_there_only_fails() {
+    assert_eq!(changed_once("torn").stop().read("log"), "one two three");
+}
+
+/// A known issue. Nothing shows that the file was not written after a predecessor's call.
+#[test]
+#[should_panic(expected = "it has halted")]
+fn a_restarted_rank_may_write_over_a_users_recent_file_for_the_first_time() {
+    assert!(has_attributes(), "it has halted on any file system with extended attributes");
+    let mut job = changed_once("result");
+    job.kill_rank(0).tell("stop");
+    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(status.state == "finished", "it has halted");
 }
 
 /// A known issue. Nothing is left to show that the file had been made.

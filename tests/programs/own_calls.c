@@ -21,6 +21,7 @@ __attribute__((constructor)) static void loaded(void) { put("log", O_APPEND, 'x'
 #include "testing.h"
 #include <dlfcn.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 #include <time.h>
 
 /* Its data looks like a `write`. */
@@ -106,6 +107,18 @@ static void change(void) {
     if (is("late") && file++) hold(), put("log", 0, 'x'), raw(SYS_rmdir, (long)"held", 0, 0);
     if (is("copied")) write(dup(raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644)), "x", 1);
     if (is("table")) behind_a_table(behind_a_table((long)"log", O_CREAT | O_WRONLY | O_APPEND, 0644, SYS_open), (long)"x", 1, SYS_write);
+    if (is("anew") || is("gathered") || is("patched") || is("sized") || is("spoilt") || is("torn")) {
+        file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_TRUNC | (is("anew") ? O_APPEND : 0), 0644);
+        if (is("sized")) raw(SYS_ftruncate, file, 13, 0);
+        if (is("gathered")) raw(SYS_writev, file, (long)(struct iovec[]){{"one", 3}, {" two", 4}}, 2);
+        else raw(SYS_write, file, (long)(is("patched") ? "one ---" : "one two"), 7);
+        raw(SYS_write, file, (long)" three", 6);
+        if (is("spoilt")) {
+            for (puts("spoil"), fflush(stdout); !is_told("spoilt");) usleep(2000);
+        }
+        if (is("patched") || is("spoilt")) raw(SYS_lseek, file, 4, SEEK_SET), raw(SYS_write, file, (long)"two th", 6);
+        if (is("torn")) REQUIRE(raw(SYS_write, file, 4096, 1) < 0, "it has written from nowhere");
+    }
     if (is("unseen")) {
         long opened = SYS_open, written = SYS_write;
         __asm__ volatile(UNSEEN : "+a"(opened) : "D"("log"), "S"(O_CREAT | O_WRONLY | O_APPEND), "d"(0644) : "rcx", "r11", "memory");
@@ -124,6 +137,7 @@ int main(int argc, char **argv) {
     while (!is_told("again") && !is_told("stop")) usleep(2000);
     if (is_told("again")) change(), puts("second"), fflush(stdout);
     while (!is_told("stop")) usleep(2000);
+    if (is("result")) put("log", O_TRUNC, 'x');
     REQUIRE(*reused == 'y', "its memory has been replaced");
     return MPI_Finalize();
 }

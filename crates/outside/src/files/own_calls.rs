@@ -12,7 +12,7 @@ use super::location::{Location, path_of};
 use super::{Name, flags_of, own_contents, second_place, show};
 use crate::outage::patiently;
 use crate::script::is_a_file;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::{route, threads};
 use libc::*;
@@ -58,10 +58,9 @@ static IS_RESTARTED: AtomicBool = AtomicBool::new(false);
 static OPENED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Use<'a> {
+enum Use {
     Look,
-    /// With the offset and the bytes, if it is a plain write. No bytes empty the file.
-    Overwrite(Option<(u64, &'a [u8])>),
+    Overwrite,
     /// It has just been emptied or created.
     Empty,
     /// To do it twice is not the same as to do it once.
@@ -87,21 +86,21 @@ pub fn make(call: Syscall) -> Option<Returned> {
         let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
         let flags = OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
         if let Ok(file) = rustix::fs::openat(directory, call.path(place.argument), flags, Mode::empty()) {
-            note(file.as_raw_fd(), how);
+            note(file.as_raw_fd(), how, call);
         }
     };
     let Some(flags) = flags_of(call, place) else {
         let is_truncation = call.number == SYS_truncate;
-        at(place, is_truncation, if is_truncation { Use::Overwrite(None) } else { Use::Other });
+        at(place, is_truncation, if is_truncation { Use::Overwrite } else { Use::Other });
         let exchanges = call.number == SYS_renameat2 && call.args[4] as u32 & RENAME_EXCHANGE != 0;
         if let Some(to) = second_place(call) {
-            at(to, false, if exchanges { Use::Other } else { Use::Overwrite(None) });
+            at(to, false, if exchanges { Use::Other } else { Use::Overwrite });
         }
         return None;
     };
     let empties = flags & (O_TRUNC | O_PATH) == O_TRUNC;
     if empties {
-        at(place, true, Use::Overwrite(Some((0, &[]))));
+        at(place, true, Use::Overwrite);
     }
     let is_missing = || {
         let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
@@ -112,7 +111,7 @@ pub fn make(call: Syscall) -> Option<Returned> {
     if let Some((word, bit)) = bit_of(opened as RawFd) {
         word.fetch_or(bit, Relaxed);
         if empties || creates {
-            note(opened as RawFd, Use::Empty);
+            note(opened as RawFd, Use::Empty, call);
         }
     }
     Some(opened)
@@ -143,13 +142,10 @@ fn before_descriptor(call: Syscall, is_own: impl Fn(RawFd) -> bool) {
     };
     if let Some(fd) = read.map(|index| call.int(index)).filter(|&fd| IS_RESTARTED.load(Relaxed) && is_own(fd))
     {
-        note(fd, Use::Look);
+        note(fd, Use::Look, call);
     }
     if let Some((fd, range)) = changed_through_descriptor(call).filter(|&(fd, _)| is_own(fd)) {
-        let is_plain = matches!(call.number, SYS_write | SYS_pwrite64) && call.args[1] != 0;
-        // SAFETY: the kernel would read this buffer.
-        let written = is_plain.then(|| (range.start, &*unsafe { buffer(call.args[1], call.args[2]) }));
-        note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite(written) });
+        note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite }, call);
     }
     if call.number == SYS_close
         && let Some((word, bit)) = bit_of(call.int(0)).filter(|_| is_own(call.int(0)))
@@ -182,12 +178,12 @@ fn with_files<T>(action: impl FnOnce(&mut Files) -> T) -> T {
     result
 }
 
-fn note(fd: RawFd, how: Use) {
+fn note(fd: RawFd, how: Use, call: Syscall) {
     let Some(status) = (fd >= 0).then(|| status_of(borrow(fd), b"")).flatten() else { return };
     let path = path_of(fd);
     let allows = |files: &mut Files| {
         let is_repeated =
-            matches!(how, Use::Overwrite(_) | Use::Other) && files.may_have_changed(&path, &status);
+            matches!(how, Use::Overwrite | Use::Other) && files.may_have_changed(&path, &status);
         let is_ahead = files.is_ahead(&path, &status);
         files.allows(&path, &status, how) && !(is_repeated && files.may_undo_a_change(fd, &path, is_ahead))
     };
@@ -201,8 +197,8 @@ fn note(fd: RawFd, how: Use) {
         );
         crate::script::halt_by(&Board(borrow(fd::BOARD)), &reason);
     }
-    if let Use::Overwrite(Some((start, bytes))) = how {
-        own_contents::before_change(fd, status.stx_size, start, bytes);
+    if how != Use::Look {
+        own_contents::before_change(fd, status.stx_size, call);
     }
 }
 
@@ -242,7 +238,7 @@ impl Files {
         if how == Use::Look && !is_ahead {
             return true;
         }
-        let overwrites = matches!(how, Use::Overwrite(_));
+        let overwrites = how == Use::Overwrite;
         self.has_overwritten |= overwrites;
         let file = self.by_path.entry(path.to_vec()).or_default();
         file.was_read_ahead |= how == Use::Look;
