@@ -55,6 +55,20 @@ fn a_failure_halts_the_job_if_another_rank_has_it_or_has_changed_it() {
 }
 
 #[test]
+fn and_the_program_is_not_blamed_if_it_blocks_every_signal() {
+    let mut job = counting("masked", "1h");
+    job.kill_rank(0).tell("again").tell("stop");
+    job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
+}
+
+#[test]
+fn no_archive_parts_one_from_a_descriptor_of_its_file() {
+    let mut job = counting("handle", "1h");
+    job.assert_refuses("stop job", "shared memory");
+    assert_counts(job, 1);
+}
+
+#[test]
 fn so_it_does_if_replay_comes_to_a_child_that_had_it() {
     let mut job = counting("child", "1h");
     job.kill_rank(0).tell("again").tell("stop");
@@ -96,6 +110,24 @@ fn so_it_does_with_a_nameless_one_on_a_kernel_that_grants_no_leases() {
     let mut job = counting("no-leases", "1h");
     assert_survives(&mut job);
     assert!(job.finish().stdout.contains("count 1\n"));
+}
+
+/// A known issue. Replay could not tell whether it is touched before its name goes.
+#[test]
+#[should_panic(expected = "it has halted for the semaphore")]
+fn so_it_does_with_a_nameless_one_that_was_made_with_every_signal_blocked() {
+    let mut job = counting("masked-own", "1h");
+    assert_survives(&mut job);
+    assert!(job.finish().stdout.contains("count 0\n"));
+}
+
+/// A known issue. The kernel kills the rank in place of running the trap.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 139")]
+fn nor_is_the_program_blamed_if_it_blocks_every_signal_later() {
+    let mut job = counting("masked-later", "1h");
+    job.kill_rank(0).tell("again").tell("stop");
+    job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
 }
 
 /// Rank 0 has made a semaphore, and unlinks it when it is told to. The path removes that file if it never does.

@@ -87,7 +87,18 @@ int main(int argc, char **argv) {
     pthread_t thread;
     int count = 0, is_own = rank == 0 && (is("own") || is("child"));
     if (is("held") || is("posted") || is("taken")) share();
-    if (is("named") && rank == 0) counter = make(), sem_post(counter), sem_unlink(name);
+    sigset_t all;
+    sigfillset(&all);
+    if (is("masked") || is("masked-own")) sigprocmask(SIG_BLOCK, &all, NULL);
+    if (is("masked-own") && rank == 0) counter = make_nameless();
+    if (is("masked-later") && rank == 0) counter = make(), sigprocmask(SIG_BLOCK, &all, NULL), sem_post(counter), sem_unlink(name);
+    char path[96];
+    if (is("handle") && rank == 0) {
+        counter = make(), snprintf(path, sizeof path, "/dev/shm/sem.%s", name + 1);
+        int handle = open(path, O_PATH);
+        sem_unlink(name), snprintf(path, sizeof path, "/proc/self/fd/%d", handle);
+    }
+    if ((is("named") || is("masked")) && rank == 0) counter = make(), sem_post(counter), sem_unlink(name);
     if (is("no-leases") && rank == 0) refuse_leases(), counter = make_nameless(), sem_post(counter);
     if (is("slow")) {
         if (rank == 0) counter = make(), printf("made %s\n", name + 1);
@@ -105,6 +116,7 @@ int main(int argc, char **argv) {
     if (is_own) sem_post(counter), sem_close(make_nameless());
     await("stop");
     if (is_own) sem_post(gate), pthread_join(thread, NULL), post_in_child(counter);
+    if (is("handle") && rank == 0) pwrite(open(path, O_RDWR), &(int){1}, sizeof(int), 0);
     REQUIRE(signal(SIGSEGV, SIG_DFL) == SIG_DFL, "a handler has been left");
     if (rank == 0) sem_getvalue(counter, &count), printf("count %d\n", count);
     return MPI_Finalize();

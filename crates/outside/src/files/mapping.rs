@@ -313,9 +313,6 @@ impl Session<'_> {
             semaphore: None,
         };
         mapping.semaphore = semaphores::contents_if_semaphore(&mapping, fd);
-        if mapping.semaphore.is_some() {
-            self.require_new_semaphore(mapping.file.shown);
-        }
         let (len, mut hasher) = (mapping.len_in_file(), xxhash_rust::xxh3::Xxh3Default::new());
         mapping.is_recorded =
             len <= MOST_COPIED && mapping.file.kind == Kind::Regular && mapping.semaphore.is_none();

@@ -105,6 +105,14 @@ pub fn before_action(call: Syscall) {
     }
 }
 
+/// The kernel would then kill the rank in place of running the trap, and the program would be blamed.
+fn is_fault_blocked() -> bool {
+    let mut mask = 0u64;
+    let args = [SIG_BLOCK as usize, 0, &raw mut mask as usize, 8, 0, 0];
+    Syscall { number: SYS_rt_sigprocmask, args }.execute_for_regrow();
+    mask & 1 << (SIGSEGV - 1) != 0
+}
+
 fn exchange_action(new: [usize; 4]) -> [usize; 4] {
     let mut old = [0; 4];
     let args = [SIGSEGV as usize, &raw const new as usize, &raw mut old as usize, 8, 0, 0];
@@ -129,6 +137,9 @@ impl Files {
     pub(super) fn set_trap(&mut self) {
         const SA_RESTORER: usize = 0x0400_0000;
         let is_needed = self.mappings.values().any(|it| it.semaphore.is_some() && it.is_replayed);
+        if is_needed && is_fault_blocked() {
+            halt_for_use(SIGSEGV);
+        }
         if IS_TRAPPING.swap(is_needed, Relaxed) != is_needed {
             let handler = halt_for_use as *const () as usize;
             // It never returns.
@@ -151,22 +162,15 @@ fn contents_if_own(mapping: &Mapping, file: OwnedFd) -> Option<Contents> {
 }
 
 impl Session<'_> {
-    /// The C library tells the semaphores of one name apart by their inodes, which another machine may give out again.
-    pub(super) fn require_new_semaphore(&mut self, shown: Inode) {
-        let semaphores = &mut self.outside.files.semaphores;
-        let is_taken = |semaphores: &Semaphores| semaphores.own.values().any(|it| it.1 == shown);
-        if is_taken(semaphores) {
-            semaphores.forget_closed();
-            if is_taken(semaphores) {
-                self.halt_for_semaphore();
-            }
-        }
-    }
-
     /// `name` has been removed. `file` is from [`Files::open_semaphore`].
     pub(super) fn adopt_semaphore(&mut self, name: &Name, file: Option<OwnedFd>) {
         let Some(slot) = self.outside.files.slot_of_semaphore(name) else { return };
-        let look = |session: &mut Self| contents_if_own(&session.outside.files.mappings[&slot], file?);
+        let look = |session: &mut Self| {
+            let (table, mapping) = (&session.outside.files.table, &session.outside.files.mappings[&slot]);
+            // The lease does not show a descriptor of `O_PATH`, through which the file can be opened again.
+            let is_open = !table.select(|it| it.found.at.id == mapping.file.at.id).is_empty();
+            contents_if_own(mapping, file.filter(|_| !is_open)?)
+        };
         let Some(contents) = self.remember(Question::about(SYS_unlink, size_of::<sem_t>()), look) else {
             return;
         };
@@ -187,6 +191,7 @@ impl Session<'_> {
         let semaphores = &mut self.outside.files.semaphores;
         semaphores.are_replayed |= is_replayed;
         semaphores.own.extend(shared_pages("self").remove(&address).map(|it| (address, (it, shown))));
+        self.outside.files.table.reserved = semaphores.own.values().map(|it| it.1).collect();
     }
 
     /// A child is about to be given the rank's memory, or a copy. Replay halts there if the start is recorded. If it is

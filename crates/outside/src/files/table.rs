@@ -161,6 +161,8 @@ pub struct Table {
     opened: u64,
     /// The descriptions that the script has too. Once the rank has closed one, this says where it left it.
     pub watched: BTreeMap<u64, Option<(Vec<u8>, u64)>>,
+    /// The numbers of the rank's own semaphores. The C library remembers those, as if their files were open.
+    pub reserved: Vec<Inode>,
 }
 
 impl Table {
@@ -227,7 +229,7 @@ impl Table {
             return file.found.shown;
         }
         let mut shown = inode;
-        while self.files.values().any(|file| file.found.shown == shown) {
+        while self.reserved.contains(&shown) || self.files.values().any(|file| file.found.shown == shown) {
             shown.1 = shown.1.wrapping_add(1 << 56);
         }
         shown
@@ -245,5 +247,17 @@ impl Index<RawFd> for Table {
 impl IndexMut<RawFd> for Table {
     fn index_mut(&mut self, fd: RawFd) -> &mut File {
         self.files.get_mut(&self.descriptors[&fd]).expect("a listed descriptor has a file")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_file_is_shown_with_the_number_of_a_semaphore_from_another_machine() {
+        let table = Table { reserved: vec![(1, 2), (1, 2 + (1 << 56))], ..Table::default() };
+        assert!(!table.reserved.contains(&table.shown((1, 2))));
+        assert_eq!(table.shown((1, 3)), (1, 3));
     }
 }
