@@ -26,3 +26,16 @@ Before `MPI_Init`, each replayed read or write makes an `lseek`, and a write may
 
 `scripts::a_script_that_runs_again_does_not_write_over_what_python_has_printed`, the two tests after it, and `the_length_of_a_log_counts_what_python_has_printed_to_it` failed without the fix.
 In `a_length_that_lacks_what_python_had_written_halts_the_job`, Python now opens the file itself. Through the script's descriptor the length is right, which the last of those tests requires.
+
+## An independent test
+
+An independent tester ran over 50 wrappers at 451a1db8, with and without a kill before the first checkpoint, and most of them also before the fix. They shared logs and inputs with Python, rewound them, truncated them, and ran Perl, awk, Fortran and C++.
+None had begun to halt where it was right before, and eleven that had halted or been wrong were right. Three bugs showed, all with a Python that runs beside something else.
+
+- **This fix caused one.** A shell read a line from a descriptor, and then let a Python in the background read the next. Replay skips Python's waiting, and so moved the offset before the shell had read. The shell got the third line for the first, and the job exited with 0.
+  With writes in place of reads, such a script lost a line before the fix, and now halts.
+- A Python that starts while another is the rank is part of the script, and nothing records that. In replay the other may have ended, so it becomes the rank, and writes again unwatched. The job exited with 0 and a line twice. Before the fix it lost a line.
+- With no failure, `python3 a.py | python3 b.py; ./model` halted six of ten jobs of four ranks, as it did before the fix. It seems that both find the rank's place vacant, take it, and spoil the outbox.
+
+The changed test is as strict as before. Its script is told the wrong length of 4, as the old one was before the fix, and the job halts whether the script goes on or quits.
+The old script no longer gets a wrong length. It still halts, needlessly, at the `stat`, because Python's line is the last in the file.

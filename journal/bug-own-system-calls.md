@@ -38,6 +38,9 @@ A second independent tester found that replay still undid a recorded call that h
 The claims are now read for an empty file too, and for the name. So a restarted rank may halt needlessly at its first own change to a file that the C library has lately made.
 `nor_does_it_fill_a_file_that_was_emptied_later` and the two tests after it failed without that. Own calls of `mremap`, `mprotect`, `madvise` and a fixed `mmap` on a mapped file were right or halted.
 
+A third tried 16 mixtures of own and recorded calls at 451a1db8, with links, exchanges, moved directories, `truncate` and a child. Four that had been wrong now halt, and none halts that had been right.
+A file that an own call had made, and the program had then removed or renamed through the C library, was made again by replay, as before, and the job exited with 0. The claims are not read for a name that is missing.
+
 ## A change that is not recorded either
 
 Replay still wrote over what a user, or another rank's own call, had put in such a file since. To halt for every file that is ahead would also halt a program that only shows its progress there, as the promise check's does.

@@ -30,3 +30,6 @@ On tmpfs, the failure of such a reader now halts the job even if the job's store
 ## Test
 
 `tests/e2e/stores.rs`.
+
+Another independent tester let the writer go on at 451a1db8: quickly, slowly and over many pages, while the reader mapped the file shared, privately or twice, or took checkpoints. All 18 runs halted, where eight had given a wrong sum before the time was noted first.
+With a writer that had ended, three runs of three were right.

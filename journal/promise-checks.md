@@ -311,3 +311,29 @@ and stores that were full, wiped or damaged. In one, 151 machines were lost befo
 
 **One new bug was found by reading.** A message's checksum is taken before a checkpoint that falls in its send, and its bytes are copied afterwards. So a signal handler that sets a flag which the program broadcasts can halt the job with no failure, or halt a resume (P44, P58).
 MPI forbids changing a buffer during its send, but programs do end on a time limit in that way.
+
+## 451a1db8, after most of the last batch of fixes
+
+This was one pass over all 81 scenarios, with `--minutes 0 --jobs 4`, in nine minutes on 32 shared cores at a load of 140 to 210. No run was undecided.
+No message was lost, repeated, reordered or changed, and all 15 forgeries were caught. P30, P57 and P58 held in part, and the pass does not check P55 and P59.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 451a1db8 | 281200 | 1 | 113 | 762 | 6,274,380 | P2, P7 |
+
+The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **Of 174 reproducers from independent reviews 173 were right,** those under Slurm included. The other was `lost-with-a-mapping` again.
+
+**Of 18 older reproducers 16 were right,** `sharedscratch` by a halt that it allows. The other two missed limits of time, which is put down to the load. Neither was tried on a quiet computer.
+
+- `timers` ran into its 120 s. It then took 117 s, beside 116 s for a build from before the batch, with the right readings.
+- `collector` allows protection to take 1.5 times as long. It took 1.7 to 2.4 times in four runs, while the older build passed three.
+  In twelve further runs of each by turns, the medians with and without protection were 1.36 and 0.95 s, and 1.74 and 1.10 s for the older build. Single runs varied by a factor of two.
+
+**Wrappers that were tried by hand showed bugs that these scenarios do not try.** They were open at this commit.
+
+| Bug | Promises |
+|---|---|
+| [Two Pythons that a script starts at once](bug-offset-shared-with-python.md#an-independent-test) often halt the job with no failure | P58 |
+| After a failure, a Python that had run beside another prints its line twice, and the job exits with 0 | P2, P42 |
+| After a failure, a script reads the wrong line of a file that it shares with a Python in the background, and the job exits with 0 | P2, P42 |
+| Replay makes again a file that [an own call had made, and the program had removed](bug-own-system-calls.md), and the job exits with 0 | P2 |
