@@ -97,6 +97,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
 | [HDF5's lock was switched off](bug-hdf5-lock-switched-off.md) | ranks that took turns by it lost results |
 | [A lock was refused for a replaced rank's](bug-lock-of-a-replaced-rank.md) | a paused process kept it in the kernel, and `nc_open` failed |
+| [A paused process kept its lock](bug-paused-holder-of-a-lock.md) | its successor waited, and the job halted after five minutes |
+| [A lock and an earlier command](bug-lock-and-an-earlier-command.md) | a static program that had long ended halted the recovery of an HDF5 writer |
+| [The holder of a lock started late](bug-lock-holder-starts-late.md) | a resumed job halted if a rank took 30 s longer than the others |
 | [Layers were bypassed](bug-layers-were-bypassed.md) | a shared library's wrappers of MPI's calls were never called |
 | [Another MPI was loaded](bug-another-mpi-is-loaded.md) | each rank ran as a job of its own |
 | [Making a communicator was no barrier](bug-communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |

@@ -17,10 +17,17 @@ The variable is no longer set. HDF5's locks are like any others.
 A rank with an HDF5 or netCDF-4 file open now holds a lock, so [the limits of locks](../docs/limits.md#what-cannot-be-restored) apply to it. Its successor waits until the failed machine has lost that lock, which takes an NFS server 90 s.
 If a paused machine keeps it for five minutes, the job halts. No file server has been tried. Where nothing relies on the lock, `--env HDF5_USE_FILE_LOCKING=FALSE` gives the old behaviour.
 
-That halt is still open. The successor cannot go on without the kernel's lock, since it cannot tell its predecessor from another process that has taken it, and HDF5 would refuse the next open.
+That halt is still open where the successor cannot [end the paused process](bug-paused-holder-of-a-lock.md). The successor cannot go on without the kernel's lock, since it cannot tell its predecessor from another process that has taken it, and HDF5 would refuse the next open.
+
+Such a rank also met the halts for [a command that cannot be watched](bug-lock-and-an-earlier-command.md) and for [a late start](bug-lock-holder-starts-late.md), which have been narrowed.
+The one for copies of the job directory is open: the other ranks cannot see its record of the lock, and it cannot see whether they have asked for that lock. To mend it, locks would have to be recorded by the daemons.
+`a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory` is expected to fail.
+
+An independent tester also found that a failure during `ncdump` now halts the job, since a command that has used a lock is not run again. No fix has been tried.
+`a_rank_survives_a_failure_in_a_command_that_has_read_a_file` is expected to fail.
 
 ## Test
 
-`hdf5::its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`. `a_rank_with_a_lock_recovers_while_its_machine_stays_paused` is expected to fail.
+`hdf5::its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`.
 
 An independent tester ran netCDF-4 and h5py models through kills, lost machines, drains, stops and crashes, and found nothing. Pauses showed [another bug](bug-lock-of-a-replaced-rank.md).

@@ -1,6 +1,6 @@
 //! Locks that are waited for, and what children do to a rank's locks and files. The program checks itself.
 
-use regrow_tests::{Job, Process, Program, Status};
+use regrow_tests::{Job, Process, Program, Status, User};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::Signal;
 
@@ -46,11 +46,20 @@ fn a_successor_writes_nothing_until_it_has_its_lock_again() {
     assert_eq!(job.finish().read("count"), "ab");
 }
 
+/// Rank 1's successor cannot end its paused process, since nobody but root may look at that one's descriptors.
+fn out_of_reach(user: &User, way: &str) -> Job {
+    let program = Program::new("locks.c", way);
+    let program = Program { path: user.copy(&program.path), ..program };
+    user.run("-n 2 --machines 5 --spares 1 --checkpoint-every 1h --env HIDDEN=1", &program, &[])
+}
+
 /// The paused process of rank 1 keeps a shared lock that its successor has released.
 fn assert_not_refused(way: &str) {
-    let mut job = locking(way, "1h");
+    let user = User::with_regrow();
+    let mut job = out_of_reach(&user, way);
     job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
     std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!job.stdout().contains("PASS"), "the paused process was not in the way");
     job.resume_machines();
     job.finish().assert_passed();
 }
@@ -69,12 +78,21 @@ fn nor_is_a_childs() {
 #[test]
 #[should_panic(expected = "it was shown a lock that no rank holds")]
 fn a_query_does_not_show_the_lock_of_a_rank_that_has_been_replaced() {
-    let mut job = locking("query_after_reader", "1h");
+    let user = User::with_regrow();
+    let mut job = out_of_reach(&user, "query_after_reader");
     job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
     // The query may wait for the paused process.
     job.comes_within(60, |job| job.stdout().contains("it is"));
     job.resume_machines();
     assert!(job.stop().stdout.contains("it is free"), "it was shown a lock that no rank holds");
+}
+
+#[test]
+fn nobody_waits_for_good_for_the_lock_of_a_rank_that_has_been_replaced() {
+    for way in ["after_reader", "child_after_reader", "waits_after_reader", "child_waits_after_reader"] {
+        let mut job = locking(way, "1h");
+        job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("PASS");
+    }
 }
 
 #[test]

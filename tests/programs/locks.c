@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 static int file;
@@ -40,14 +41,14 @@ static void write_ahead(void) {
     REQUIRE(write(file, "b", 1) == 1, "the second write failed");
 }
 
-/* Messages order a reader and a writer, which do not wait for their locks, as HDF5 does not. */
-static void read_then_write(const char *command) {
+/* Messages order a reader and a writer. With `LOCK_NB` neither waits for its lock, as HDF5 does not. */
+static void read_then_write(const char *command, int flags) {
     if (rank == 1) REQUIRE(flock(file, LOCK_SH | LOCK_NB) == 0, "no lock");
     if (rank == 1) await_test(), close(file);
     barrier();
     if (rank == 1) return;
     puts("asking"), fflush(stdout);
-    REQUIRE((command ? system(command) : flock(file, LOCK_EX | LOCK_NB)) == 0, "a lock that nobody holds was refused");
+    REQUIRE((command ? system(command) : flock(file, LOCK_EX | flags)) == 0, "a lock that nobody holds was refused");
 }
 
 /* The same order, but rank 0 only asks who has the lock. It then waits for a file called `stop`. */
@@ -92,6 +93,7 @@ static void scratch(void) {
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
+    if (getenv("HIDDEN") && rank == 1) prctl(PR_SET_DUMPABLE, 0);
     char command[32];
     file = open("count", O_RDWR | O_CREAT, 0666);
     sprintf(command, "flock %d", file);
@@ -105,9 +107,11 @@ int main(int argc, char **argv) {
         if (rank == 1) await_test();
     }
     if (!strcmp(argv[1], "ahead") && rank == 1) write_ahead();
-    if (!strcmp(argv[1], "after_reader")) read_then_write(NULL);
-    if (!strcmp(argv[1], "child_after_reader")) read_then_write("flock -n count true");
     if (!strcmp(argv[1], "query_after_reader")) read_then_ask();
+    if (!strcmp(argv[1], "after_reader")) read_then_write(NULL, LOCK_NB);
+    if (!strcmp(argv[1], "child_after_reader")) read_then_write("flock -n count true", 0);
+    if (!strcmp(argv[1], "waits_after_reader")) read_then_write(NULL, 0);
+    if (!strcmp(argv[1], "child_waits_after_reader")) read_then_write("flock count true", 0);
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {

@@ -1,7 +1,7 @@
 //! Debian's parallel HDF5, which netCDF-4 is built on, over Regrow's MPI-IO.
 
 use super::source;
-use regrow_tests::{Outcome, Program, User, succeed};
+use regrow_tests::{Cluster, Job, Outcome, Process, Program, User, succeed};
 use std::process::Command;
 
 const OPTIONS: &str = "-n 6 --machines 6 --spares 1 --checkpoint-every 500ms";
@@ -61,16 +61,134 @@ fn its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed() {
     job.finish().assert_passed();
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "the successor waits for the paused machine's lock")]
-fn a_rank_with_a_lock_recovers_while_its_machine_stays_paused() {
-    let user = User::with_regrow();
-    let mut job = user.run(OPTIONS, &built(&user, "hdf5_turns.c", ""), &[]);
-    job.wait_for_line("open").wait_for_checkpoints(2).pause_machine("m1").tell("go");
+fn assert_recovers_beside_paused_machine(job: &mut Job) {
+    job.pause_machine("m1").tell("go");
     job.wait("the end", |job| {
         let is_waiting = job.has_warned_of("waits for another process to release it");
         assert!(!is_waiting, "the successor waits for the paused machine's lock");
         job.stdout().contains("PASS").then_some(())
     });
+}
+
+#[test]
+fn a_rank_with_a_lock_recovers_while_its_machine_stays_paused() {
+    let user = User::with_regrow();
+    let mut job = user.run(OPTIONS, &built(&user, "hdf5_turns.c", ""), &[]);
+    assert_recovers_beside_paused_machine(job.wait_for_line("open").wait_for_checkpoints(2));
+}
+
+/// A known issue. Nobody may look at this rank's descriptors, so it is as far out of reach as on another computer.
+#[test]
+#[should_panic(expected = "the successor waits for the paused machine's lock")]
+fn so_does_one_whose_paused_process_is_out_of_reach() {
+    let user = User::with_regrow();
+    let options = "-n 2 --machines 5 --spares 1 --checkpoint-every 1h";
+    let mut job = user.run(options, &built(&user, "hdf5_history.c", "hidden"), &[]);
+    assert_recovers_beside_paused_machine(job.wait_for_line("open"));
+}
+
+/// Rank 1 fails with its history open, after rank 0's command has ended.
+fn assert_survives_beside_command(way: &str) {
+    let user = User::with_regrow();
+    let options = "-n 2 --machines 5 --checkpoint-every 1h";
+    let mut job = user.run(options, &built(&user, "hdf5_history.c", way), &[]);
+    job.wait_for_line("open").kill_rank(1).tell("go");
+    assert_passes(&mut job);
+    job.finish().assert_passed();
+}
+
+/// If the job halts, the panic says why.
+fn assert_passes(job: &mut Job) {
+    job.wait("the end", |job| job.has_ended().then_some(()));
+    let report = std::fs::read_to_string(job.path("console.err")).unwrap();
+    assert!(job.stdout().contains("PASS"), "{report}");
+}
+
+#[test]
+fn a_writer_survives_a_failure_after_a_command_that_cannot_be_watched() {
+    assert_survives_beside_command("command");
+}
+
+/// A known issue. Nothing shows that the command had ended before the rank failed.
+#[test]
+#[should_panic(expected = "a child that cannot be watched may have taken that")]
+fn so_does_one_that_has_not_written_since_that_command() {
+    assert_survives_beside_command("idle");
+}
+
+/// A known issue. The other ranks cannot see its record of the lock.
+#[test]
+#[should_panic(expected = "cannot see what the other ranks have changed since")]
+fn a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory() {
+    let user = User::with_regrow();
+    let hosts = ["10.0.0.1", "10.0.0.2", "10.0.0.3"];
+    let options = format!("-n 3 -k 2 --host-list {}", hosts.join(","));
+    let mut cluster = Cluster::init(&options, &built(&user, "hdf5_history.c", "shared"));
+    // Regrow does not know this file system, so it takes it for one that machines share.
+    cluster.shell("ip address add 10.0.0.1/24 dev lo && mkdir shared && mount -t ramfs none shared");
+    cluster.boot_after(hosts[2], "cp -a job copy && mount --bind copy job").boot_all();
+    cluster.wait_for_line("open").kill_rank(1).tell("go");
+    assert_passes(&mut cluster);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "since it had used a lock")]
+fn a_rank_survives_a_failure_in_a_command_that_has_read_a_file() {
+    let user = User::with_regrow();
+    let options = "-n 2 --machines 5 --checkpoint-every 1h";
+    let mut job = user.run(options, &built(&user, "hdf5_history.c", "reader"), &[]);
+    job.wait("the command to sleep", |_| Process::all().find(|it| it.read("cmdline") == "sleep\x000.512\0"));
+    job.kill_rank(1).tell("go");
+    assert_passes(&mut job);
+}
+
+/// Stops a job whose ranks have their files open, and readies its next leg.
+fn stopped(user: &User, way: &str) -> Job {
+    let options = "-n 5 --machines 5";
+    let mut job = Job::run(options, &built(user, "hdf5_history.c", way));
+    job.wait_for_line("open");
+    if way == "leaves" {
+        job.wait_to_see("the last rank to exit", |status| status.ranks[4].exit.is_some());
+    }
+    job.stop_with_archive();
+    job.regrow("resume job --no-start");
+    job.tell("go");
+    job
+}
+
+#[test]
+fn a_writer_may_start_long_after_the_others_in_a_resume() {
+    let user = User::with_regrow();
+    let mut job = stopped(&user, "plain");
+    // A lease holds up whoever opens rank 3's part of the archive, as a slow file server would.
+    let script = "import fcntl, signal, sys, time; signal.signal(signal.SIGIO, signal.SIG_IGN); \
+        part = open(sys.argv[1]); fcntl.fcntl(part, fcntl.F_SETLEASE, fcntl.F_WRLCK); open('leased', 'w'); time.sleep(40)";
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).arg(job.archives()[0].join("3")).current_dir(job.path("."));
+    let mut lease = python.spawn().unwrap();
+    job.wait("the lease", |job| job.path("leased").exists().then_some(()));
+    job.start_nodes(5).attach();
+    assert!(lease.wait().unwrap().success());
+    assert_passes(&mut job);
+}
+
+#[test]
+fn a_lock_in_a_resume_does_not_wait_for_a_rank_that_had_exited() {
+    let user = User::with_regrow();
+    let mut job = stopped(&user, "leaves");
+    job.start_nodes(5).attach();
+    assert_passes(&mut job);
+    assert!(!job.path("job/legs/1/claims/locks/impatient").exists(), "a rank has waited in vain");
+}
+
+/// A known issue. The file is what a rank leaves once it has waited ten minutes for another to start.
+#[test]
+#[should_panic(expected = "came back so late")]
+fn a_writer_may_even_start_ten_minutes_late() {
+    let user = User::with_regrow();
+    let mut job = stopped(&user, "plain");
+    std::fs::create_dir_all(job.path("job/legs/1/claims/locks")).unwrap();
+    job.tell("job/legs/1/claims/locks/impatient").start_nodes(5).attach();
+    assert_passes(&mut job);
 }

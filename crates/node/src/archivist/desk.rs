@@ -94,7 +94,12 @@ impl Desk {
         let loaded = copy(read, self.store.clone(), patience, GIVEN_UP_AFTER);
         let path = archive.path();
         match loaded {
-            Ok((number, checkpoint)) => (self.notify)(Done::Loaded { incarnation_id, number, checkpoint }),
+            Ok((number, checkpoint)) => {
+                if checkpoint.manifest.exit.is_some() {
+                    self.note_start(incarnation_id.rank);
+                }
+                (self.notify)(Done::Loaded { incarnation_id, number, checkpoint })
+            }
             Err(finding) if finding.kind() == ErrorKind::InvalidData => {
                 if let Err(cause) = archive.mark_damaged(&finding.to_string()) {
                     tracing::warn!("cannot mark {} as damaged: {cause}", path.display());
@@ -106,6 +111,14 @@ impl Desk {
                 let reason = format!("cannot read the archive {}: {cause}", path.display());
                 self.member.propose(Proposal::Unfit { incarnation_id, reason });
             }
+        }
+    }
+
+    /// Makes an empty log of claims for a rank that had exited. No rank takes a lock until each has one.
+    fn note_start(&self, rank: Rank) {
+        let _ = rustix::fs::mkdir(self.job.claims(), rustix::fs::Mode::RWXU);
+        if let Err(cause) = File::create(self.job.claims().join(format!("{rank}.0.0"))) {
+            tracing::warn!("cannot note that rank {rank} had exited: {cause}");
         }
     }
 

@@ -1,5 +1,6 @@
 //! A rank that was replaced while its machine was paused still has its locks in the kernel, and no record shows them once
-//! its successor has released them. A call that does not wait must not be refused for those.
+//! its successor has released them. So the successor ends it, if it is within reach. Otherwise a call that does not wait
+//! must not be refused for those.
 //!
 //! ```text
 //! JOB/holders/2.7.1     in leg 2, incarnation 1 of rank 7 has asked for a lock. It keeps this file locked while it lives
@@ -11,8 +12,8 @@ use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, clock, fd};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Result;
-use rustix::process::{Flock, FlockType};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 /// A process that is ending does not lose all its locks at one instant.
@@ -48,15 +49,44 @@ pub fn enlist() -> Result<()> {
     Ok(())
 }
 
+fn parse(name: &str) -> Option<[u32; 3]> {
+    name.split('.').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+fn lock_on(file: &OwnedFd) -> Option<Flock> {
+    rustix::process::fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()?
+}
+
+/// Call as a later incarnation begins. The earlier ones have been replaced for good, and could have died at any moment.
+pub fn end_predecessors(board: &Board<BorrowedFd>) {
+    let (log, this_leg) = holders(board);
+    for name in log.list(b".").unwrap_or_default() {
+        if let Some([leg, rank, incarnation]) = parse(&name)
+            && rank == board.rank()
+            && (leg, incarnation) < (this_leg, board.incarnation())
+            && let Ok(file) = log.open_despite_umask(name.as_bytes(), OFlags::RDWR)
+        {
+            end_holder(&file);
+        }
+    }
+}
+
+/// Ends the process that keeps `file` locked. A file server may give the number of a process on another computer, so
+/// the one that has it here must have that very file at [`fd::HOLDER`]. The signal cannot reach a later one.
+fn end_holder(file: &OwnedFd) -> Option<()> {
+    let pid = lock_on(file)?.pid.filter(|pid| pid.as_raw_pid() > 0)?;
+    let process = rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
+    let its = rustix::fs::stat(format!("/proc/{}/fd/{}", pid.as_raw_pid(), fd::HOLDER)).ok()?;
+    let ours = rustix::fs::fstat(file).ok()?;
+    let is_proved = (its.st_dev, its.st_ino) == (ours.st_dev, ours.st_ino) && lock_on(file)?.pid == Some(pid);
+    is_proved.then(|| _ = rustix::process::pidfd_send_signal(process, Signal::KILL))
+}
+
 /// Whether a process that has asked for a lock lives on, though a later one has taken its place.
 pub fn is_replaced_one_alive(board: &Board<BorrowedFd>) -> Result<bool> {
     let ((log, this_leg), parts) = (holders(board), Log::of_rank(board).parts()?);
     for name in log.list(b".")? {
-        let [Ok(leg), Ok(rank), Ok(incarnation)] =
-            name.split('.').map(str::parse::<u32>).collect::<Vec<_>>()[..]
-        else {
-            continue;
-        };
+        let Some([leg, rank, incarnation]) = parse(&name) else { continue };
         let newest = parts.get(&rank).and_then(|it| it.last()).map_or(0, |it| it.0);
         // A replaced rank that looked at its own file would end its lock.
         let is_own = (leg, rank, incarnation) == (this_leg, board.rank(), board.incarnation());
@@ -65,7 +95,7 @@ pub fn is_replaced_one_alive(board: &Board<BorrowedFd>) -> Result<bool> {
                 Err(rustix::io::Errno::NOENT) => continue,
                 file => file?,
             };
-            if let Ok(Some(_)) = rustix::process::fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)) {
+            if lock_on(&file).is_some() {
                 return Ok(true);
             }
             let _ = rustix::fs::unlink(log.path(name.as_bytes()));

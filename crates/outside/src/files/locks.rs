@@ -35,7 +35,7 @@ const TRIES_PER_LOOK: u64 = 64;
 /// How long a successor waits for the kernel's lock. An NFS server keeps that of a lost client for 90 s.
 const RETAKING: Duration = Duration::from_secs(300);
 /// How long the ranks of a resumed job are given to write down the locks that they hold.
-const RESUMING: Duration = Duration::from_secs(30);
+const RESUMING: Duration = Duration::from_secs(600);
 /// How far a file server's calendar may be ahead.
 const SKEW: Duration = Duration::from_secs(2);
 /// There once a rank has taken a lock without having heard from them all.
@@ -313,7 +313,7 @@ fn is_found_free(call: Syscall, result: Returned) -> bool {
     result == 0 && call.input(2).is_some_and(|found: flock| i32::from(found.l_type) == F_UNLCK)
 }
 
-/// A rank that had finished before the archive never starts.
+/// The daemon vouches for a rank that had exited before the archive. One with a copy of the job directory is never seen.
 fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
     let deadline = clock() + RESUMING;
     while log.lacks_a_rank()? && log.read(IMPATIENT, 0)?.is_none() {
@@ -850,8 +850,8 @@ impl Session<'_> {
                     "it failed while {doing}, and a process that is no rank has changed that since"
                 ));
             }
-            // The lock may guard any other file.
-            if is_ordinary && self.has_unwatched_run(since) {
+            // The lock may guard any other file. It was not free before the rank's last change began.
+            if is_ordinary && self.has_unwatched_run(since.max(self.outside.files.last_live)) {
                 self.recorder.halt(format!(
                     "it failed while {doing}, and a child that cannot be watched may have taken that since"
                 ));
@@ -888,6 +888,7 @@ impl Session<'_> {
             (held.seen, held.gaps) = Default::default();
             held.reads.iter_mut().flat_map(BTreeMap::values_mut).for_each(|read| read.1 = 0);
         }
+        self.outside.files.last_live = 0;
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };
