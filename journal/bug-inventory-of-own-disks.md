@@ -19,7 +19,7 @@ A job of one host was taken never to get another. A drain passed over files that
 
 ## Fix
 
-Every process of a job lists each name that it is about to make, write or remove on its machine's own disk in `claims/disk-HOST` (`files/inventory.rs`), unless the job has only loopback addresses.
+Every process of a job lists each name that it is about to make, write or remove on its machine's own disk in `claims/disk-HOST` (`files/inventory.rs`), unless the job has only loopback addresses, or the job directory is on that disk.
 Each entry has the computer on which its rank began. Ranks that began on one computer expect one disk, and the rules follow from that:
 
 - A drain is refused while one of their files is on that disk, unless a script has made it and it has only been appended to, as a log is.
@@ -33,16 +33,33 @@ A capture now forgets those that have gone, unless a program that cannot be watc
 
 ## Cost
 
-None of this was measured. Each such change costs one more small write in the job directory, and a capture reads what has been added to the list. A file that a script has staged is read once more, for its digest.
-After a move, each use of a file on the machine's own disk, outside the operating system's directories, reads the last 256 KiB of the list, or all of it if the file is not named there. A look for one that is missing reads `claims/origin-HOST`, and the lists of the computers named there.
+Each such change costs one more small write in the job directory, and a capture reads what has been added to the list. A file that a script has staged is read once more, for its digest.
+After a move, each use of a file on the machine's own disk, outside the operating system's directories, reads the last 256 KiB of the list, and all of it once in each process if the file is not named there. So does each use of an old file that has replaced one that was left behind.
+A look for one that is missing reads `claims/origin-HOST`, and what has been added to the lists of the computers named there. After the loss of a machine a temporary file took about 1.7 ms on a busy computer, where it had taken 0.4 to 0.6 ms.
+A list is never shortened within a leg, and grows by the length of the path and about 15 bytes for each change.
 A drain, and `regrow kill` without `--force`, are now refused while a staged file is there, even if the program will never read it again. The board and the receipt of a rank's process id have new fields.
 
 ## Test
 
 Those in `own_disks`, from `a_file_that_a_script_has_staged_is_not_missed` on. `logs_scratch_directories_and_temporary_files_are_no_loss` and `nor_is_a_staged_file_that_is_only_deleted_or_that_is_there_too` are for what must not halt.
 
+## What an independent tester found
+
+That tester drained and lost machines, with and without a spare, under wrappers with logs, staged files and `rm -rf`, Fortran's scratch files and Python's temporary files, and with machines that share one kernel and its disks. These failed, and have been fixed:
+
+- `mv` first tries a rename that fails if its target is a directory, and that was listed as made. A staged file that had been moved so was missed after a loss, and the job exited with 0. The same mistake in a child's own list halted a job for the directory.
+- A directory that `rmdir` had failed to remove was not made again.
+- A job of one computer could not be resumed after a reboot if the user had taken earlier output away, since that seemed to be on another machine. Nothing is listed now on the disk that has the job directory.
+- A file that had been made anew after a move counted as left behind again after some thousands of other changes.
+- A drain was accepted beside a script's log, and the job then halted as it listed that directory. Such a listing now begins an empty log. To read that still halts the job.
+- `regrow kill --rank` was refused in a job of one machine that had written any file.
+- Ranks that had been parted read all their lists for each new file, and so became ever slower.
+
+Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_not_missed` to `parted_ranks_do_not_read_all_their_lists_for_each_new_file`. The tester did not try netCDF or a full job directory.
+
 ## Still open
 
+- A program that cannot be watched halts a rank that has left any file behind, even a script's log, for which a drain is not refused (`a_program_that_cannot_be_watched_can_run_after_a_log_was_left_behind`). Nothing shows that it does not read that file.
 - Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
 - What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). To halt at once would halt for every log. A file that such a rank has changed in place after opening it to read and write is not listed, so even a look for it halts nothing (`so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place`).
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.

@@ -164,6 +164,79 @@ fn nor_over_one_that_is_far_back_in_the_list() {
     assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["a file of their own at /mnt/f"]);
 }
 
+#[test]
+fn a_staged_directory_that_mv_has_put_into_another_is_not_missed() {
+    let wrapper = r#"mkdir -p /mnt/$$/d /mnt/e; echo 7 >/mnt/$$/d/f; mv /mnt/$$/d /mnt/e; "$@""#;
+    assert_says(SPARE, wrapper, "*:wait:go 2:read:/mnt/e/d/f", "lose b; finish", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn a_directory_that_a_file_has_passed_through_is_no_loss() {
+    let steps =
+        "2:mkdir:/mnt/d 2:run:'date >/mnt/x; mv /mnt/x /mnt/d; rm /mnt/d/x' *:wait:go 2:write:/mnt/d/y";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["wrote", "exit 0"]);
+}
+
+#[test]
+fn one_that_could_not_be_removed_is_made_again() {
+    let steps =
+        "2:mkdir:/mnt/d 2:write:/mnt/d/x 2:run:'rmdir /mnt/d || rm /mnt/d/x' *:wait:go 2:write:/mnt/d/y";
+    assert_says(SPARE, PLAIN, steps, "drain b; finish", &["drain 0", "exit 0"]);
+}
+
+#[test]
+fn output_that_was_taken_away_before_a_reboot_is_not_on_another_machine() {
+    let steps = "0:mkdir:days 0:write:days/1 *:wait:go 0:write:days/2 0:list:days/*";
+    let commands = "stop; rm days/1; reboot a; launch resume job; finish";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, commands, &["listed", "exit 0"]);
+}
+
+#[test]
+fn a_rank_with_files_can_be_killed_on_the_only_machine_of_its_job() {
+    let commands = r#"count() { regrow status job --json | grep -Po '\d+(?=,"checkpoint_age_ms")'; }
+        await '[ "$(count)" ]'; now=$(count); await '[ $(count) -gt $((now + 1)) ]'; regrow kill job --rank 0 || true; finish"#;
+    assert_says(
+        "-n 1 --host-list a:1 --checkpoint-every 100ms",
+        PLAIN,
+        "0:write:result *:wait:go",
+        commands,
+        &["killing rank 0", "exit 0"],
+    );
+}
+
+#[test]
+fn a_file_that_was_made_anew_long_ago_is_not_left_behind() {
+    let steps = "*:wait:go 2:write:/mnt/f 2:run:'cd /mnt; seq -f %0200g 1500 | xargs touch' 2:read:/mnt/f";
+    assert_says(SPARE, r#"date >/mnt/f; "$@""#, steps, "lose b; finish", &["read 2", "exit 0"]);
+}
+
+const LOGGING: &str = r#"echo begun >>/mnt/log; "$@""#;
+
+#[test]
+fn a_directory_with_a_log_can_be_listed_after_a_drain() {
+    let steps = "*:wait:go 2:list:/mnt/lo*";
+    assert_says(SPARE, LOGGING, steps, "drain b; finish", &["drain 0", "listed", "exit 0"]);
+    assert_says(SPARE, LOGGING, &format!("{steps} 2:read:/mnt/log"), "drain b; finish", &[LEFT, "exit 70"]);
+}
+
+/// Twice a shell makes 200 files, and then sees how many bytes it has read. A neighbour's list grows in between.
+#[test]
+fn parted_ranks_do_not_read_all_their_lists_for_each_new_file() {
+    let make = "for it in $(seq 200); do : >/mnt/$$.$it; done; bytes=$(sed -n s/rchar.//p /proc/$$/io)";
+    let steps = format!(
+        "*:wait:go 1:run:'{make}; echo $bytes >first' 0:run:'cd /mnt; seq -f %0200g 1000 | xargs touch' \
+         1:run:'{make}; echo $((bytes < $(cat first) + 10000000)) is the verdict'"
+    );
+    assert_says("-n 2 --host-list a:2", PLAIN, &steps, PART, &["1 is the verdict", "exit 0"]);
+}
+
+/// A known issue. Nothing shows that such a program does not read the log.
+#[test]
+#[should_panic(expected = "no \"exit 0\" after")]
+fn a_program_that_cannot_be_watched_can_run_after_a_log_was_left_behind() {
+    assert_says(SPARE, LOGGING, "*:wait:go 2:run:'env -i true'", "drain b; finish", &["exit 0"]);
+}
+
 /// A known issue. Only the calls of a rank that has moved are checked.
 #[test]
 #[should_panic(expected = "the job has missed a file, and exited with 0")]

@@ -46,7 +46,10 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             lateness: rank_process.gauges.lateness,
             replayed_percent: rank_process.replayed_percent(),
             stopped: state.stops.stop_of(status.incarnation_id),
-            rooted: rank_process.rooted.clone(),
+            rooted: rank_process
+                .rooted
+                .clone()
+                .filter(|_| machine.roster().machines.len() > 1 || rank_process.was_flawed),
         })
     };
     machine.statuses().filter_map(report).collect()

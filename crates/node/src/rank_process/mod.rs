@@ -79,6 +79,8 @@ pub struct RankProcess {
     pub rooted: Option<String>,
     /// The same for the capture that is under way.
     rooting: Option<String>,
+    /// Whether its latest capture could not be restored even on this machine.
+    pub was_flawed: bool,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
     pub staging: Arc<LargeFile>,
@@ -218,6 +220,7 @@ impl RankProcess {
             unsaved: Unsaved::default(),
             held_time: HeldTime::default(),
             rooted: None,
+            was_flawed: false,
             rooting: None,
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,

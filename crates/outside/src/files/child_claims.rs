@@ -11,6 +11,7 @@
 
 use super::change::Edit;
 use super::claims::{Action, Claim, EVERYTHING, Log, frame};
+use super::inventory::is_vain_rename;
 use super::location::{Location, path_of};
 use super::names::Name;
 use super::own_disk::Listed;
@@ -99,7 +100,7 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
             note_own_disk(&name(place)?, false)?;
         }
         // An empty directory is no loss.
-        if has(Action::MakeName) && !matches!(call.number, SYS_mkdir | SYS_mkdirat) {
+        if has(Action::MakeName) && !matches!(call.number, SYS_mkdir | SYS_mkdirat) && !is_vain_rename(call) {
             let made = match flags_of(call, place) {
                 Some(flags) => created(call, place, flags),
                 None => name(second_place(call).unwrap_or(place)),

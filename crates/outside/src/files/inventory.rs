@@ -25,8 +25,9 @@ use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Mutex;
 
 /// How much of the end of a computer's list is read first.
 const RECENT: u64 = 256 << 10;
@@ -79,6 +80,7 @@ struct Item {
 }
 
 /// A rank's time on one computer, in one leg.
+#[derive(Default)]
 struct Stay {
     claims: Vec<u8>,
     host: u32,
@@ -97,6 +99,30 @@ pub struct Inventory {
     has_moved: bool,
 }
 
+/// What a process of a rank that has moved has read of this leg's lists, so that no call has to read them all again.
+#[derive(Default)]
+struct Watch {
+    /// Of those on whose computers ranks of its origin have arrived.
+    apart: Inventory,
+    here: Stay,
+    /// The names that ranks of other origins have on this computer.
+    foreign: BTreeSet<Vec<u8>>,
+}
+
+fn with_watch<T>(board: &Board<BorrowedFd>, action: impl FnOnce(&mut Watch) -> T) -> T {
+    static WATCH: Mutex<Option<Watch>> = Mutex::new(None);
+    let (claims, host, origin) = (board.claims(), this_host(), origin(board));
+    // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
+    let (mut kept, mut fresh) = (WATCH.try_lock(), None);
+    let slot = kept.as_deref_mut().unwrap_or(&mut fresh);
+    slot.take_if(|it| (&it.here.claims, it.here.host, it.apart.origin) != (&claims, host, origin));
+    action(slot.get_or_insert_with(|| Watch {
+        apart: Inventory { origin, ..Inventory::default() },
+        here: Stay { claims, host, ..Stay::default() },
+        foreign: BTreeSet::new(),
+    }))
+}
+
 fn own_board() -> Board<BorrowedFd<'static>> {
     Board(borrow(fd::BOARD))
 }
@@ -112,7 +138,7 @@ fn computer() -> u32 {
 /// The job directory's file system is shared, whatever its kind.
 fn is_with_job(board: &Board<BorrowedFd>, path: &[u8]) -> bool {
     let device = |path: &[u8]| rustix::fs::lstat(path).ok().map(|it| it.st_dev);
-    device(path).is_some_and(|own| Some(own) == device(&board.claims()))
+    device(path).is_some_and(|own| Some(own) == device(&join(parent(&board.claims()), b".")))
 }
 
 fn origin(board: &Board<BorrowedFd>) -> u32 {
@@ -160,6 +186,26 @@ fn is_making(call: Syscall) -> bool {
     matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_symlink | SYS_symlinkat | SYS_link | SYS_linkat)
 }
 
+/// Whether this is a rename that will fail because its new name is taken. `mv` tries one before it moves into a directory.
+pub(super) fn is_vain_rename(call: Syscall) -> bool {
+    call.number == SYS_renameat2
+        && call.args[4] as u32 & RENAME_NOREPLACE != 0
+        && Name::of(call.int(2), call.path(3)).is_ok_and(|to| to.file.is_some())
+}
+
+/// Whether a call that is to remove `path` will fail, because that is of the other kind or is not empty.
+fn is_vain_removal(call: Syscall, path: &[u8]) -> bool {
+    let is_for_directory =
+        call.number == SYS_rmdir || call.number == SYS_unlinkat && call.int(2) & AT_REMOVEDIR != 0;
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    match rustix::fs::open(path, flags, Mode::empty()).and_then(rustix::fs::Dir::new) {
+        Ok(names) => {
+            !is_for_directory || names.flatten().any(|it| !matches!(it.file_name().to_bytes(), b"." | b".."))
+        }
+        Err(errno) => is_for_directory && errno == rustix::io::Errno::NOTDIR,
+    }
+}
+
 /// Comes before a call that may change a name.
 fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) -> Result<()> {
     let Some(place) = crate::route::place_of(call) else { return Ok(()) };
@@ -172,7 +218,7 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
         return Ok(());
     }
     let (name, mut path) = resolve(place.directory, call.path(place.argument), flags.is_some())?;
-    if name.directory.host.is_none() || !is_a_file(&path) {
+    if name.directory.host.is_none() || !is_a_file(&path) || is_with_job(board, &name.directory.path) {
         return Ok(());
     }
     let changed = if flags.is_some() && name.file.is_some() { &path } else { &name.directory.path };
@@ -192,7 +238,8 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
             Event::Directory(call.args[place.argument + 1] as u32)
         }
         (None, false) if is_making(call) => Event::Made,
-        (None, true) if is_removal(call) => Event::Removed,
+        (None, true) if is_vain_rename(call) => return Ok(()),
+        (None, true) if is_removal(call) && !is_vain_removal(call, &path) => Event::Removed,
         (None, true) if let Some(to) = second_place(call).filter(|_| is_rename(call)) => {
             let (to, device) = (Name::of(to.directory, call.path(to.argument))?, |path: &[u8]| {
                 rustix::fs::stat(path).ok().map(|it| it.st_dev)
@@ -213,43 +260,67 @@ fn entries(board: &Board<BorrowedFd>, host: u32, most: u64) -> Result<Vec<Entry>
     Ok(frames(&mut read.unwrap_or_default().0))
 }
 
-/// What ranks of this origin have made on other computers, and is not here. Directories above `wanted` are made here too.
+/// What ranks of this origin have made on other computers within `wanted`, and is not here. Directories above it are made here too.
 fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> {
-    let mut apart = Inventory { origin: origin(board), ..Inventory::default() };
-    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", apart.origin).as_bytes())?;
+    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", origin(board)).as_bytes())?;
     let hosts = names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok());
     let others = Vec::from_iter(hosts.filter(|&host| host != this_host()));
-    for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
-        let origin = apart.origin;
-        entries(board, host, u64::MAX)?
-            .into_iter()
-            .filter(|it| it.origin == origin)
-            .for_each(|it| apart.apply(host, it));
-    }
-    let mut files = Vec::new();
-    for (path, item) in apart.items.into_iter().filter(|(_, item)| item.host != this_host()) {
-        match item.mode {
-            Some(mode) if moved(wanted, &path, b"").is_some() => {
-                _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
-            }
-            None if rustix::fs::lstat(&path[..]).is_err() => files.push(path),
-            _ => {}
+    with_watch(board, |Watch { apart, here, .. }| {
+        for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
+            apart.stay(&here.claims, host);
         }
-    }
-    Ok(files)
+        apart.stays.sort_by_key(|stay| stay.host == this_host());
+        (0..apart.stays.len()).try_for_each(|index| apart.follow(index))?;
+        let mut files = Vec::new();
+        for (path, item) in apart.items.iter().filter(|(_, item)| item.host != this_host()) {
+            match item.mode {
+                Some(mode) if moved(wanted, path, b"").is_some() => {
+                    _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
+                }
+                None if path.starts_with(wanted) && rustix::fs::lstat(&path[..]).is_err() => {
+                    files.push(path.clone())
+                }
+                _ => {}
+            }
+        }
+        Ok(files)
+    })
+}
+
+/// Whether ranks of another origin have listed `path` on this computer, and it has not gone since.
+fn is_foreign(board: &Board<BorrowedFd>, path: &[u8]) -> Result<bool> {
+    with_watch(board, |Watch { apart, here, foreign }| {
+        for entry in here.news()? {
+            if let Event::RenamedFrom(from) = &entry.event {
+                foreign.remove(from);
+            }
+            if entry.event == Event::Removed {
+                foreign.remove(&entry.path);
+            } else if entry.origin != apart.origin {
+                foreign.insert(entry.path);
+            }
+        }
+        Ok(foreign.contains(path))
+    })
 }
 
 /// Why a process of a rank that has moved must not make the call.
 fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
-    let left = || frames::<Vec<u8>>(&mut board.left_behind());
+    let left_behind = || frames::<(Vec<u8>, bool)>(&mut board.left_behind());
+    let left = || Vec::from_iter(left_behind().into_iter().map(|(path, _)| path));
     let recent = || entries(board, this_host(), RECENT);
     let origin = origin(board);
-    let refuse_any = |mut paths: Vec<Vec<u8>>| -> Result<Option<String>> {
-        for entry in if paths.is_empty() { Vec::new() } else { recent()? } {
-            let is_anew = matches!(entry.event, Event::Made | Event::Removed | Event::RenamedFrom(_));
-            paths.retain(|path| !(is_anew && entry.origin == origin && *path == entry.path));
+    let still_left = |mut paths: Vec<Vec<u8>>| -> Result<Vec<Vec<u8>>> {
+        for most in [RECENT, u64::MAX] {
+            for entry in if paths.is_empty() { Vec::new() } else { entries(board, this_host(), most)? } {
+                let is_anew = matches!(entry.event, Event::Made | Event::Removed | Event::RenamedFrom(_));
+                paths.retain(|path| !(is_anew && entry.origin == origin && *path == entry.path));
+            }
         }
-        Ok(paths.first().map(|path| {
+        Ok(paths)
+    };
+    let refuse_any = |paths: Vec<Vec<u8>>| -> Result<Option<String>> {
+        Ok(still_left(paths)?.first().map(|path| {
             format!(
                 "it looks for {}, which the job has left on the disk of another machine. {SHARE}",
                 show(path)
@@ -263,10 +334,17 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             let directory = path_of(call.int(0));
             let is_own =
                 super::own_disk::own_host(borrow(call.int(0).max(0))).is_some() && !is_shared(&directory);
-            let apart = if is_own { made_apart(board, b"")? } else { Vec::new() };
-            return refuse_any(
-                left().into_iter().chain(apart).filter(|path| parent(path) == directory).collect(),
-            );
+            let apart = if is_own { made_apart(board, &directory)? } else { Vec::new() };
+            let inside = left_behind().into_iter().filter(|(path, _)| parent(path) == directory);
+            let (logs, files): (Vec<_>, Vec<_>) = inside.partition(|&(_, is_log)| is_log);
+            // A listing shows only names, so a log is begun here, as its next line would begin it. To read it still halts the job.
+            let is_missing = |path: &Vec<u8>| rustix::fs::lstat(&path[..]).is_err();
+            let mut missed = still_left(logs.into_iter().map(|(path, _)| path).filter(is_missing).collect())?;
+            let flags = OFlags::CREATE | OFlags::CLOEXEC;
+            missed.retain(|path| rustix::fs::open(&path[..], flags, Mode::from_raw_mode(0o666)).is_err());
+            missed.extend(files.into_iter().map(|(path, _)| path));
+            missed.extend(apart.into_iter().filter(|path| parent(path) == directory && is_missing(path)));
+            return refuse_any(missed);
         }
         SYS_execve if cannot_be_watched(call) => return refuse_any(left()),
         SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0 }),
@@ -304,7 +382,7 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             continue;
         }
         let mut listed = recent()?;
-        if !listed.is_empty() && !listed.iter().any(|entry| entry.path == path) {
+        if !listed.iter().any(|entry| entry.path == path) && is_foreign(board, &path)? {
             listed = entries(board, this_host(), u64::MAX)?;
         }
         let of_path = listed.into_iter().rev().filter(|entry| entry.path == path);
@@ -349,6 +427,22 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     }
 }
 
+impl Stay {
+    /// What has been added to its list since the last call.
+    fn news(&mut self) -> Result<Vec<Entry>> {
+        let path = join(&self.claims, &list_of(self.host));
+        let Some(list) = unless_absent(rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()))? else {
+            return Ok(Vec::new());
+        };
+        let mut bytes = vec![0; super::location::refresh(&list)?.saturating_sub(self.read) as usize];
+        let len = rustix::io::pread(&list, &mut bytes[..], self.read)?;
+        // The last entry may not be whole yet.
+        let whole = bytes[..len].iter().rposition(|&byte| byte == 0).map_or(0, |at| at + 1);
+        self.read += whole as u64;
+        Ok(frames(&mut [&[0], &bytes[..whole]].concat()))
+    }
+}
+
 impl Inventory {
     /// A leg has begun, from the archive of `cut`.
     pub(super) fn enter_leg(&mut self, cut: u64) {
@@ -363,18 +457,8 @@ impl Inventory {
 
     /// Reads what has been added to the list of one stay.
     fn follow(&mut self, index: usize) -> Result<()> {
-        let Stay { ref claims, host, read, until } = self.stays[index];
-        let path = join(claims, &list_of(host));
-        let Some(list) = unless_absent(rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()))? else {
-            return Ok(());
-        };
-        let mut bytes = vec![0; super::location::refresh(&list)?.saturating_sub(read) as usize];
-        let len = rustix::io::pread(&list, &mut bytes[..], read)?;
-        // The last entry may not be whole yet.
-        let whole = bytes[..len].iter().rposition(|&byte| byte == 0).map_or(0, |at| at + 1);
-        self.stays[index].read += whole as u64;
-        let mut bytes = [&[0], &bytes[..whole]].concat();
-        for entry in frames::<Entry>(&mut bytes) {
+        let Stay { host, until, .. } = self.stays[index];
+        for entry in self.stays[index].news()? {
             if entry.origin == self.origin && entry.cut < until {
                 self.apply(host, entry);
             }
@@ -532,7 +616,7 @@ impl Session<'_> {
         for (path, item) in inventory.items.iter().filter(|(_, item)| item.host != this_host()) {
             if let Some(mode) = item.mode {
                 let _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode));
-                left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| frame(path)));
+                left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| frame(&(path, false))));
                 continue;
             }
             let is_proved = item.proof.is_some_and(|then| {
@@ -546,7 +630,7 @@ impl Session<'_> {
             }
             match is_proved || is_with_job(&board, path) {
                 true => events.push((path.clone(), Event::Adopted)),
-                false => left.push(frame(path)),
+                false => left.push(frame(&(path, item.is_log))),
             }
         }
         let cut = self.recorder.cut();
