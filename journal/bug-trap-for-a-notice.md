@@ -28,3 +28,7 @@ A trap that only exits, one that does no harm, a signal to `timeout`, and protec
 A second independent tester still got 0 from a trap for `ABRT`, which scripts often list beside `TERM`. It is now wrapped in a script, though not in a rank, and the test has it.
 A real Slurm's `scontrol suspend` halted a job whose trap killed the program, and did no harm to one without a trap. `WINCH`, a failure after a harmless trap, and `VTALRM` with a trap for `EXIT` all held.
 A harmless trap for `CONT` around a program that never calls `MPI_Finalize` now halts the job after a pause.
+
+A third independent tester tried traps for `ABRT`. A program that called `abort` under one ended the job with 134, as without the trap, also with a handler of its own from before or after `MPI_Init`. So did one that signalled its whole group, and `MPI_Abort` kept its code.
+A signal from outside halted the job if the trap sent the program `TERM`. The job finished if the trap was harmless or sent `KILL`, or if the signal went to the program or to both.
+If the program's own handler printed a line for that signal before it died, the job halted, since replay did not print that.
