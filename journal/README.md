@@ -233,6 +233,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |
 | [Marks halted jobs that used to survive](bug-marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
 | [An outage was taken for a dead mount](bug-dead-mount.md) | a rank's first look at a mount waited for only 20 s |
+| [A script or a child took an outage for a missing file](bug-script-looks-in-an-outage.md) | only a rank's own looks waited |
 | [Exact timers counted the daemon's work](bug-timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |
 | [A successor wrote before it had its lock again](bug-writes-before-the-lock.md) | the writes that it had held back came first |
 | [A restart waited for the job directory](bug-marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |

@@ -38,4 +38,7 @@ It has written nothing by then, so that is always safe. The test is `faults::out
 A second independent tester found that this covered only open files. With a dead FUSE mount on the spare, the job still halted if replay read a protected input again, which was said to have changed,
 or if only the rank's script had a file open there. A successor that had mapped a file there had not moved after ten minutes.
 It now waits in the same way for the files of its mappings and of its script, and in replay for an input or a mapped file. That costs one more look at each.
-The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script`, which needs `/dev/fuse`. A restored script that only looks at such a mount is given the error, as any script is.
+The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script`, which needs `/dev/fuse`. A restored script that only looks at such a mount [waits, and then halts the job](bug-script-looks-in-an-outage.md).
+
+A third independent tester lost a machine whose rank had a protected input, a mapping, or a script with a file open for reading or appending on such a mount. With a healthy mount on the spare, and with an outage of 15 s there,
+each job gave the right result. So did one whose script had its working directory there, in that outage, and one that no longer needed a mount that stayed dead.

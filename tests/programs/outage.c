@@ -2,6 +2,7 @@
  * fails the next few calls of one kind, and drops what has been written, as a file server's client may. */
 #define _GNU_SOURCE
 #include "testing.h"
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -40,6 +41,7 @@ static void *play_kernel(void *unused) {
         struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
         /* The outage begins with a write, so that there is something unsynced to drop. */
         has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
+        has_written |= failing_call == SYS_faccessat2 || failing_call == SYS_getdents64;
         if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
@@ -147,9 +149,35 @@ static int look_first(const char *path, int seconds) {
     return pass("outage");
 }
 
+/* Not a rank. Looks at its directory in one way, which fails the first few times, and says what it has found. */
+static int look_beside(const char *how) {
+    struct stat status;
+    char entries[4096];
+    int is_stat = !strcmp(how, "stat"), is_access = !strcmp(how, "access"), is_open = !strcmp(how, "open");
+    DO(dup2(open(".", O_RDONLY), FILE_NUMBER));
+    begin_outage(is_stat ? SYS_newfstatat : is_access ? SYS_faccessat2 : is_open ? SYS_openat : SYS_getdents64, 0);
+    failures = 8;
+    long result = is_stat     ? fstatat(FILE_NUMBER, ".", &status, 0)
+                  : is_access ? faccessat(FILE_NUMBER, ".", F_OK, AT_EACCESS)
+                  : is_open   ? openat(FILE_NUMBER, ".", O_RDONLY)
+                              : getdents64(FILE_NUMBER, entries, sizeof entries);
+    printf("%s has %s it\n", how, result < 0 ? "missed" : failures ? "met no outage before" : "found");
+    return 0;
+}
+
+static int look_in_children(const char *program) {
+    char command[PATH_MAX + 99];
+    snprintf(command, sizeof command, "for how in stat access open list; do '%s' beside $how; done", program);
+    REQUIRE(system(command) == 0, "the command has failed");
+    return pass("outage");
+}
+
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked");
+    if (argc == 3 && !strcmp(argv[1], "beside")) return look_beside(argv[2]);
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking");
     const char *what = argv[1];
+    if (!strcmp(what, "children")) return look_in_children(argv[0]);
+    if (!strcmp(what, "looking")) return pass("outage");
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
     if (!strcmp(what, "input") || !strcmp(what, "private")) return use_input(0);

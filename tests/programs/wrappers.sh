@@ -4,6 +4,7 @@ await() { until [ -e "$1" ] || [ ! -e "$PWD" ]; do sleep 0.1; done; }
 case $2 in
 substituted) exec > >(await more; tee log); "$@"; echo last ;;
 private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
+looking) "$@"; for how in stat access open list; do "$1" beside $how; done ;;
 reading) exec 3<input; "$@" 3<&-; cat <&3 ;;
 terminated) trap 'touch stop' TERM; "$@" & wait; wait ;;
 trapped) trap 'echo done >>log' EXIT; "$@" ;;

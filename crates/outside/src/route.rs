@@ -270,6 +270,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             pipes::note_opened(fd);
         }
     }
+    result = crate::outage::look_for_others(call, kind.place(call), result);
     children::note_result(call, &mut result);
     if call.number == SYS_exit_group {
         crate::signals::wake_group();

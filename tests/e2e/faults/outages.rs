@@ -38,6 +38,25 @@ fn an_outage_of_two_minutes_is_waited_out_at_the_first_look_too() {
     assert!(stdout.contains("it has found the file"), "the outage has reached the program");
 }
 
+fn assert_looks_wait(program: &Program) {
+    let mut cluster = Cluster::init("-n 1 --machines 1 --checkpoint-every 1h", program);
+    cluster.boot_all();
+    let stdout = cluster.finish().stdout;
+    for how in ["stat", "access", "open", "list"] {
+        assert!(stdout.contains(&format!("{how} has found it")), "the outage was not waited out: {stdout}");
+    }
+}
+
+#[test]
+fn a_scripts_look_at_a_file_waits_out_an_outage() {
+    assert_looks_wait(&Program::new("outage.c", "looking").through("wrappers.sh"));
+}
+
+#[test]
+fn so_does_a_childs_look() {
+    assert_looks_wait(&Program::new("outage.c", "children"));
+}
+
 /// A known issue. Until it ends, an outage looks the same.
 #[test]
 #[should_panic(expected = "the rank waits as in an outage")]
