@@ -42,3 +42,4 @@ The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script
 
 A third independent tester lost a machine whose rank had a protected input, a mapping, or a script with a file open for reading or appending on such a mount. With a healthy mount on the spare, and with an outage of 15 s there,
 each job gave the right result. So did one whose script had its working directory there, in that outage, and one that no longer needed a mount that stayed dead.
+In one run of that test, a successor that was restored with a mapping waited for five minutes with no warning before the wait that has one, and so moved after ten. Its result was right. The first wait has not been traced.
