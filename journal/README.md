@@ -105,6 +105,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Making a communicator was no barrier](bug-communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |
 | [The pointer after a short read](bug-pointer-after-a-short-read.md) | a later write landed elsewhere |
 | [A flag that was set during its send](bug-flag-set-during-a-send.md) | it did not fit its checksum, and the job halted |
+| [A copied program was busy](bug-copied-program-is-busy.md) | a test failed now and then, through a descriptor that another test's child had inherited |
 | [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
 | [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |
 | [A slow srun or ssh halted the start](bug-slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |

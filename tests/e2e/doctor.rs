@@ -77,7 +77,7 @@ fn what_will_be_chosen_is_said() {
 #[test]
 fn a_real_fortran_model_passes() {
     let clinic = Clinic::new();
-    fs::copy(Program::coast("").path, clinic.0.path().join("model")).unwrap();
+    Program::coast("").copy_to(&clinic.0.path().join("model"));
     clinic.assert_finds(&format!("{SMALL} --machines 5"), &[("ok program", ""), ("warning job", "no spare")]);
 }
 

@@ -53,6 +53,12 @@ impl Program {
         Program { path, args: args.into() }
     }
 
+    /// Another process writes the copy. A child of another test's thread could inherit a descriptor of ours, and no
+    /// program can be run while one is open for writing to it.
+    pub fn copy_to(&self, path: &Path) {
+        succeed(Command::new("cp").arg(&self.path).arg(path));
+    }
+
     pub(crate) fn is_repeated(&self) -> bool {
         self.path.starts_with(staged_build().join("programs/repeated"))
     }

@@ -58,7 +58,7 @@ impl User {
         let mut job = Job::new(self.home(), options);
         let directory = job.workspace.directory.clone();
         for input in inputs {
-            fs::copy(input, directory.join(input.file_name().unwrap())).unwrap();
+            succeed(Command::new("cp").arg(input).arg(&directory));
         }
         let mut run = job.describe("run --job job", options, program);
         job.console = Some(job.workspace.spawn("console", self.take_over(&mut run, &directory)));

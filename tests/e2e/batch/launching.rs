@@ -8,7 +8,7 @@ use std::fs;
 fn ranks_follow_the_tasks_of_uneven_nodes() {
     let slurm = Slurm::start(6);
     let mut job = slurm.prepare(7);
-    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    Program::coast("").copy_to(&job.path("coast"));
     // None of these is meant for the daemons' step.
     let hostile =
         "SLURM_KILL_BAD_EXIT=1 SLURM_WAIT=1 SLURM_EXPORT_ENV=NONE SRUN_CPUS_PER_TASK=9 SLURM_LABELIO=1";
@@ -66,7 +66,7 @@ fn mistakes_are_explained() {
 fn a_node_that_died_before_the_start_is_left_out() {
     let slurm = Slurm::start(7);
     let mut job = slurm.prepare(5);
-    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    Program::coast("").copy_to(&job.path("coast"));
     let run = format!("regrow run --job job --spares 2 ./coast {MODEL} --history job-history");
     slurm.submit(
         &mut job,
@@ -84,7 +84,7 @@ fn a_node_that_died_before_the_start_is_left_out() {
 fn so_is_one_that_slurm_gives_up_on_during_the_start() {
     let slurm = Slurm::start(3);
     let job = slurm.prepare(2);
-    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    Program::coast("").copy_to(&job.path("coast"));
     let srun = "#!/bin/sh\nscontrol update NodeName=n2 State=DOWN Reason=dead\nexec /usr/bin/srun \"$@\"\n";
     fs::write(job.path("draft"), srun).unwrap();
     let run = "regrow run -k 1 -n 2 ./coast --tides 1 --cells 64 2>&1";

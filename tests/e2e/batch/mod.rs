@@ -17,7 +17,7 @@ const MODEL: &str = "--cells 64 --until stop";
 fn example(nodes: usize, before: &str) -> (Slurm, Job) {
     let slurm = Slurm::start(nodes);
     let mut job = slurm.prepare(4);
-    fs::copy(Program::coast("").path, job.path("coast")).unwrap();
+    Program::coast("").copy_to(&job.path("coast"));
     slurm.submit(&mut job, &format!("{before} sbatch --nodes=6 --ntasks-per-node=1 coast.sbatch {MODEL}"));
     job.wait_for_line("hour");
     (slurm, job)
@@ -38,7 +38,7 @@ fn finish(slurm: &Slurm, mut job: Job) -> Outcome {
     let records =
         slurm.shell(&job, "ncdump -h job-history/gauge.nc | grep -o '[0-9]* currently' | grep -o '[0-9]*'");
     let tides = records.trim().parse::<usize>().unwrap() / 12;
-    fs::copy(Program::coast("").path, job.path("undisturbed")).unwrap();
+    Program::coast("").copy_to(&job.path("undisturbed"));
     let answer = slurm.shell(&job, &format!("./undisturbed --cells 64 --tides {tides} --history reference"));
     assert_eq!(output.lines().last(), answer.lines().last());
     slurm.shell(&job, "diff --recursive job-history reference");
