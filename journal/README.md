@@ -269,3 +269,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume took nothing back on a disk that it could not see](bug-resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |
 | [A failure while a rank waited for a child of `popen` halted the job](bug-child-of-popen-cut-short.md) | only `system` kept a trail |
 | [A rehearsal killed what a rank had left running, and the job exited with 0](bug-rehearsal-after-an-exit.md) | the rank's exit counted all the same |
+| [Two Pythons that ran at once halted a job, or doubled a line](bug-two-pythons-at-once.md) | both took the rank's place, or another took it in replay; partly open |

@@ -58,6 +58,8 @@ Two other rules were considered. To drop such writes in replay would lose those 
 
 - A call that makes a name or changes an attribute by path is made again, and so is a write to a file that somebody has removed, emptied, or put back with its attribute, or changes once replay has begun to write it.
   Nothing is left then to tell replay from a first run, and a tracer makes a new file in each incarnation.
+- A file is also made again if the program itself has removed or renamed it, or its directory, through the C library. An independent tester found that. The claims on a name are not read before an `open` that creates it.
+  No fix was tried: to read them there would also halt a restarted rank that removes an old file and then makes it for the first time.
 - On a file system without extended attributes, such as NFS before 4.2, any write over a file that the rank has not read is made again.
 - Whatever reads such a file meanwhile sees its old contents again, and a resume does not take such changes back.
 - Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
@@ -72,5 +74,5 @@ The attribute takes several more calls and a checksum for each own write, and st
 
 ## Test
 
-`own_calls::`, of which thirteen are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which fourteen are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).

@@ -183,6 +183,16 @@ fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
     assert!(!log.exists(), "it was made twice");
 }
 
+/// A known issue. The claims on a name are not read before an `open` that creates it.
+#[test]
+#[should_panic(expected = "it was made twice")]
+fn nor_one_that_the_program_has_removed_through_the_library() {
+    let mut job = changed_once("removed");
+    job.kill_rank(0).tell("stop");
+    job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
+    assert!(!job.path("log").exists(), "it was made twice");
+}
+
 /// A known issue. Nothing proves that such bytes are code.
 #[test]
 #[should_panic(expected = "it was written twice")]

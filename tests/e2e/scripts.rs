@@ -756,6 +756,36 @@ fn nor_does_python_write_over_what_its_command_has_printed() {
 }
 
 #[test]
+fn of_two_pythons_that_start_together_only_one_is_the_rank() {
+    Job::run("-n 4", &Program::new("loose_ends.c", "python-pairs").through("wrappers.sh")).stop();
+}
+
+fn killed_after_a_python_in_the_background(how: &str) -> Job {
+    let mut job = wrapped(how);
+    std::fs::write(job.path("input"), "one\ntwo\nsix\n").unwrap();
+    job.tell("ready").wait_for_line("first").tell("second").wait_for_line("second").tell("more");
+    job.wait_for_line("waiting").tell("again").kill_rank(0).tell("go").tell("stop");
+    job
+}
+
+#[test]
+fn a_python_that_ran_beside_another_does_not_append_twice() {
+    let job = killed_after_a_python_in_the_background("python-beside-python");
+    assert_eq!(job.assert_halts(&["had to run again"]).read("log"), "a\n");
+}
+
+/// A known issue. Replay moves the offset that they share at its own pace.
+#[test]
+#[should_panic(expected = "it read another line")]
+fn a_script_reads_the_same_line_again_beside_a_python_in_the_background() {
+    let mut job = killed_after_a_python_in_the_background("python-beside-shell");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    if !job.has_warned_of("halted") {
+        assert!(job.finish().read("seen") == "one\n", "it read another line");
+    }
+}
+
+#[test]
 fn wc_and_stat_may_print_to_a_long_log_again() {
     assert_eq!(run_again("counting").read("notes").lines().count(), 300_002);
 }

@@ -96,6 +96,7 @@ static void change(void) {
     if (is("emptied")) put("log", 0, 'x'), close(open("log", O_WRONLY | O_TRUNC));
     if (is("marked")) raw(SYS_unlink, (long)"log", 0, 0), close(open("log", O_CREAT, 0644));
     if (is("replaced")) put("log", 0, 'x'), rename("other", "log");
+    if (is("removed")) put("log", 0, 'x'), unlink("log");
     if (is("overtaken")) put("log", 0, 'x');
     if (is("pieces")) {
         file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_TRUNC, 0644);

@@ -75,6 +75,20 @@ python-driving)
     python3 -c 'import os, sys; os.system(sys.argv[1]); os.write(3, b"two\n")' 3>notes \
         'echo one >&3; echo waiting; until [ -e go ] || [ ! -e "$PWD" ]; do sleep 0.1; done'
     exec "$@" ;;
+# `python3` may be a script, which would take long and start the two at different times.
+python-pairs) python=$(python3 -c 'import sys; print(sys.executable)')
+    for _ in 1 2 3 4 5 6 7 8; do "$python" -Sc 'print(1)' | "$python" -Sc 'input()'; done; exec "$@" ;;
+# Replay skips the first Python's waiting. With `again`, the shell is sure to be the slower.
+python-beside*)
+    await ready; exec 3<input
+    python3 -c 'import os, sys, time
+print("first", flush=True)
+while not os.path.exists("more") and os.path.exists("job"): time.sleep(0.1)
+os.read(3, 4)' &
+    await second; [ ! -e again ] || wait
+    if [ $2 = python-beside-shell ]; then read -r it <&3; else python3 -c 'print("a", file=open("log", "a"))'; fi
+    echo second; wait; echo waiting; await go; "$@"; echo $it >seen
+    ;;
 counting) { seq 300000; wc -l "$0"; stat -c %s "$0"; } >notes; echo waiting; await go; exec "$@" ;;
 asking-the-kind) exec 3>notes; echo one >&3; [ -p /dev/fd/3 ] || python3 -c 'print("two")' >&3
     seen=$(stat -c %s notes); echo three >&3; echo waiting; await go; "$@"; echo $seen >seen ;;

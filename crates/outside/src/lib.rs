@@ -48,7 +48,9 @@ pub use fork::set_fork_handler;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::own::install as divert_own_calls;
-pub use script::{die_with_parent, halt_by, note_finalized, require_same_changes, take_over_from_tee};
+pub use script::{
+    die_with_parent, halt_by, note_finalized, note_holder, require_same_changes, take_over_from_tee,
+};
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::{Entrance, Patience, note_recorded_thread, thread};

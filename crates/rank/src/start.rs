@@ -28,11 +28,18 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
         }
         // Later the process may have threads, and then its code cannot be changed safely.
         regrow_outside::divert_system_calls();
-        let is_rank = (regrow_outside::is_interpreter() || is_linked_with_mpi())
-            && daemon.is_vacant_or_held_by(crate::runtime::own_pid());
-        drop(daemon);
-        if is_rank {
+        if !regrow_outside::is_interpreter() && !is_linked_with_mpi() {
+            return;
+        }
+        let pid = crate::runtime::own_pid();
+        let holder = daemon.holder_other_than(pid).or_else(|| {
             regrow_outside::become_kept_program(arguments, environment);
+            daemon.claim(pid).err()
+        });
+        drop(daemon);
+        if let Some(holder) = holder {
+            regrow_outside::note_holder(holder);
+        } else {
             // A program that was not started from its kept copy may have had two until now.
             if let Some(board) = regrow_shm::Board::inherited().filter(|_| is_loaded_twice()) {
                 let reason = "it has loaded two copies of Regrow's library, which would both speak for it. See that \

@@ -152,10 +152,22 @@ impl RankEnd {
     }
 
     pub fn is_vacant_or_held_by(&self, pid: u32) -> bool {
-        [0, pid].contains(&self.header().from_rank.holder.load(Acquire))
+        self.holder_other_than(pid).is_none()
     }
 
-    /// Makes `pid` the rank.
+    pub fn holder_other_than(&self, pid: u32) -> Option<u32> {
+        Some(self.header().from_rank.holder.load(Acquire)).filter(|holder| ![0, pid].contains(holder))
+    }
+
+    /// Takes the rank's place for `pid` if that is vacant, or else says who has it. Of several that try at once, one succeeds.
+    pub fn claim(&self, pid: u32) -> Result<(), u32> {
+        match self.header().from_rank.holder.compare_exchange(0, pid, SeqCst, SeqCst) {
+            Err(holder) if holder != pid => Err(holder),
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes `pid` the rank, whoever has been.
     pub fn hold(&self, pid: u32) -> Option<Legacy> {
         let words = &self.header().from_rank;
         words.holder.store(pid, Release);
@@ -708,6 +720,14 @@ mod tests {
         };
         let (daemon, files) = DaemonEnd::create(&setup).unwrap();
         (daemon, RankEnd::of(files.link.as_fd()).unwrap())
+    }
+
+    #[test]
+    fn only_the_first_claim_on_a_vacant_place_succeeds() {
+        let (_daemon, rank) = link(0, 4096);
+        assert_eq!([7, 8, 7].map(|pid| rank.claim(pid)), [Ok(()), Err(7), Ok(())]);
+        rank.bequeath(Legacy { call: 1, unreplayed: 0 }, true);
+        assert_eq!(rank.claim(8), Ok(()));
     }
 
     #[test]

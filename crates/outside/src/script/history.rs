@@ -43,6 +43,8 @@ enum Step {
     Seed,
     /// The script has been told that the file is shorter than this, which is its real length.
     Shortened(lengths::File, i64),
+    /// A process that might be the rank next time, and so go unwatched, is about to change a file. It has no path.
+    Rival,
 }
 
 impl Step {
@@ -96,6 +98,12 @@ pub fn note_written(fd: RawFd) {
     }
 }
 
+pub fn note_rival() {
+    if !board().has_checkpoint() {
+        note(Step::Rival, &[Vec::new()]);
+    }
+}
+
 pub fn note_filled(fd: RawFd) {
     if !board().has_checkpoint() && named_file(fd).is_some() {
         note(Step::Filled, &[path_of(fd)]);
@@ -145,7 +153,15 @@ impl History {
                 "the script that starts it had to run again, and what it had changed the first time is not known",
             );
         }
-        History(entries)
+        let history = History(entries);
+        let is_rival = |entry: &(u32, Step, _)| entry.1 == Step::Rival && entry.0 < board().incarnation();
+        if history.0.iter().any(is_rival) && !board().has_checkpoint() {
+            halt(
+                "the script that starts it had to run again, and had run two Pythons or MPI programs at once, of \
+                 which the second had changed a file. Run one after the other",
+            );
+        }
+        history
     }
 
     /// The most that any earlier incarnation has of a sum over its entries for `path`, and what this one has.

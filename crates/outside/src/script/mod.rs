@@ -52,6 +52,16 @@ static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// goes on repeating itself after the rank has ended, while the shell passes on to what is new.
 static TURN: AtomicU8 = AtomicU8::new(Turn::First as u8);
 
+/// This process would have been the rank, but for another that runs beside it. It has yet to change a file.
+static IS_RIVAL: AtomicBool = AtomicBool::new(false);
+
+/// Call in a process that has found the rank's place taken by `holder`. An ancestor would take it first again.
+pub fn note_holder(holder: u32) {
+    let is_alive = !link(holder, "exe").is_empty();
+    let mut line = std::iter::successors(Some(crate::threads::real_pid() as u32), |&pid| family::parent(pid));
+    IS_RIVAL.store(is_alive && !line.any(|pid| pid == holder), Relaxed);
+}
+
 /// Watches this process, except while it is the rank.
 pub fn watch() {
     if let Some(board) = Board::inherited() {
@@ -107,6 +117,13 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
                 return Some(result);
             }
             nameless::check(call, place);
+            if IS_RIVAL.load(Relaxed)
+                && may_change(call, place)
+                && place.is_none_or(|place| is_a_file(call.path(place.argument)))
+            {
+                history::note_rival();
+                IS_RIVAL.store(false, Relaxed);
+            }
             let answer = |call| {
                 changes::check(call, place)
                     .or_else(|| crate::undoing::others::prepare(&board(), call))

@@ -1,0 +1,35 @@
+# Two Pythons that ran at once halted a job, or doubled a line
+
+## How it showed
+
+An independent tester of scripts found three bugs. Until a process calls `MPI_Init`, the first Python or MPI program to start is recorded as the rank.
+
+1. With no failure, `python3 a.py | python3 b.py; ./model` halted six of ten jobs of four ranks.
+2. A Python wrote a line while another slept in the background. After a kill before the first checkpoint, the line was there twice, and the job exited with 0.
+3. A shell read a line from a descriptor, and then let a Python in the background read the next. After such a kill it got the third line for the first, and the job exited with 0.
+
+## Cause
+
+1. Each found the rank's place vacant, and took it only later, by a plain store. Both then wrote to the outbox.
+2. The second Python had found the place taken, and was watched as part of the script. Replay skipped the first one's sleep, so the second became the rank, had no receipts, and wrote unwatched.
+3. Replay skips Python's waiting, and [moves the offset that they share](bug-offset-shared-with-python.md) before the shell has read.
+
+## Fix
+
+1. A process that starts claims the place by compare-and-swap, and the loser is part of the script. A process that calls `MPI_Init` still takes the place from whoever has it.
+2. A loser notes in the script's history that it is about to change a file, unless the place is held by its ancestor or by a process that has gone. A script with such a note cannot run again.
+
+## Cost
+
+A failure before the first checkpoint halts a job in which such a loser has changed a file, even if it would have lost again and written the same. One of the tester's pipelines of two Pythons, which had survived such a kill, now halts. The history has a new kind of entry.
+
+## Still open
+
+The third bug is open, and no fix was tried. To halt whenever another process acts beside a Python would also halt `x=$(python3 ...)` and `python3 model.py | tee log`.
+Nothing records which of two Pythons won, so a replay in which the other wins can halt as diverged. A loser whose rival exits in the instant between its claim and its look at that process leaves no note. No test shows either.
+
+## Test
+
+`scripts::of_two_pythons_that_start_together_only_one_is_the_rank` starts 32 pairs, and failed without the fix, though that is a matter of chance. `only_the_first_claim_on_a_vacant_place_succeeds` in `crates/shm` tests the claim itself.
+`scripts::a_python_that_ran_beside_another_does_not_append_twice` failed without the second fix. `a_script_reads_the_same_line_again_beside_a_python_in_the_background`, which is expected to fail, shows the third bug.
+No independent tester has tried to break these fixes.
