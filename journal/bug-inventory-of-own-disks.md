@@ -19,7 +19,7 @@ A job of one host was taken never to get another. A drain passed over files that
 
 ## Fix
 
-Every process of a job lists each name that it is about to make, write or remove on its machine's own disk in `claims/disk-HOST` (`files/inventory.rs`), unless the job has only loopback addresses, or the job directory is on that disk.
+Every process of a job lists each name that it is about to make, write or remove on its machine's own disk in `claims/disk-HOST` (`files/inventory.rs`), unless the job has only loopback addresses, or has one computer and its job directory on that disk.
 Each entry has the computer on which its rank began. Ranks that began on one computer expect one disk, and the rules follow from that:
 
 - A drain is refused while one of their files is on that disk, unless a script has made it and it has only been appended to, as a log is.
@@ -63,3 +63,6 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 - Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
 - What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). To halt at once would halt for every log. A file that such a rank has changed in place after opening it to read and write is not listed, so even a look for it halts nothing (`so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place`).
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.
+
+A second independent tester found that a staged file was missed again, with exit code 0, if the disk also held a copy of the job directory or served the shared one. A job of several computers now lists that disk too.
+So a drain is refused for a script's file even where such computers in fact share one disk. The test is `nor_is_one_on_the_disk_that_serves_the_job_directory`.

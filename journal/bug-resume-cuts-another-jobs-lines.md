@@ -23,7 +23,7 @@ Nothing is refused, and the other's bytes are only in `JOB/set-aside`, in these 
 
 - The job has changed the file's length or attributes by any other call, or one child has made over 1,000 appends. To count there would cost a round trip to a file server for each write that is otherwise cached.
 - The job has made the file since the archive, and has written nothing to it.
-- The resume prints to that file, or the file grew while a program of the job was being loaded with it as its `stderr`.
+- The resume prints to that file, or the dynamic loader seems to have written to it for a program of the job.
 - The job directory is on a computer's own disk, and the file on another file system. A power cut could then lose the marks and keep the bytes, which would refuse ordinary resumes.
 
 ## Cost
@@ -54,3 +54,6 @@ The two after those are expected to fail, for the needless refusals that remain:
 No refusal came of ranks and children that append, rename and make directories while ranks are killed and the power is cut at random, of MPI-IO, of two resumes in a row,
 or of `cp`, `tar`, `sed -i`, `tee -a`, `git`, Perl, SQLite and a compiler in a new directory.
 The changed test had stopped checking that a file beside the new directory causes no refusal, and the model had stopped making appends that are not counted. Both are checked again.
+
+A second independent tester found that the loader's mark also stayed if `exec` failed, or if anybody appended meanwhile, so a busy shared log was cut again. The mark now counts only if the 64 KiB after it
+have words of the loader's. The test is `so_it_is_after_a_command_that_was_not_found`.

@@ -12,10 +12,22 @@ const LEFT: &str = "which the job has left on the disk of another machine";
 /// Starts a job whose `wrapper` calls the program `$1`, and goes on with `commands` once that waits for `go`.
 #[track_caller]
 fn assert_says(options: &str, wrapper: &str, steps: &str, commands: &str, expected: &[&str]) {
+    assert_says_after(":", options, wrapper, steps, commands, expected);
+}
+
+#[track_caller]
+fn assert_says_after(
+    first: &str,
+    options: &str,
+    wrapper: &str,
+    steps: &str,
+    commands: &str,
+    expected: &[&str],
+) {
     let _cores = Reservation::wait_for(8);
     let (home, model) = (tempfile::tempdir().unwrap(), Program::new("disks.c", "").path);
     let script = format!(
-        "set -f; start '{wrapper}' {options} -- ./wrapper {} {steps}; reach go; {commands}",
+        "set -f; {first}; start '{wrapper}' {options} -- ./wrapper {} {steps}; reach go; {commands}",
         model.display()
     );
     let path = format!("{}/bin:/usr/bin:/bin", staged_build().display());
@@ -36,6 +48,12 @@ fn a_file_that_a_script_has_staged_is_not_missed() {
     let steps = "*:wait:go 2:read:/mnt/input";
     assert_says(SPARE, STAGING, steps, "drain b; finish", &["drain 2", "exit 0"]);
     assert_says(SPARE, STAGING, steps, "lose b; finish", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_is_one_on_the_disk_that_serves_the_job_directory() {
+    let (serve, steps) = ("mkdir disk; ssh b mount --bind disk /mnt", "*:wait:go 2:read:/mnt/input");
+    assert_says_after(serve, SPARE, STAGING, steps, "lose b; finish", &[LEFT, "exit 70"]);
 }
 
 #[test]

@@ -328,6 +328,14 @@ fn another_jobs_line_is_still_noticed_where_the_loader_had_nothing_to_say() {
 }
 
 #[test]
+fn so_it_is_after_a_command_that_was_not_found() {
+    let mut job = cut_after_command("env missing-command >>data 2>&1; echo own >>data");
+    let lines = fs::read_to_string(job.path("data")).unwrap();
+    fs::write(job.path("data"), lines + "B\n").unwrap();
+    job.assert_refuses("resume job --check", "seems to have appended to");
+}
+
+#[test]
 fn what_the_launcher_has_printed_is_the_jobs_own_if_the_next_prints_there_too() {
     let job = cut_after_command("echo >>console.out");
     let log = fs::OpenOptions::new().append(true).open(job.path("console.out")).unwrap();

@@ -6,6 +6,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <sys/uio.h>
 #include <linux/filter.h>
 #include <linux/magic.h>
 #include <linux/seccomp.h>
@@ -41,7 +42,7 @@ static void *play_kernel(void *unused) {
         struct seccomp_notif_resp answer = {.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
         /* The outage begins with a write, so that there is something unsynced to drop. */
         has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
-        has_written |= failing_call == SYS_faccessat2 || failing_call == SYS_getdents64;
+        has_written |= failing_call == SYS_faccessat2 || failing_call == SYS_getdents64 || failing_call == SYS_readv;
         if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
@@ -165,15 +166,25 @@ static int look_beside(const char *how) {
     return 0;
 }
 
+/* Not a rank either. Reads a file that it has open, as a shell's `while read` does. */
+static int read_beside(void) {
+    char byte;
+    DO(dup2(open("/proc/self/exe", O_RDONLY), FILE_NUMBER));
+    begin_outage(SYS_readv, 0);
+    failures = 8;
+    printf("read has %s it\n", readv(FILE_NUMBER, &(struct iovec){&byte, 1}, 1) < 0 ? "missed" : "found");
+    return 0;
+}
+
 static int look_in_children(const char *program) {
     char command[PATH_MAX + 99];
-    snprintf(command, sizeof command, "for how in stat access open list; do '%s' beside $how; done", program);
+    snprintf(command, sizeof command, "for how in stat access open list read; do '%s' beside $how; done", program);
     REQUIRE(system(command) == 0, "the command has failed");
     return pass("outage");
 }
 
 int main(int argc, char **argv) {
-    if (argc == 3 && !strcmp(argv[1], "beside")) return look_beside(argv[2]);
+    if (argc == 3 && !strcmp(argv[1], "beside")) return strcmp(argv[2], "read") ? look_beside(argv[2]) : read_beside();
     start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking");
     const char *what = argv[1];
     if (!strcmp(what, "children")) return look_in_children(argv[0]);

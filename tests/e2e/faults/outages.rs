@@ -57,6 +57,15 @@ fn so_does_a_childs_look() {
     assert_looks_wait(&Program::new("outage.c", "children"));
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the outage has reached the child")]
+fn so_does_its_read_of_an_open_file() {
+    let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("outage.c", "children"));
+    cluster.boot_all();
+    assert!(!cluster.finish().stdout.contains("read has missed it"), "the outage has reached the child");
+}
+
 /// A known issue. Until it ends, an outage looks the same.
 #[test]
 #[should_panic(expected = "the rank waits as in an outage")]

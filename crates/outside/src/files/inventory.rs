@@ -218,7 +218,9 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
         return Ok(());
     }
     let (name, mut path) = resolve(place.directory, call.path(place.argument), flags.is_some())?;
-    if name.directory.host.is_none() || !is_a_file(&path) || is_with_job(board, &name.directory.path) {
+    // Among several computers, the job directory may be a copy, or this one may serve only part of that disk.
+    let is_shared = || !board.spans_hosts() && is_with_job(board, &name.directory.path);
+    if name.directory.host.is_none() || !is_a_file(&path) || is_shared() {
         return Ok(());
     }
     let changed = if flags.is_some() && name.file.is_some() { &path } else { &name.directory.path };

@@ -7,12 +7,14 @@ use crate::record::{Key, Was, key_of_name};
 use crate::{Error, Undo, as_path, directory};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// What the marks of every shelf say, by the keys of files and of names.
 #[derive(Default)]
 struct Shares {
     growth: BTreeMap<Key, u64>,
+    /// Where the dynamic loader may have begun to write.
+    loading: BTreeMap<Key, BTreeSet<u64>>,
     made: BTreeSet<Key>,
     brought: BTreeSet<Key>,
 }
@@ -26,12 +28,32 @@ impl Shares {
                 let sum = self.growth.entry(key).or_default();
                 *sum = sum.saturating_add(len.parse().ok()?);
             }
-            [GROWN] | [_, _, LOADING] => _ = self.growth.insert(key, u64::MAX),
+            [GROWN] => _ = self.growth.insert(key, u64::MAX),
+            [_, len, LOADING] => _ = self.loading.entry(key).or_default().insert(len.parse().ok()?),
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
             _ => {}
         }
         Some(())
+    }
+
+    /// Its mark also stays if `exec` fails, or if somebody else appends just then.
+    fn has_loader_written(&self, id: FileId, path: &[u8]) -> bool {
+        let words = [
+            "ld.so",
+            "no version information",
+            "(required by",
+            "while loading shared",
+            "symbol lookup",
+            "re-linking",
+        ];
+        let has_words = |&at: &u64| {
+            let mut bytes = vec![0; 1 << 16];
+            let len = std::fs::File::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
+            let text = String::from_utf8_lossy(&bytes[..len.unwrap_or(0)]).to_lowercase();
+            words.iter().any(|word| text.contains(word))
+        };
+        self.loading.get(&key_of_share(id)).is_some_and(|starts| starts.iter().any(has_words))
     }
 }
 
@@ -79,7 +101,7 @@ impl Past {
             let Some(place) = file.places.first().filter(|_| file.whole.is_none()) else { continue };
             let most =
                 file.original.len.saturating_add(*shares.growth.get(&key_of_share(id.file)).unwrap_or(&0));
-            if look(place).is_some_and(|it| it.len() > most) {
+            if look(place).is_some_and(|it| it.len() > most) && !shares.has_loader_written(id.file, place) {
                 let path = as_path(&file.original.path).display();
                 doubts.insert(format!(
                     "something other than the job seems to have appended to {path}, which goes back to its first {} bytes",
@@ -106,6 +128,7 @@ impl Past {
                 && let Some((_, id)) = identify(&path)?.filter(|it| !old.contains(&it.1))
                 // With no mark at all, the job has written it in a way that is not seen, or not at all.
                 && shares.growth.get(&key_of_share(id)).is_some_and(|&most| found.len() > most)
+                && !shares.has_loader_written(id, &path)
             {
                 let path = as_path(&path).display();
                 doubts.insert(format!(
