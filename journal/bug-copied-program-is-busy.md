@@ -15,3 +15,5 @@ The tests are threads of one process. One had the copy open for writing while an
 ## Test
 
 The race was seen once, and has no test of its own. `batch::` and `doctor::` use the copies.
+
+An independent review found that only the way of copying has changed, and that a failed copy still fails the test.

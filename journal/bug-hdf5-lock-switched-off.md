@@ -19,7 +19,7 @@ If a paused machine keeps it for five minutes, the job halts. No file server has
 
 That halt is still open where the successor cannot [end the paused process](bug-paused-holder-of-a-lock.md). The successor cannot go on without the kernel's lock, since it cannot tell its predecessor from another process that has taken it, and HDF5 would refuse the next open.
 
-Such a rank also met the halts for [a command that cannot be watched](bug-lock-and-an-earlier-command.md) and for [a late start](bug-lock-holder-starts-late.md), which have been narrowed.
+Such a rank also met the halts for [a command that cannot be watched](bug-lock-and-an-earlier-command.md) and for [a late start](bug-lock-holder-starts-late.md), of which the second has been narrowed.
 The one for copies of the job directory is open: the other ranks cannot see its record of the lock, and it cannot see whether they have asked for that lock. To mend it, locks would have to be recorded by the daemons.
 `a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory` is expected to fail.
 

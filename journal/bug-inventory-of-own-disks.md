@@ -65,4 +65,7 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.
 
 A second independent tester found that a staged file was missed again, with exit code 0, if the disk also held a copy of the job directory or served the shared one. A job of several computers now lists that disk too.
-So a drain is refused for a script's file even where such computers in fact share one disk. The test is `nor_is_one_on_the_disk_that_serves_the_job_directory`.
+A drain is still accepted there, and the job halts when it looks for the file. The test is `nor_is_one_on_the_disk_that_serves_the_job_directory`.
+
+A third independent tester reran those cases, and each halted the job. But **it is still open** that a moved rank adopts any file of the same name on the disk that holds its job directory, and the job exits with 0.
+To adopt only proved files there has not been tried. `nor_is_it_taken_for_an_old_one_on_the_disk_of_the_job_directory` is expected to fail.

@@ -111,3 +111,5 @@ and a `vmstat` now ends the job with 1, as any idle worker does. A helper under 
 
 An independent tester removed the directory of a finished job that had left a server running. The server then killed itself at its next change to a file, with no message, since it could not write its claim.
 A process that is no longer waited for now goes on if the place for its claims is missing. `nor_is_it_killed_for_a_change_once_the_job_directory_has_gone` failed without that.
+
+Another independent tester had a server write, lock, rename and run commands after the job directory had gone, which worked, but it stood still if a new job had taken that directory's name.

@@ -21,3 +21,5 @@ If a resumed job has a machine with such a copy, its first lock waits ten minute
 ## Test
 
 `hdf5::a_writer_may_start_long_after_the_others_in_a_resume` and the next. The one after that is expected to fail.
+
+An independent tester resumed jobs with exited ranks, with locks of scripts and children, with a holder that started 3 s late, twice in a row, on fewer machines and with failures afterwards, and none stood still.

@@ -76,3 +76,5 @@ The attribute takes several more calls and a checksum for each own write, and st
 
 `own_calls::`, of which fourteen are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).
+
+An independent tester killed a rank twice under six ways of writing a trace by its own instructions, and got the same file each time; a byte that a user had changed halted the job in all six.

@@ -24,3 +24,5 @@ One listing of `JOB/holders` at each restart of a rank.
 ## Test
 
 `hdf5::a_rank_with_a_lock_recovers_while_its_machine_stays_paused` and `locks::nobody_waits_for_good_for_the_lock_of_a_rank_that_has_been_replaced`. `hdf5::so_does_one_whose_paused_process_is_out_of_reach` is expected to fail.
+
+An independent tester paused daemons, with and without their ranks, while four ranks counted under a lock, and under scripts with traps, retries and commands that cannot be watched. Every count was right, and no script acted on the kill.

@@ -20,3 +20,5 @@ A rehearsal leaves a rank alone once its daemon has seen it exit. If the kill co
 ## Test
 
 `loose_ends::a_rehearsal_that_comes_after_the_ranks_exit_does_not_cut_that_short` failed without the fix. No test strikes between an exit and the daemon's look at it.
+
+An independent tester ordered twelve kills within half a second of the exit of a rank or a script that left a writer behind, and each file was complete.

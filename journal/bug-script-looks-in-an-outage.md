@@ -26,3 +26,5 @@ A read of a file that is already open, and a call that changes something, still 
 ## Test
 
 `faults::outages::a_scripts_look_at_a_file_waits_out_an_outage` and `so_does_a_childs_look`. In each, the first eight calls of four kinds fail. `so_does_its_read_of_an_open_file` is expected to fail, and no fix for it has been tried yet.
+
+An independent tester made thirteen kinds of look during an outage of 4 s, from a script, its last lines and a child, and all found the file. A command that is run by its path still fails at once.

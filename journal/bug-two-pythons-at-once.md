@@ -33,3 +33,5 @@ Nothing records which of two Pythons won, so a replay in which the other wins ca
 `scripts::of_two_pythons_that_start_together_only_one_is_the_rank` starts 32 pairs, and failed without the fix, though that is a matter of chance. `only_the_first_claim_on_a_vacant_place_succeeds` in `crates/shm` tests the claim itself.
 `scripts::a_python_that_ran_beside_another_does_not_append_twice` failed without the second fix. `a_script_reads_the_same_line_again_beside_a_python_in_the_background`, which is expected to fail, shows the third bug.
 No independent tester has tried to break these fixes.
+
+Another independent tester ran ten jobs with pipelines of three Pythons, which all finished with the right lines. Of seventeen kinds of wrapper that were killed before the first checkpoint, sixteen halted and one finished, and none wrote a line twice.

@@ -337,3 +337,13 @@ The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **Of 1
 | After a failure, a Python that had run beside another prints its line twice, and the job exits with 0 | P2, P42 |
 | After a failure, a script reads the wrong line of a file that it shares with a Python in the background, and the job exits with 0 | P2, P42 |
 | Replay makes again a file that [an own call had made, and the program had removed](bug-own-system-calls.md), and the job exits with 0 | P2 |
+
+## 1eac2b08, after the last batch of fixes
+
+This was one pass over all 81 scenarios, with `--minutes 0 --jobs 5`. No run was undecided, and the pass does not check P55 and P59.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 1eac2b08 | 281300 | 1 | 113 | 830 | 22,375,906 | P2, P7 |
+
+The bad run was `lost-with-a-mapping`. The only later change to Regrow undid [a fix that could lose an update](bug-lock-and-an-earlier-command.md).

@@ -99,7 +99,8 @@ fn fewer_or_shorter_unsynced_writes_halt_a_rank_that_lost_its_machine() {
 }
 
 fn loose_end(what: &str) -> Job {
-    Job::run("-n 1 --checkpoint-every 1h", &Program::new("loose_ends.c", what))
+    let ranks = if what == "counter-after-a-command" { 2 } else { 1 };
+    Job::run(&format!("-n {ranks} --checkpoint-every 1h"), &Program::new("loose_ends.c", what))
 }
 
 #[test]
@@ -529,6 +530,11 @@ fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
     for what in ["counter", "counter-in-place", "counter-renamed"] {
         update_during_a_recovery(what, 2);
     }
+}
+
+#[test]
+fn nor_does_it_after_a_command_that_cannot_be_watched() {
+    update_during_a_recovery("counter-after-a-command", 2);
 }
 
 /// A known issue. A successor does not know when its lock became free, and scripts claim nothing, any more than users.

@@ -348,12 +348,15 @@ int main(int argc, char **argv) {
         pipe(ends), close(ends[0]), write(ends[1], "x", 1), close(ends[1]);
         gate();
         printf("%d %d\n", was_told, action.sa_flags & SA_SIGINFO);
+    } else if (is("counter-after-a-command") && rank == 1) {
+        MPI_Barrier(MPI_COMM_WORLD), system("env -i /bin/true"), MPI_Barrier(MPI_COMM_WORLD);
     } else if (!strncmp(what, "counter", 7)) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
         if (is("counter-read-beside-data")) put("lock", "a", "data");
         put("count", "a", is("counter-twice") ? "r" : "");
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
+        if (is("counter-after-a-command")) MPI_Barrier(MPI_COMM_WORLD), MPI_Barrier(MPI_COMM_WORLD), put("other", "w", "data");
         gate();
         if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));

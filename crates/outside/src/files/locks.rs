@@ -850,8 +850,8 @@ impl Session<'_> {
                     "it failed while {doing}, and a process that is no rank has changed that since"
                 ));
             }
-            // The lock may guard any other file. It was not free before the rank's last change began.
-            if is_ordinary && self.has_unwatched_run(since.max(self.outside.files.last_live)) {
+            // The lock may guard any other file.
+            if is_ordinary && self.has_unwatched_run(since) {
                 self.recorder.halt(format!(
                     "it failed while {doing}, and a child that cannot be watched may have taken that since"
                 ));
@@ -888,7 +888,6 @@ impl Session<'_> {
             (held.seen, held.gaps) = Default::default();
             held.reads.iter_mut().flat_map(BTreeMap::values_mut).for_each(|read| read.1 = 0);
         }
-        self.outside.files.last_live = 0;
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };
