@@ -226,11 +226,20 @@ fn a_wait_that_only_replay_makes_changes_no_recorded_reading() {
     replay_team_timers("timed_waits.cpp", "added", "");
 }
 
-/// A known issue. A wait that runs out twice is shown its deadline, and the next reading is the recorded one.
+#[test]
+fn nor_does_it_make_the_clock_run_backwards() {
+    assert_runs_forwards("backwards");
+}
+
+/// A known issue. That wait must be shown its deadline, and the next reading is the recorded one.
 #[test]
 #[should_panic(expected = "a reading was earlier than the one before")]
-fn nor_does_it_make_the_clock_run_backwards() {
-    let program = Program::new("timed_waits.cpp", "backwards");
+fn nor_does_one_that_waits_for_the_clock_itself() {
+    assert_runs_forwards("until");
+}
+
+fn assert_runs_forwards(wait: &str) {
+    let program = Program::new("timed_waits.cpp", wait);
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
     job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
     assert!(!job.stop().stdout.contains("backwards"), "a reading was earlier than the one before");
@@ -284,11 +293,26 @@ fn python_with_a_second_thread_may_trace_its_allocations() {
     job.finish().assert_passed();
 }
 
-/// A known issue. Nothing tells the wait's readings from the one that is sent.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
 fn so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing() {
     replay_what_is_passed_round("time-from-one-place");
+}
+
+#[test]
+fn so_it_may_if_the_wait_reads_the_time_of_day() {
+    replay_what_is_passed_round("time-of-day");
+}
+
+#[test]
+fn so_it_may_if_the_wait_reads_whole_seconds() {
+    replay_what_is_passed_round("time-in-seconds");
+}
+
+/// A known issue. When a reading is taken, nothing says whether it will be the wait's last.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_may_if_the_last_reading_of_the_wait_is_the_timing() {
+    replay_what_is_passed_round("time-of-the-last-wait");
 }
 
 #[test]
