@@ -537,6 +537,18 @@ fn nor_does_it_after_a_command_that_cannot_be_watched() {
     update_during_a_recovery("counter-after-a-command", 2);
 }
 
+#[test]
+fn nor_does_it_before_such_a_command() {
+    update_during_a_recovery("counter-before-a-command", 2);
+}
+
+#[test]
+fn but_such_a_command_may_change_a_file_just_after_a_recovery() {
+    let mut job = loose_end("counter-by-a-command");
+    job.wait_for_file("ready").kill_rank(0);
+    assert_eq!(job.stop().read("count"), "r");
+}
+
 /// A known issue. A successor does not know when its lock became free, and scripts claim nothing, any more than users.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]

@@ -358,6 +358,9 @@ int main(int argc, char **argv) {
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         if (is("counter-after-a-command")) MPI_Barrier(MPI_COMM_WORLD), MPI_Barrier(MPI_COMM_WORLD), put("other", "w", "data");
         gate();
+        if (is("counter-before-a-command")) system("env -i /bin/true");
+        /* A file's time is coarse. */
+        if (is("counter-by-a-command")) system("env -i /bin/sh -c 'sleep 0.05; echo c >count'");
         if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");

@@ -104,18 +104,25 @@ fn assert_passes(job: &mut Job) {
     assert!(job.stdout().contains("PASS"), "{report}");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a child that cannot be watched may have taken that")]
 fn a_writer_survives_a_failure_after_a_command_that_cannot_be_watched() {
     assert_survives_beside_command("command");
 }
 
-/// A known issue. Nothing shows that the command had ended before the rank failed.
 #[test]
-#[should_panic(expected = "a child that cannot be watched may have taken that")]
 fn so_does_one_that_has_not_written_since_that_command() {
     assert_survives_beside_command("idle");
+}
+
+/// A known issue. That command may take the lock while it is free.
+#[test]
+#[should_panic(expected = "a child that cannot be watched may have taken that")]
+fn so_does_one_that_fails_during_such_a_command() {
+    let user = User::with_regrow();
+    let options = "-n 2 --machines 5 --checkpoint-every 1h";
+    let mut job = user.run(options, &built(&user, "hdf5_history.c", "during"), &[]);
+    job.wait_for_file("ran").kill_rank(1).tell("go");
+    assert_passes(&mut job);
 }
 
 /// A known issue. The other ranks cannot see its record of the lock.

@@ -4,6 +4,7 @@
  *   plain     nothing else
  *   command   rank 0 runs a command that cannot be watched, and then each rank writes
  *   idle      the same, but nobody writes afterwards
+ *   during    rank 0 waits in such a command
  *   hidden    other processes cannot look at the ranks' descriptors
  *   leaves    the last rank exits early
  *   shared    the history is in the directory `shared`
@@ -37,6 +38,8 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "hidden")) prctl(PR_SET_DUMPABLE, 0);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) puts("open"), fflush(stdout);
+    if (rank == 0 && !strcmp(argv[1], "during"))
+        system("env -u LD_PRELOAD sh -c 'touch ran; until [ -e go ] || [ ! -e ran ]; do sleep 0.05; done'");
     if (rank == 1 && !strcmp(argv[1], "reader"))
         H5Fclose(create("input")), system("ncdump input1.h5 >/dev/null && until [ -e go ]; do sleep 0.512; done");
     int leaves = !strcmp(argv[1], "leaves");

@@ -148,6 +148,7 @@ impl Session<'_> {
             session.require_all(asked);
             (session.read_tick(), look(session))
         });
+        self.outside.files.last_live = intent.before.0;
         let log = &mut self.outside.files.claims;
         log.change = key(&(log.change, asked.question, intent.before.0));
         intent

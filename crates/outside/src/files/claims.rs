@@ -78,6 +78,11 @@ impl Claim {
         Claim { key, range: 0..u64::MAX, action }
     }
 
+    /// A child that cannot be watched respects no record of a lock, so its claim explains no change under one.
+    pub fn is_exact(&self) -> bool {
+        self.key != EVERYTHING
+    }
+
     pub fn overlaps(&self, other: &Claim) -> bool {
         (self.key == other.key || [self.key, other.key].contains(&EVERYTHING))
             && self.range.start < other.range.end
@@ -344,12 +349,14 @@ impl Log {
         self.write(&file, &frame(&claims))
     }
 
-    /// They are in the log before they cease to be open, so whoever reads the open ones first misses none.
-    pub fn end_claims(&mut self, holder: &str) -> Result<()> {
+    /// They are in the log before they cease to be open, so whoever reads the open ones first misses none. Says whether
+    /// they were those of a child that cannot be watched.
+    pub fn end_claims(&mut self, holder: &str) -> Result<bool> {
         let claims = self.claims_of(holder)?;
+        let is_unwatched = !claims.iter().all(Claim::is_exact);
         self.begin(0)?;
         self.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })?;
-        rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes()))
+        rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes())).map(|()| is_unwatched)
     }
 
     pub fn holders(&self) -> Result<Vec<String>> {
@@ -434,14 +441,12 @@ impl Log {
     }
 
     pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
-        // A child that cannot be watched respects no record of a lock, so its claim explains nothing.
-        let is_exact = |claim: &Claim| claim.key != EVERYTHING;
-        if self.open_rivals(what)?.iter().any(is_exact) {
+        if self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);
         }
         for (rank, parts) in self.parts()? {
             let entries = self.entries_left(rank, &parts, since)?.0;
-            if entries.iter().any(|entry| entry.overlapping(what, since).any(is_exact)) {
+            if entries.iter().any(|entry| entry.overlapping(what, since).any(Claim::is_exact)) {
                 return Ok(true);
             }
         }
@@ -526,10 +531,20 @@ impl Session<'_> {
 
     /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
     pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
+        self.is_untouched_by(|_| true, what, since)
+    }
+
+    /// The same for those claims that `counts` picks.
+    pub(super) fn is_untouched_by(
+        &mut self,
+        counts: fn(&Claim) -> bool,
+        what: &[Claim],
+        since: Tick,
+    ) -> bool {
         let touches =
-            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
+            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).any(counts);
         self.in_job_directory(|log| {
-            if !log.open_rivals(what)?.is_empty() {
+            if log.open_rivals(what)?.iter().any(counts) {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()? {
@@ -543,14 +558,24 @@ impl Session<'_> {
 
     /// Whether the logs prove that no other rank, and no child or mapping, has touched any of `what` at `since` or later.
     pub(super) fn is_left_alone(&mut self, what: &[Claim], since: Tick) -> bool {
-        let touches = |entry: &Entry| entry.overlapping(what, since).next().is_some();
+        self.is_left_alone_by(|_| true, what, since)
+    }
+
+    /// The same for those claims that `counts` picks.
+    pub(super) fn is_left_alone_by(
+        &mut self,
+        counts: fn(&Claim) -> bool,
+        what: &[Claim],
+        since: Tick,
+    ) -> bool {
+        let touches = |entry: &Entry| entry.overlapping(what, since).any(counts);
         self.in_job_directory(|log| {
             for claim in what {
                 if log.is_claimed_for_good(claim.key)? {
                     return Ok(false);
                 }
             }
-            if !log.open_rivals(what)?.is_empty() {
+            if log.open_rivals(what)?.iter().any(counts) {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()?.into_iter().filter(|it| it.0 != log.rank) {

@@ -4,21 +4,25 @@
 //!
 //! ```text
 //! JOB/holders/2.7.1     in leg 2, incarnation 1 of rank 7 has asked for a lock. It keeps this file locked while it lives
+//! claims/alive/3        the holders that rank 3 has found alive after its latest child that cannot be watched
 //! ```
 
-use super::claims::Log;
+use super::claims::{Log, Tick, frame, frames};
 use super::{parent, sleep};
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, clock, fd};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Result;
 use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
+use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 /// A process that is ending does not lose all its locks at one instant.
 const GRACE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
+/// Each holder in a roll call takes a file server three round trips. Of more than this, none is called.
+const LONGEST_ROLL: usize = 256;
 
 pub const STILL_HELD: &str = "a rank that was replaced on a paused machine may still hold the lock";
 
@@ -102,6 +106,46 @@ pub fn is_replaced_one_alive(board: &Board<BorrowedFd>) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// A time, and the ranks and incarnations that were alive after it.
+type Roll = (Tick, Vec<[u32; 2]>);
+
+/// Call in a rank when a child that cannot be watched has ended before `now`. That can have had no lock of a rank which
+/// is still alive.
+pub fn call_roll(own: &Log, now: Tick) -> Result<()> {
+    // A rank that looked at its own file would end its lock.
+    let is_other = |&holder: &u32| holder < own.ranks && holder != own.rank;
+    let ranks = BTreeSet::from_iter(own.records()?.into_iter().map(|it| it.1).filter(is_other));
+    if !(1..=LONGEST_ROLL).contains(&ranks.len()) {
+        return Ok(());
+    }
+    let (log, this_leg) = holders(&Board(borrow(fd::BOARD)));
+    let is_alive = |name: &str| {
+        log.open_despite_umask(name.as_bytes(), OFlags::RDWR).is_ok_and(|file| lock_on(&file).is_some())
+    };
+    let answer = |name: &String| {
+        let [leg, rank, incarnation] = parse(name)?;
+        (leg == this_leg && ranks.contains(&rank) && is_alive(name)).then_some([rank, incarnation])
+    };
+    let roll: Roll = (now, log.list(b".")?.iter().filter_map(answer).collect());
+    own.write(own.open(format!("alive/{}", own.rank).as_bytes(), OFlags::TRUNC)?, &frame(&roll))
+}
+
+/// The latest time after which a roll call has found that incarnation of this rank, if that shows that it still had the
+/// locks of its description `file`. It does where one kernel keeps those and the holder's, and ends the holder's first.
+pub fn last_answered(own: &Log, incarnation: u32, file: BorrowedFd) -> Result<Tick> {
+    let device = rustix::fs::stat(holders(&Board(borrow(fd::BOARD))).0.directory)?.st_dev;
+    let has_one_keeper = rustix::fs::fstat(file)?.st_dev == device
+        && (regrow_undo::is_on_own_disk(file) || rustix::fs::fstatfs(file)?.f_type == libc::NFS_SUPER_MAGIC);
+    let mut latest = 0;
+    for name in own.list(b"alive")?.iter().filter(|name| has_one_keeper && !name.starts_with('.')) {
+        let (mut bytes, _) = own.read(format!("alive/{name}").as_bytes(), u64::MAX)?.unwrap_or_default();
+        let rolls =
+            frames::<Roll>(&mut bytes).into_iter().filter(|it| it.1.contains(&[own.rank, incarnation]));
+        latest = rolls.map(|it| it.0).fold(latest, Tick::max);
+    }
+    Ok(latest)
 }
 
 /// One call's wait for such processes to end.

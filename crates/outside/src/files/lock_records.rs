@@ -89,7 +89,7 @@ impl Log {
     }
 
     /// Each record's file and holder.
-    fn records(&self) -> Result<Vec<(Key, u32)>> {
+    pub(super) fn records(&self) -> Result<Vec<(Key, u32)>> {
         let parse = |name: &String| {
             let (file, holder) = name.split_once('.')?;
             Some((Key::from_str_radix(file, 16).ok()?, holder.parse().ok()?))

@@ -23,6 +23,7 @@ use regrow_shm::{Board, clock};
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
@@ -41,9 +42,10 @@ const SKEW: Duration = Duration::from_secs(2);
 /// There once a rank has taken a lock without having heard from them all.
 const IMPATIENT: &[u8] = b"locks/impatient";
 
-/// By the clock of the claims, the file's version, and the calendar.
-type Seen = (Tick, Option<Version>, Duration);
-type Gap = (Tick, std::ops::Range<Duration>);
+/// By the clock of the claims, the file's version, and the calendar, and in which incarnation.
+type Seen = (Tick, Option<Version>, Duration, u32);
+/// By the clock of the claims and by the calendar. The second has [`SKEW`] added to its end.
+type Gap = (Range<Tick>, Range<Duration>);
 
 fn calendar() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::Realtime).try_into().unwrap_or_default()
@@ -384,7 +386,7 @@ fn shown_locks(fd: RawFd) -> Vec<Lock> {
 
 impl Session<'_> {
     fn see(&mut self, fd: RawFd) -> Seen {
-        (self.read_tick(), version(borrow(fd)), calendar())
+        (self.read_tick(), version(borrow(fd)), calendar(), self.outside.files.claims.incarnation)
     }
 
     /// Live, before the rank claims a change to what `open` gives. A process outside the job may have had one of the
@@ -443,7 +445,14 @@ impl Session<'_> {
         let gap = gaps
             .find(|gap| gap.1.contains(&changed))
             .filter(|_| has_bytes && seen != Some(version_of(&status)));
-        let Some((since, at)) = gap.and_then(|gap| Some((gap.0, Location::of(file).ok()?))) else { return };
+        let Some((gap, at)) = gap.and_then(|gap| Some((gap.clone(), Location::of(file).ok()?))) else {
+            return;
+        };
+        // A child that cannot be watched claims every file. That explains only what has changed since the lock was retaken.
+        if changed + SKEW > gap.1.end && self.has_unwatched_run(gap.0.end) {
+            return;
+        }
+        let since = gap.0.start;
         let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
         let changes = keys.map(|key| Claim::whole(key, Action::Write));
         // The rank's own changes before the failure cannot explain a later time.
@@ -451,8 +460,8 @@ impl Session<'_> {
         let (device, before) = (super::table::inode_of(&status).0, changed.saturating_sub(slack));
         let own = self.in_job_directory(|log| log.after_predecessors(&changes, device, before));
         let own = since.max(own.unwrap_or(0));
-        if self.is_untouched(&changes, own)
-            && self.is_left_alone(&changes, since)
+        if self.is_untouched_by(Claim::is_exact, &changes, own)
+            && self.is_left_alone_by(Claim::is_exact, &changes, since)
             && !self.is_claimed(&changes, own)
         {
             self.recorder.halt(format!(
@@ -827,7 +836,7 @@ impl Session<'_> {
         for fd in lapsed {
             self.require(fd);
             let file = &self.outside.files.table[fd];
-            let (doing, (since, seen, seen_at)) =
+            let (doing, (since, seen, seen_at, holder)) =
                 (format!("holding a lock on {}", file.name()), file.locks.seen);
             let (locks, at, is_ordinary) = (
                 file.locks.locks.clone(),
@@ -837,7 +846,8 @@ impl Session<'_> {
             self.require_logs_of_all(at.host.is_none(), &doing);
             self.retake_or_halt(fd, &locks, &doing);
             if seen.is_some() {
-                self.outside.files.table[fd].locks.gaps.push((since, seen_at..calendar() + SKEW));
+                let gap = (since..self.read_tick(), seen_at..calendar() + SKEW);
+                self.outside.files.table[fd].locks.gaps.push(gap);
             }
             // Only ranks respect the record.
             let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
@@ -850,8 +860,14 @@ impl Session<'_> {
                     "it failed while {doing}, and a process that is no rank has changed that since"
                 ));
             }
-            // The lock may guard any other file.
-            if is_ordinary && self.has_unwatched_run(since) {
+            // The lock may guard any other file. It was not free before the rank's last change began.
+            let held_until = since.max(self.outside.files.last_live);
+            if is_ordinary && self.has_unwatched_run(held_until) && {
+                // A process that ends loses its own locks one by one, and those of its descriptions after them all.
+                let is_last = seen.is_some() && locks.iter().all(|lock| lock.owner != Owner::Process);
+                let answered = lock_holders::last_answered(&self.outside.files.claims, holder, borrow(fd));
+                self.has_unwatched_run(held_until.max(answered.ok().filter(|_| is_last).unwrap_or(0)))
+            } {
                 self.recorder.halt(format!(
                     "it failed while {doing}, and a child that cannot be watched may have taken that since"
                 ));
@@ -888,6 +904,7 @@ impl Session<'_> {
             (held.seen, held.gaps) = Default::default();
             held.reads.iter_mut().flat_map(BTreeMap::values_mut).for_each(|read| read.1 = 0);
         }
+        self.outside.files.last_live = 0;
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
         let Some(name) = name.or_else(|| self.file_locked_by_script()) else { return };

@@ -103,6 +103,8 @@ pub struct Files {
     pub has_learnt: bool,
     put_off: sync::PutOff,
     claims: claims::Log,
+    /// When the rank last announced a change, by a receipt. The kernel then knew of all its locks.
+    last_live: claims::Tick,
     leg: leg::Leg,
     remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
@@ -123,6 +125,7 @@ impl Files {
             has_learnt: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
+            last_live: 0,
             script_files: Vec::new(),
             remade: late::Remade::default(),
             leg: leg::Leg::default(),

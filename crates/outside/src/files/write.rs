@@ -207,6 +207,7 @@ impl Session<'_> {
             let intent = self.intend(question, |session| session.read_tick());
             let files = &mut self.outside.files;
             (files.run.since, files.run.is_in_doubt) = (Some(intent.before), intent.in_doubt);
+            files.last_live = intent.before;
             files.run.position = (intent.before + 1) * 2 * MOST_UNSETTLED;
             files.is_detached |= intent.in_doubt;
         }
