@@ -23,8 +23,17 @@ Such a rank also met the halts for [a command that cannot be watched](bug-lock-a
 The one for copies of the job directory is open: the other ranks cannot see its record of the lock, and it cannot see whether they have asked for that lock. To mend it, locks would have to be recorded by the daemons.
 `a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory` is expected to fail.
 
-An independent tester also found that a failure during `ncdump` now halts the job, since a command that has used a lock is not run again. No fix has been tried.
-`a_rank_survives_a_failure_in_a_command_that_has_read_a_file` is expected to fail.
+## A command that only reads
+
+An independent tester also found that a failure during `ncdump` then halted the job, since a command that had used a lock was not run again.
+A shared `flock` ends with the command, so it leaves a trace only if another process has learnt of it. The trail now names each such file, and a process of the job notes in `claims/refused` when it is refused an exclusive lock, before it asks again.
+The successor runs the command again unless one of its files is there, a program that cannot be watched has run meanwhile, or a rank has only a copy of the job directory. Any other lock still ends the trail, and so does one on a file that the rank has open.
+
+The first run may keep its lock on a paused machine. So for the rest of that leg, a request for that file waits as it does [for a replaced rank](bug-lock-of-a-replaced-rank.md) instead of being refused, and halts the job after five minutes.
+Each refused request for an exclusive lock costs one more try and the opening of a file in the job directory, as does each query for one on a file server. A command's shared lock costs a look at its rank's descriptors and a write there. None of that was measured.
+
+The tests are `hdf5::a_rank_survives_a_failure_in_a_command_that_has_read_a_file`, and in `cut_short`, `one_that_had_only_shared_a_lock_is_run_again` and the two after it.
+`so_it_does_in_one_that_shares_a_lock_on_a_file_of_the_ranks` is expected to fail.
 
 ## Test
 

@@ -83,6 +83,44 @@ fn nor_is_one_that_had_reached_another_process() {
     assert_not_run_again("flock 7; WAIT", "used a lock");
 }
 
+/// Rank 1's command waits with a shared lock on a file of its own opening.
+fn sharing(other: &str) -> Job {
+    running("exec 5<command; flock -s 5; WAIT; echo once >>log", other)
+}
+
+#[test]
+fn one_that_had_only_shared_a_lock_is_run_again() {
+    let mut job = sharing("nothing");
+    cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
+    assert_eq!(job.stop().read("log"), "once\n");
+}
+
+#[test]
+fn but_not_if_that_lock_may_have_been_seen() {
+    assert_not_run_again("flock -s 7; WAIT", "used a lock");
+    assert_not_run_again("exec 5<command; flock 5; WAIT", "used a lock");
+    for (other, meddling) in
+        [("lock", ""), ("run", "flock -n 5 5<command"), ("run", "env -u LD_PRELOAD flock -n 5 5<command")]
+    {
+        let mut job = sharing(other);
+        fs::write(job.path("meddling"), meddling).unwrap();
+        kill(job.tell("meddle").wait_for_file("meddled"));
+        job.assert_halts(&["since it had used a lock"]);
+    }
+}
+
+/// The first run still has its lock, on the paused machine.
+#[test]
+fn nor_is_anybody_refused_for_the_lock_of_the_first_run() {
+    let mut job = sharing("run");
+    fs::write(job.path("meddling"), "flock -n 5 5<command; echo $? >status").unwrap();
+    cut_short(&mut job, |job| job.pause_machine("m1")).tell("go").wait_for_file("log").tell("meddle");
+    job.wait("the request", |job| fs::read_dir(job.path("job/claims/refused")).ok()?.next()?.ok());
+    job.comes_within(3, |job| job.path("meddled").exists());
+    job.resume_machines();
+    assert_eq!(job.stop().read("status"), "0\n");
+}
+
 /// Another rank may have seen it, and to a process that has it open, a second file of that name is no help.
 #[test]
 fn nor_is_one_that_had_begun_a_file() {
@@ -131,6 +169,15 @@ fn a_rank_survives_a_failure_in_a_command_that_has_already_changed_a_file() {
     let mut job = running("echo once >>log; WAIT", "nothing");
     kill(&mut job);
     assert_eq!(job.stop().read("log"), "once\n");
+}
+
+/// A known issue. The lock may be on one of the rank's descriptions, and those outlast the command.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_does_in_one_that_shares_a_lock_on_a_file_of_the_ranks() {
+    let mut job = running("exec 5<input; flock -s 5; WAIT", "nothing");
+    kill(&mut job);
+    job.stop();
 }
 
 /// A known issue. Another rank may have it open, and would be left with the first one.

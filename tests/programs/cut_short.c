@@ -1,13 +1,14 @@
 /* Rank 1 reads a byte of `input`, runs the script `command` with that file as descriptor 7, and prints how that ended.
  * It may be told to use `popen`, or `posix_spawn`, and then to send the child's id to rank 0.
  * Rank 0 may be told to read `out` early, or to wait
- * for a file called `meddle` and then append to `out`, run `meddling`, or open `out` and read it after the command. */
+ * for a file called `meddle` and then append to `out`, run `meddling`, ask for a lock on `command`, or open `out` and read it after the command. */
 #include "testing.h"
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <spawn.h>
 #include <stddef.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -64,6 +65,10 @@ int main(int argc, char **argv) {
         printf("%d %ld %s", status, (long)lseek(7, 0, SEEK_CUR), rest);
     } else if (!strcmp(argv[1], "spawn-told")) {
         MPI_Recv(&(int){0}, 1, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        fclose(fopen("meddled", "w"));
+    } else if (!strcmp(argv[1], "lock")) {
+        await("meddle");
+        REQUIRE(flock(open("command", O_RDONLY), LOCK_EX | LOCK_NB) < 0, "the command has no lock");
         fclose(fopen("meddled", "w"));
     } else if (!strcmp(argv[1], "early")) {
         await("out");

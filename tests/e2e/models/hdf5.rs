@@ -140,9 +140,7 @@ fn a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory()
     assert_passes(&mut cluster);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "since it had used a lock")]
 fn a_rank_survives_a_failure_in_a_command_that_has_read_a_file() {
     let user = User::with_regrow();
     let options = "-n 2 --machines 5 --checkpoint-every 1h";

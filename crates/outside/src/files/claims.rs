@@ -663,14 +663,17 @@ impl Session<'_> {
         rivals
     }
 
-    /// A rank that has only a copy of the job directory may yet share a file.
-    pub(super) fn require_logs_of_all(&mut self, is_shared: bool, doing: &str) {
-        if is_shared
-            && self.outside.files.own_disk.spans_hosts
+    /// Whether a rank may have only a copy of the job directory.
+    pub(super) fn lacks_logs(&mut self) -> bool {
+        self.outside.files.own_disk.spans_hosts
             // An archive needs a shared one, and ranks that had finished before it do not start again.
             && !self.outside.files.leg.is_resumed
             && self.in_job_directory(|log| log.lacks_a_rank())
-        {
+    }
+
+    /// A rank that has only a copy of the job directory may yet share a file.
+    pub(super) fn require_logs_of_all(&mut self, is_shared: bool, doing: &str) {
+        if is_shared && self.lacks_logs() {
             self.recorder.halt(format!(
                 "it failed while {doing}, and cannot see what the other ranks have changed since. Keep the job \
                  directory on a file system that every machine shares"

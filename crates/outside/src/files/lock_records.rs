@@ -4,6 +4,8 @@
 //! claims/locks/1f3a.7     all that rank 7 holds on the file whose key is 1f3a
 //! claims/locks/1f3a.N     the same for a script, where N is from `script_holder`
 //! claims/locks/wait-7     the lock that rank 7 has long been waiting for
+//! claims/refused/1f3a     a process may have learnt that another has a shared lock on that file
+//! claims/abandoned/1f3a   a command that had one there was cut short, and may live on in a paused machine
 //! ```
 //!
 //! A rank writes its record after it has the kernel's lock, and removes it before it gives that up. So whoever has
@@ -82,6 +84,21 @@ impl Log {
 
     pub fn record_locks_of(&self, holder: u32, file: Key, locks: &[Lock]) -> Result<()> {
         self.replace_record(&format!("locks/{file:x}.{holder}"), (!locks.is_empty()).then_some(locks))
+    }
+
+    /// Comes before the answer that tells a process of a shared lock on `file`.
+    pub(super) fn note_refusal(&self, file: Key) -> Result<()> {
+        self.open(format!("refused/{file:x}").as_bytes(), OFlags::empty()).map(drop)
+    }
+
+    /// A command that had a shared lock on `file` is to be run again. Says whether a process may have learnt of that lock.
+    pub(super) fn abandon_lock(&self, file: Key) -> Result<bool> {
+        self.open(format!("abandoned/{file:x}").as_bytes(), OFlags::empty())?;
+        Ok(self.list(b"refused")?.contains(&format!("{file:x}")))
+    }
+
+    pub(super) fn is_abandoned(&self, file: Key) -> Result<bool> {
+        Ok(self.read(format!("abandoned/{file:x}").as_bytes(), 0)?.is_some())
     }
 
     pub fn is_own_script(&self, holder: u32) -> bool {

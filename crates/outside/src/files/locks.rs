@@ -255,15 +255,29 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
     let wanted =
         request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;
-    let key = Location::of(borrow(fd)).ok()?.key();
+    let at = Location::of(borrow(fd)).ok()?;
+    let key = at.key();
     // Its own rank is alive, so the kernel knows that one's locks.
     let log = Log::of_rank(board);
     if log.ranks > 0 && await_all_ranks(&log).is_ok() {
         board.set_awaited_ranks(0);
     }
     let held = shown_locks_replaced_by(fd, &wanted);
-    let mut result = call.execute();
-    if call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK) {
+    let note_refusal = || match crate::outage::patiently(|_| log.note_refusal(key)) {
+        Err(errno) if !board.is_dismissed() => {
+            crate::script::halt_by(board, &format!("a command cannot use the job directory: {errno}"))
+        }
+        _ => {}
+    };
+    let is_query = call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK);
+    let is_exclusive = wanted.strength == Strength::Exclusive;
+    let is_granted = is_exclusive && !is_query && set(fd, &wanted) == 0;
+    // Only a file server shows a `flock` to a query.
+    if is_exclusive && !is_granted && (!is_query || at.host.is_none()) {
+        note_refusal();
+    }
+    let mut result = if is_granted { 0 } else { call.execute() };
+    if is_query {
         if is_found_free(call, result)
             && let Ok(Some(held)) = log.obstacle(key, &wanted)
         {
@@ -279,7 +293,9 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     while !waits(call)
         && is_taken(result)
         && !is_recorded()
-        && vigil.asks_again(lock_holders::is_replaced_one_alive(board) == Ok(true))
+        && vigil.asks_again(
+            lock_holders::is_replaced_one_alive(board) == Ok(true) || log.is_abandoned(key) == Ok(true),
+        )
     {
         if vigil.waited() > RETAKING {
             crate::script::halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"));
@@ -293,7 +309,10 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
         }
         if !is_taken(result) || !waits(call) {
             return Some(result);
-        } else if pauses.get_or_insert_with(Pauses::begin).pause() {
+        } else if is_granted && pauses.is_none() {
+            note_refusal();
+        }
+        if pauses.get_or_insert_with(Pauses::begin).pause() {
             return Some(failure(EINTR));
         }
         result = set(fd, &wanted);
@@ -526,6 +545,11 @@ impl Session<'_> {
     /// `F_GETLK`.
     pub(super) fn test_lock(&mut self, call: Syscall, asked: Asked) -> Returned {
         let wanted = self.requested(call, asked);
+        let at = &self.outside.files.table[call.int(0)].found.at;
+        if at.host.is_none() && wanted.as_ref().is_some_and(|it| it.strength == Strength::Exclusive) {
+            let key = at.key();
+            self.in_job_directory(|log| log.note_refusal(key));
+        }
         if !self.outside.files.is_detached {
             self.renew_locks(call.int(0));
         }
@@ -599,6 +623,10 @@ impl Session<'_> {
             self.recorder.await_lease();
         }
         let mut result = self.acquire(fd, wanted);
+        if attempt.misses == 0 && is_taken(result) && wanted.strength == Strength::Exclusive {
+            self.in_job_directory(|log| log.note_refusal(key));
+            result = self.acquire(fd, wanted);
+        }
         let mut vigil = Vigil::default();
         while !waits(call) && is_taken(result) && self.awaits_replaced_holder(fd, wanted, &mut vigil) {
             result = self.acquire(fd, wanted);
@@ -634,7 +662,10 @@ impl Session<'_> {
         } else if vigil.waited() > RETAKING / 30 {
             self.warn_once("holder", || format!("waits to lock {name}: {STILL_HELD}"));
         }
-        vigil.asks_again(self.in_job_directory(|_| lock_holders::is_replaced_one_alive(&board)))
+        let key = self.key_of(fd);
+        vigil.asks_again(self.in_job_directory(|log| {
+            Ok(lock_holders::is_replaced_one_alive(&board)? || log.is_abandoned(key)?)
+        }))
     }
 
     fn acquire(&mut self, fd: RawFd, wanted: &Lock) -> Returned {

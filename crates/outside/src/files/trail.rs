@@ -5,10 +5,11 @@
 //! ```
 //!
 //! A process of the command ends the trail before it first does something that another could see. Nothing of that is taken
-//! back, not even a file that is unfinished, since a rank that only opens or lists it claims nothing.
+//! back, not even a file that is unfinished, since a rank that only opens or lists it claims nothing. A shared lock ends with the
+//! command, and nobody has seen it unless a request for that file has been refused (`lock_records`).
 
-use super::claims::{Tick, frame, frames};
-use super::location::{open_path, path_of};
+use super::claims::{Key, Tick, frame, frames};
+use super::location::{Location, open_path, path_of};
 use super::names::unless_absent;
 use super::own_disk::own_host;
 use super::{Log, Place, change, flags_of, is_lock_call, show};
@@ -21,9 +22,10 @@ use crate::undoing::others::{await_any_lease, own_family};
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_undo::identity::FileId;
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::{CWD, Dir, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd};
 
 const PIPEFS_MAGIC: i64 = 0x5049_5045;
@@ -37,6 +39,8 @@ enum Step {
     Begin(Tick, u32, u64),
     /// Something is about to be done that cannot be taken back. The text continues "it had".
     Last(String),
+    /// A shared lock is about to be taken on this file.
+    Shared(Key),
 }
 
 /// What the receipt that announces a command says of its trail.
@@ -72,22 +76,56 @@ fn is_traceless() -> bool {
 /// Any successor will see this, since it reads the trail only after the lease has run out.
 pub(super) fn end(what: &str) -> Result<()> {
     if is_traceless() {
-        // A process that has outlived its rank must leave the successor's trail alone.
-        await_any_lease(&board());
-        let _lifted = crate::lift_limits();
-        let mut log = Log::of_children(board().claims());
-        let file = log.open(&name(board().rank()), OFlags::APPEND)?;
-        log.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
-        log.write(&file, &frame(&Step::Last(what.into())))?;
-        await_any_lease(&board());
+        add(&Step::Last(what.into()))?;
         board().set_command(0);
     }
     Ok(())
 }
 
+fn add(step: &Step) -> Result<()> {
+    // A process that has outlived its rank must leave the successor's trail alone.
+    await_any_lease(&board());
+    let _lifted = crate::lift_limits();
+    let mut log = Log::of_children(board().claims());
+    let file = log.open(&name(board().rank()), OFlags::APPEND)?;
+    log.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
+    log.write(&file, &frame(step))?;
+    await_any_lease(&board());
+    Ok(())
+}
+
 /// In a child: comes before each call.
 pub fn before(call: Syscall) -> Result<()> {
-    if is_traceless() { judge(call)?.map_or(Ok(()), |what| end(&what)) } else { Ok(()) }
+    if !is_traceless() {
+        Ok(())
+    } else if let Some(file) = shared_by(call) {
+        add(&Step::Shared(file))
+    } else {
+        judge(call)?.map_or(Ok(()), |what| end(&what))
+    }
+}
+
+/// The file on which the call takes or releases a shared `flock`, as a reader of HDF5 does. `None` if the rank may have
+/// that open, since a lock on one of its descriptions outlasts the command.
+fn shared_by(call: Syscall) -> Option<Key> {
+    if call.number != SYS_flock || !matches!(call.int(1) & !LOCK_NB, LOCK_SH | LOCK_UN) || call.int(0) < 0 {
+        return None;
+    }
+    let (file, of_rank) = (borrow(call.int(0)), format!("/proc/{}/fd", board().rank_process()?));
+    let inode = |status: rustix::fs::Stat| (status.st_dev, status.st_ino);
+    let (own, is_open) =
+        (inode(rustix::fs::fstat(file).ok()?), |fd: &str| rustix::fs::stat(format!("{of_rank}/{fd}")));
+    for entry in
+        Dir::new(rustix::fs::open(&of_rank, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?).ok()?
+    {
+        if is_open(entry.ok()?.file_name().to_str().ok()?).map(inode) == Ok(own) {
+            return None;
+        }
+    }
+    // A rank that has died meanwhile shows none.
+    let is_alive =
+        is_open(&fd::BOARD.to_string()).map(inode).ok()? == inode(rustix::fs::fstat(board().0).ok()?);
+    Some(Location::of(file).ok().filter(|_| is_alive)?.key())
 }
 
 /// What the call may do that lasts. What is there now decides nothing, since another process may change that before the call.
@@ -176,18 +214,35 @@ impl Session<'_> {
     pub(crate) fn require_no_trace(&mut self, trail: &Trail) -> std::result::Result<(), Option<String>> {
         // Until then the command may still be at work.
         self.recorder.await_lease();
-        let (file, mut bytes) = self
+        let (file, bytes) = self
             .in_job_directory(|log| {
                 let Some((bytes, _)) = log.read(&name(log.rank), u64::MAX)? else { return Ok(None) };
                 Ok(Some((identity(open_path(CWD, &log.path(&name(log.rank)))?.as_fd())?, bytes)))
             })
             .ok_or(None)?;
-        if file == trail.file && bytes == frame(&trail.first) {
-            return Ok(());
+        let steps = frames::<Step>(&mut bytes.clone());
+        let (Some(first @ &Step::Begin(began, ..)), mut shared) = (steps.first(), BTreeSet::new()) else {
+            return Err(None);
+        };
+        for step in steps[1..].iter().filter(|_| *first == trail.first) {
+            match step {
+                Step::Begin(..) => return Err(None),
+                Step::Last(what) => return Err(Some(what.clone())),
+                Step::Shared(file) => shared.insert(*file),
+            };
         }
-        Err(match &frames::<Step>(&mut bytes)[..] {
-            [first, Step::Last(what), ..] if *first == trail.first => Some(what.clone()),
-            _ => None,
-        })
+        if file != trail.file
+            || *first != trail.first
+            || bytes != Vec::from_iter(steps.iter().flat_map(frame))
+        {
+            return Err(None);
+        }
+        // Neither a program that cannot be watched nor one with a copy of the job directory says that it was refused.
+        let may_be_hidden = !shared.is_empty() && (self.has_unwatched_run(began) || self.lacks_logs());
+        if may_be_hidden || shared.into_iter().any(|file| self.in_job_directory(|log| log.abandon_lock(file)))
+        {
+            return Err(Some("used a lock".into()));
+        }
+        Ok(())
     }
 }
