@@ -41,6 +41,7 @@ A loop of Python code that works out its own limits has one place for everything
 A loop that only replay makes may wait for the clock itself. It must then be shown a time beyond the record's next reading, so either that reading changes, or the clock runs backwards.
 To change it would halt every program that sends it, and that includes any whose `wait_for` with a predicate runs out, though it never sees the wait's readings. The two make the same calls, so the reading is kept.
 A wait for a thread that is over 5 s slower in replay cannot be told from such a loop.
+Such a loop is never shown its deadline if it reads the clock from two places in turn, as one around `future::wait_for` does, so replay hangs. It did before, too. No fix has been tried.
 
 Nor does replay stay in step beyond 65,535 readings between two other calls, which a wait of a millisecond reaches in about a minute. The count overflows into the number of the next call, and the job halts.
 No fix has been tried. More bits for the count would leave too few for the calls of a long job, and to stop recording such readings would halt programs that now survive, which take as many each time and send them.
@@ -66,4 +67,4 @@ In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_th
 `a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again` and `so_it_may_while_python_waits_for_its_global_lock`.
 For the tester's finds: `python_with_a_second_thread_may_trace_its_allocations`, `a_wait_that_only_replay_makes_changes_no_recorded_reading`, `and_if_only_one_reading_lies_between_two_waits` and `replay_may_leave_out_sixty_thousand_timed_waits`.
 For the last three: `so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing`, `so_it_may_if_the_wait_reads_the_time_of_day`, `so_it_may_if_the_wait_reads_whole_seconds` and `nor_does_it_make_the_clock_run_backwards`.
-`so_it_may_if_the_last_reading_of_the_wait_is_the_timing`, `nor_does_one_that_waits_for_the_clock_itself` and `so_it_may_seventy_thousand` are expected to fail.
+`so_it_may_if_the_last_reading_of_the_wait_is_the_timing`, `nor_does_one_that_waits_for_the_clock_itself`, `such_a_wait_ends_though_it_reads_the_clock_twice_each_time` and `so_it_may_seventy_thousand` are expected to fail.

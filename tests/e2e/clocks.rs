@@ -238,6 +238,16 @@ fn nor_does_one_that_waits_for_the_clock_itself() {
     assert_runs_forwards("until");
 }
 
+/// A known issue. Its readings come from two places in turn, so the clock stands still for good.
+#[test]
+#[should_panic(expected = "replay waits for a clock that stands still")]
+fn such_a_wait_ends_though_it_reads_the_clock_twice_each_time() {
+    let program = Program::new("timed_waits.cpp", "until-future");
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    job.wait_for_line("under way").kill_rank(0).tell("stop");
+    assert!(job.comes_within(30, |job| job.has_ended()), "replay waits for a clock that stands still");
+}
+
 fn assert_runs_forwards(wait: &str) {
     let program = Program::new("timed_waits.cpp", wait);
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);

@@ -95,27 +95,28 @@ static bool runs_backwards() {
     return next.tv_sec < latest.tv_sec || (next.tv_sec == latest.tv_sec && next.tv_nsec < latest.tv_nsec);
 }
 
-/* The same, where successors wait until the clock shows a time. */
-static bool runs_backwards_after_a_nap() {
+/* The same, where successors wait until the clock shows a time. A future's wait takes a reading of its own. */
+static bool runs_backwards_after_a_nap(bool is_of_future) {
     auto latest = steady_clock::now(), end = latest + milliseconds(50);
     std::promise<void> never;
     auto task = never.get_future();
-    while (syscall(SYS_getpid) != getpid() && (latest = steady_clock::now()) < end) task.wait_for(LIMIT);
+    volatile bool is_waiting = syscall(SYS_getpid) != getpid();
+    while (is_waiting && (latest = steady_clock::now()) < end) is_of_future ? task.wait_for(LIMIT) : task.wait_until(latest + LIMIT);
     return steady_clock::now() < latest;
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut|laps|added|many|too-many|backwards|until");
+    start(&argc, &argv, 1, "future|condition|predicate|calendar|nap|unsent|cut|laps|added|many|too-many|backwards|until|until-future");
     std::string how = argv[1];
     bool is_of_futures = how == "cut" || how == "laps" || how == "added" || how == "many" || how == "too-many" || how == "backwards" ||
-                         how == "until";
+                         how.find("until") == 0;
     bool has_run_backwards = false;
     uint64_t digest = 0;
     for (int step = 0; step % 10 || !is_told("stop"); step++) {
         if (how == "laps") digest = mix(digest, time_laps());
         if (how == "added" && step > 0) digest = mix(digest, wait_after_readings(5, false));
         if (how == "backwards" && step > 0 && step <= 30) has_run_backwards |= runs_backwards();
-        if (how == "until" && step > 0 && step <= 30) has_run_backwards |= runs_backwards_after_a_nap();
+        if (how.find("until") == 0 && step > 0 && step <= 30) has_run_backwards |= runs_backwards_after_a_nap(how != "until");
         if (how.find("many") != how.npos && rank == 0 && step == 90) wait_after_readings(how == "many" ? 60000 : 70000, true);
         for (int task = 0; task < 3; task++) {
             auto began = steady_clock::now();
