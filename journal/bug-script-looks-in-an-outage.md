@@ -12,19 +12,40 @@ Only a rank's own looks [waited out such errors](bug-dead-mount.md). A shell tak
 
 ## Fix
 
-The same rule holds for scripts and children (`look_for_others` in `crates/outside/src/outage.rs`). A `stat`, `access`, `readlink`, `chdir`, listing, or `open` for reading
+The same rule holds for scripts and children (`crates/outside/src/outage/others.rs`). A `stat`, `access`, `readlink`, `chdir`, listing, or `open` for reading
 is tried again for up to five minutes, with the checks that come before it. Then the job halts, and the report names the path.
 `df` is still given the error, since it looks at every mount and says which have failed. So is a look under `/proc` or `/dev`, and one by a process that is no longer waited for.
 
 ## Cost
 
 A mount that has been dead all along now halts the job after five minutes if a script or a child looks at it, as a shell does if it is in `PATH`. That was so already for a rank.
-There is no warning meanwhile, and the rank is not [moved to another machine](bug-one-bad-mount.md). Healthy looks make no further call.
-
-A read of a file that is already open, and a call that changes something, still give a script or a child the error. So does any call of a program that cannot be watched.
+There is no warning meanwhile, and the rank is not [moved to another machine](bug-one-bad-mount.md).
 
 ## Test
 
-`faults::outages::a_scripts_look_at_a_file_waits_out_an_outage` and `so_does_a_childs_look`. In each, the first eight calls of four kinds fail. `so_does_its_read_of_an_open_file` is expected to fail, and no fix for it has been tried yet.
+`faults::outages::a_scripts_look_at_a_file_waits_out_an_outage` and `so_does_a_childs_look`. In each, the first eight calls of four kinds fail.
 
-An independent tester made thirteen kinds of look during an outage of 4 s, from a script, its last lines and a child, and all found the file. A command that is run by its path still fails at once.
+An independent tester made thirteen kinds of look during an outage of 4 s, from a script, its last lines and a child, and all found the file. A command that was run by its path still failed at once.
+
+## Reads, changes and `exec`
+
+That fix left a script or a child with the error of any other call. A shell's `while read` took it for the end of the file, and the job exited with 0. Now every call on a file has one of four remedies.
+
+| Call | After an error of an outage |
+|---|---|
+| A read, a seek, a lock, a mapping or an `exec` | It is tried again, as a look is |
+| An `open` for writing without `O_EXCL`, or a change of mode, owner or time. With `O_SYNC`, which they are given on FUSE, also a write that is no append, and a sync | It is tried again, with its checks and under the lease |
+| The `close` of a file that was only read, or has `O_SYNC` | It succeeds, since nothing was left to store |
+| Any other change | The job halts, since it may have taken effect, or earlier writes may have been dropped |
+
+Each change first asks about its file, or about the directory of its name, and waits while that fails. So the halt needs an outage that begins after that question, or one that a cache has hidden from it.
+
+**Cost.** A script's or a child's call on a descriptor makes one to three further calls, and a change of a name asks the server once more. This was not measured.
+An error such as `EIO` from a broken disk now halts the job too, at once or after five minutes, even if the command would have coped with it.
+
+**Test.** `so_does_its_read_of_an_open_file`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the two tests after it failed without the fix.
+
+## Still open
+
+The calls of a program that cannot be watched do not come through Regrow, so it is given the error. `a_command_that_cannot_be_watched_waits_out_an_outage_too` is expected to fail.
+Nor do those of a child's dynamic loader, or the use of a mapped page, which ends the command with `SIGBUS`. No test shows those two.

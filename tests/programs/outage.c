@@ -12,6 +12,7 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <stddef.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -21,8 +22,8 @@
 
 #define DO(call) REQUIRE((call) >= 0, "%s: %s", #call, strerror(errno))
 
-enum { FILE_NUMBER = 77 };
-static _Atomic int listener = -1, failing_call, failures, drops;
+enum { FILE_NUMBER = 77, ODD_MODE = 0751 };
+static _Atomic int listener = -1, failing_call, failures, drops, is_beside;
 
 static _Atomic long ends_at = LONG_MAX;
 
@@ -43,6 +44,7 @@ static void *play_kernel(void *unused) {
         /* The outage begins with a write, so that there is something unsynced to drop. */
         has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
         has_written |= failing_call == SYS_faccessat2 || failing_call == SYS_getdents64 || failing_call == SYS_readv;
+        has_written |= is_beside;
         if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
@@ -57,7 +59,10 @@ static void *play_kernel(void *unused) {
 static void begin_outage(int call, int drops_writes) {
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[0])),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FILE_NUMBER, 1, 0),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FILE_NUMBER, 3, 0),
+        /* A child's `mkdir` is made through a descriptor of Regrow's, and is known by its mode. */
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[2])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ODD_MODE, call == SYS_mkdirat, 0),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
     };
@@ -65,7 +70,7 @@ static void begin_outage(int call, int drops_writes) {
     failing_call = call, failures = 3, drops = drops_writes;
     pthread_create(&thread, NULL, play_kernel, NULL);
     DO(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-    DO(listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &(struct sock_fprog){4, rules}));
+    DO(listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &(struct sock_fprog){6, rules}));
 }
 
 static int look(const char *what) {
@@ -176,6 +181,37 @@ static int read_beside(void) {
     return 0;
 }
 
+/* Nor this. Makes one call on `file` or its directory, which fails the first few times. With `-away`, it is rather the
+ * first few looks at those that fail, and the call must come after them. */
+static int change_beside(const char *how) {
+#define IS(word) !strncmp(how, word, strlen(word))
+    int flags = O_WRONLY | O_CREAT | (IS("append") ? O_APPEND : 0) | (strstr(how, "synced") ? O_SYNC : 0);
+    int is_named = IS("create") || IS("mkdir") || IS("exec");
+    int number = IS("create") ? SYS_openat : IS("mkdir") ? SYS_mkdirat : IS("exec") ? SYS_execveat
+                 : IS("close") ? SYS_close : IS("lock") ? SYS_flock : SYS_write;
+    DO(dup2(is_named ? open(".", O_RDONLY) : open("file", flags, 0666), FILE_NUMBER));
+    is_beside = 1;
+    begin_outage(!strstr(how, "away") ? number : is_named ? SYS_statx : SYS_fstat, 0);
+    failures = 8;
+    long result = IS("create")  ? openat(FILE_NUMBER, "file", flags | O_TRUNC, 0666)
+                  : IS("mkdir") ? mkdirat(FILE_NUMBER, "directory", ODD_MODE)
+                  : IS("exec")  ? syscall(SYS_execveat, FILE_NUMBER, "/bin/echo", (char *[]){"echo", "exec has been made", NULL}, environ, 0)
+                  : IS("close") ? close(FILE_NUMBER)
+                  : IS("lock")  ? flock(FILE_NUMBER, LOCK_EX)
+                                : write(FILE_NUMBER, "line\n", 5);
+    int is_early = failures && !IS("close");
+    printf("%s has %s\n", how, result < 0 ? "failed" : is_early ? "come too early" : "been made");
+    return 0;
+}
+
+/* Runs the command that is in the file `command`, where `$0` is this program. */
+static int run_command(const char *program) {
+    char command[PATH_MAX + 99];
+    snprintf(command, sizeof command, "sh -c \"$(cat command)\" '%s'", program);
+    REQUIRE(system(command) == 0, "the command has failed");
+    return pass("outage");
+}
+
 static int look_in_children(const char *program) {
     char command[PATH_MAX + 99];
     snprintf(command, sizeof command, "for how in stat access open list read; do '%s' beside $how; done", program);
@@ -185,10 +221,12 @@ static int look_in_children(const char *program) {
 
 int main(int argc, char **argv) {
     if (argc == 3 && !strcmp(argv[1], "beside")) return strcmp(argv[2], "read") ? look_beside(argv[2]) : read_beside();
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking");
+    if (argc == 3 && !strcmp(argv[1], "change")) return change_beside(argv[2]);
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking|command|commanding");
     const char *what = argv[1];
     if (!strcmp(what, "children")) return look_in_children(argv[0]);
-    if (!strcmp(what, "looking")) return pass("outage");
+    if (!strcmp(what, "command")) return run_command(argv[0]);
+    if (!strcmp(what, "looking") || !strcmp(what, "commanding")) return pass("outage");
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
     if (!strcmp(what, "input") || !strcmp(what, "private")) return use_input(0);

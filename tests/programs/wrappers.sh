@@ -5,6 +5,7 @@ case $2 in
 substituted) exec > >(await more; tee log); "$@"; echo last ;;
 private) exec 3>notes; "$@" 3>&-; echo last >&3 ;;
 looking) "$@"; for how in stat access open list; do "$1" beside $how; done ;;
+commanding) "$@"; sh -c "$(<command)" "$1" ;;
 reading) exec 3<input; "$@" 3<&-; cat <&3 ;;
 terminated) trap 'touch stop' TERM; "$@" & wait; wait ;;
 trapped) trap 'echo done >>log' EXIT; "$@" ;;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 /// What halts a job, when it is called or constructed.
 const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 /// Functions that compose a message for a halt elsewhere. All of their sentences count.
-const COMPOSERS: [&str; 9] = [
+const COMPOSERS: [&str; 10] = [
     "obstacle",
     "report_damaged_message",
     "report_no_connections",
@@ -19,6 +19,7 @@ const COMPOSERS: [&str; 9] = [
     "complaint",
     "wait_out",
     "waited_in_vain",
+    "why_in_doubt",
     "why_missed",
 ];
 /// Functions that only hand on a message that is found elsewhere.

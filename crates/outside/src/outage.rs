@@ -1,14 +1,10 @@
 //! What a rank, or a process around it, does while a file server is out of reach.
 
-#![allow(non_upper_case_globals, reason = "the kernel's names")]
+pub mod others;
 
-use crate::files::{Place, flags_of, path_of, show};
-use crate::syscall::{Returned, Syscall, borrow};
-use crate::undoing::others;
-use crate::{Session, lift_limits, script, threads};
-use libc::*;
+use crate::syscall::Returned;
+use crate::{Session, lift_limits};
 use regrow_protocol::roster::SEE_TO_SERVER;
-use regrow_shm::{Board, fd};
 pub use regrow_undo::outage::{LONGEST_OUTAGE, is_outage};
 use rustix::io::{Errno, Result};
 use std::time::Duration;
@@ -31,54 +27,6 @@ pub(crate) fn outage_of(result: Returned) -> Option<Errno> {
 
 pub(crate) fn waited_in_vain(doing: &str, errno: Errno) -> String {
     format!("it could not {doing} for {} s: {errno}{SEE_TO_SERVER}", LONGEST_OUTAGE.as_secs())
-}
-
-/// Whether the call only asks about a name, lists a directory, or opens a file to read it.
-fn is_look(call: Syscall, place: Option<Place>) -> bool {
-    match call.number {
-        SYS_stat | SYS_lstat | SYS_newfstatat | SYS_statx | SYS_readlink | SYS_readlinkat => true,
-        SYS_access | SYS_faccessat | SYS_faccessat2 | SYS_chdir | SYS_getdents64 => true,
-        _ => place
-            .and_then(|it| flags_of(call, it))
-            .is_some_and(|it| it & (O_ACCMODE | O_CREAT | O_TRUNC) == 0),
-    }
-}
-
-/// [`Session::look_for_program`] for a script or a child, whose call has been made if there is a `result`.
-pub(crate) fn look_for_others(
-    call: Syscall,
-    place: Option<Place>,
-    result: Option<Returned>,
-) -> Option<Returned> {
-    let is_script = match () {
-        _ if !is_look(call, place) => return result,
-        _ if script::is_watched() && !threads::is_rank() => true,
-        _ if others::is_child() => false,
-        _ => return result,
-    };
-    let board = Board(borrow(if is_script { fd::BOARD } else { fd::LENT_BOARD }));
-    let mut result = result.unwrap_or_else(|| call.execute());
-    if outage_of(result).is_none() {
-        return Some(result);
-    }
-    let named = place.map(|place| call.path(place.argument)).filter(|path| !path.is_empty());
-    let path = named.map_or_else(|| path_of(call.int(0)), <[u8]>::to_vec);
-    // `df` looks at every mount, and says which of them have failed.
-    if !script::is_a_file(&path) || script::is_command(&["df"]) {
-        return Some(result);
-    }
-    // The checks that come before the call could not see the file either.
-    let again = |_| {
-        let answer = if is_script { script::route(call, place) } else { others::route(call) };
-        result = answer.or_else(|| crate::code::before_kernel(call)).unwrap_or_else(|| call.execute());
-        outage_of(result).map_or(Ok(()), Err)
-    };
-    if let Err(errno) = regrow_undo::outage::wait_out(|_| !board.is_dismissed(), again)
-        && !board.is_dismissed()
-    {
-        script::halt_by(&board, &waited_in_vain(&format!("look at {}", show(&path)), errno));
-    }
-    Some(result)
 }
 
 impl Session<'_> {

@@ -226,6 +226,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind, Kind::Descriptor) {
         files::own_calls::before_library_call(call);
     }
+    let file_call = crate::outage::others::FileCall::begin(call);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
         Kind::Sleep
@@ -270,7 +271,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
             pipes::note_opened(fd);
         }
     }
-    result = crate::outage::look_for_others(call, kind.place(call), result);
+    if let Some(file_call) = file_call {
+        result = Some(file_call.finish(result));
+    }
     children::note_result(call, &mut result);
     if call.number == SYS_exit_group {
         crate::signals::wake_group();

@@ -57,13 +57,63 @@ fn so_does_a_childs_look() {
     assert_looks_wait(&Program::new("outage.c", "children"));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the outage has reached the child")]
 fn so_does_its_read_of_an_open_file() {
     let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("outage.c", "children"));
     cluster.boot_all();
-    assert!(!cluster.finish().stdout.contains("read has missed it"), "the outage has reached the child");
+    assert!(cluster.finish().stdout.contains("read has found it"), "the outage has reached the child");
+}
+
+/// One job whose rank runs `command`, and then one whose script does. In it, `$0` is the program.
+fn in_a_child_and_a_script(command: &str) -> impl Iterator<Item = Cluster> {
+    let programs =
+        [Program::new("outage.c", "command"), Program::new("outage.c", "commanding").through("wrappers.sh")];
+    programs.into_iter().map(move |program| {
+        let mut cluster = Cluster::init("-n 1 --machines 1 --checkpoint-every 1h", &program);
+        std::fs::write(cluster.path("command"), command).unwrap();
+        cluster.boot_all();
+        cluster
+    })
+}
+
+fn assert_changes_wait(hows: &str, contents: &str) {
+    for cluster in in_a_child_and_a_script(&format!(r#"for how in {hows}; do "$0" change $how; done"#)) {
+        let outcome = cluster.finish();
+        for how in hows.split(' ') {
+            assert!(outcome.stdout.contains(&format!("{how} has been made")), "{}", outcome.stdout);
+        }
+        assert_eq!(outcome.read("file"), contents);
+    }
+}
+
+#[test]
+fn a_commands_call_that_can_be_repeated_waits_out_an_outage() {
+    assert_changes_wait("create write-synced close-synced lock exec", "line\n");
+}
+
+#[test]
+fn one_that_cannot_waits_before_it_is_made() {
+    assert_changes_wait("mkdir-away write-away append-away", "line\nline\n");
+}
+
+#[test]
+fn and_halts_the_job_if_it_fails_all_the_same() {
+    for how in ["mkdir", "write", "append-synced", "close"] {
+        for cluster in in_a_child_and_a_script(&format!(r#""$0" change {how}"#)) {
+            let stderr = cluster.finish_with(70).stderr;
+            assert!(stderr.contains("may have been lost or made in part"), "{stderr}");
+        }
+    }
+}
+
+/// A known issue. None of its calls comes through Regrow.
+#[test]
+#[should_panic(expected = "the outage has reached the command")]
+fn a_command_that_cannot_be_watched_waits_out_an_outage_too() {
+    let command = r#"exec bash -c 'exec 1009<&-; exec "$0" beside read' "$0""#;
+    let cluster = in_a_child_and_a_script(&format!("unset LD_PRELOAD; {command}")).next().unwrap();
+    let stdout = cluster.finish().stdout;
+    assert!(!stdout.contains("read has missed it"), "the outage has reached the command");
 }
 
 /// A known issue. Until it ends, an outage looks the same.

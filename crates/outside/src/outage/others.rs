@@ -1,0 +1,211 @@
+//! A script or a child is never given a file server's error, since it would go on as if that were an answer.
+//!
+//! A call that does the same however often it is made is tried again. Any other waits for the server before it is made.
+//! If it fails all the same, it may have taken effect or dropped earlier writes, and the job halts.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use super::{is_outage, outage_of, waited_in_vain};
+use crate::files::pinned::start_of_last;
+use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, show};
+use crate::route::place_of;
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::undoing::others;
+use crate::{script, threads};
+use libc::*;
+use regrow_shm::{Board, fd};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags};
+use rustix::io::{Errno, Result};
+use std::os::fd::{BorrowedFd, RawFd};
+
+/// What follows if a call fails in an outage.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Remedy {
+    /// It changes nothing, and is tried again.
+    LookAgain,
+    ChangeAgain,
+    Halt,
+    /// It has closed a file that had nothing to store.
+    Ignore,
+}
+
+#[derive(Clone, Copy)]
+enum Target {
+    Name(Place),
+    Open(RawFd),
+}
+
+/// A call by a script or a child that may reach a file server.
+pub struct FileCall {
+    call: Syscall,
+    target: Target,
+    remedy: Remedy,
+    is_script: bool,
+    /// Only of a file that the call closes.
+    closed_path: Option<Vec<u8>>,
+}
+
+/// This does not ask the server, where the kernel can help it.
+fn kind_of(fd: RawFd) -> Option<mode_t> {
+    let (file, flags) = ((fd >= 0).then(|| borrow(fd))?, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+    let mode = rustix::fs::statx(file, c"", flags, StatxFlags::TYPE).map(|it| it.stx_mode.into());
+    match mode.or_else(|_| rustix::fs::fstat(file).map(|it| it.st_mode)) {
+        Ok(mode) => Some(mode & S_IFMT),
+        Err(errno) => is_outage(errno).then_some(S_IFREG),
+    }
+}
+
+/// Pipes, sockets and terminals have the same errors for reasons of their own.
+fn is_file(fd: RawFd) -> bool {
+    matches!(kind_of(fd), Some(S_IFREG | S_IFDIR))
+}
+
+fn classify_name(call: Syscall, place: Place) -> Remedy {
+    match call.number {
+        _ if let Some(flags) = flags_of(call, place) => match flags {
+            _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Remedy::Halt,
+            _ if flags & (O_ACCMODE | O_CREAT | O_TRUNC) == 0 => Remedy::LookAgain,
+            _ => Remedy::ChangeAgain,
+        },
+        SYS_truncate | SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_lchown | SYS_fchownat
+        | SYS_utime | SYS_utimes | SYS_futimesat | SYS_utimensat => Remedy::ChangeAgain,
+        _ if script::may_change(call, Some(place)) => Remedy::Halt,
+        _ => Remedy::LookAgain,
+    }
+}
+
+fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
+    let first = call.int(0);
+    let flags = |fd: RawFd| rustix::fs::fcntl_getfl(borrow(fd.max(0))).unwrap_or(OFlags::empty());
+    let is_synced = |fd| flags(fd).bits() as i32 & O_DSYNC != 0;
+    let write = |fd| {
+        let has_own_flags = call.number == SYS_pwritev2 && call.int(5) != 0;
+        let is_repeatable = is_synced(fd) && !flags(fd).contains(OFlags::APPEND) && !has_own_flags;
+        (fd, if is_repeatable { Remedy::ChangeAgain } else { Remedy::Halt })
+    };
+    let copy = |from, to| if kind_of(to) == Some(S_IFIFO) { (from, Remedy::LookAgain) } else { write(to) };
+    let (fd, remedy) = match call.number {
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 | SYS_lseek
+        | SYS_fstat | SYS_fstatfs | SYS_fgetxattr | SYS_flistxattr | SYS_fchdir => (first, Remedy::LookAgain),
+        SYS_mmap if call.int(3) & MAP_ANONYMOUS == 0 => (call.int(4), Remedy::LookAgain),
+        SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 => write(first),
+        SYS_sendfile => copy(call.int(1), first),
+        SYS_copy_file_range | SYS_splice => copy(first, call.int(2)),
+        SYS_fchmod | SYS_fchown => (first, Remedy::ChangeAgain),
+        SYS_ftruncate if is_synced(first) => (first, Remedy::ChangeAgain),
+        SYS_fsync | SYS_fdatasync if is_synced(first) || kind_of(first) == Some(S_IFDIR) => {
+            (first, Remedy::ChangeAgain)
+        }
+        SYS_close if is_synced(first) || !flags(first).intersects(OFlags::ACCMODE) => (first, Remedy::Ignore),
+        SYS_close | SYS_fsync | SYS_fdatasync | SYS_ftruncate | SYS_fallocate | SYS_fsetxattr
+        | SYS_fremovexattr => (first, Remedy::Halt),
+        _ if is_lock_call(call) => (first, Remedy::LookAgain),
+        _ => return None,
+    };
+    is_file(fd).then_some((fd, remedy))
+}
+
+impl FileCall {
+    /// Comes before the checks of any call.
+    pub fn begin(call: Syscall) -> Option<FileCall> {
+        let is_script = script::is_watched() && !threads::is_rank();
+        (is_script || others::is_child()).then_some(())?;
+        let program = |directory, argument| (Target::Name(Place { directory, argument }), Remedy::LookAgain);
+        let (target, remedy) = match (call.number, place_of(call)) {
+            (SYS_execve, _) => program(AT_FDCWD, 0),
+            (SYS_execveat, _) => program(call.int(0), 1),
+            (_, Some(place)) => (Target::Name(place), classify_name(call, place)),
+            _ => classify_open(call).map(|(fd, remedy)| (Target::Open(fd), remedy))?,
+        };
+        let closed_path = (call.number == SYS_close && remedy == Remedy::Halt).then(|| path_of(call.int(0)));
+        let this = FileCall { call, target, remedy, is_script, closed_path };
+        if matches!(remedy, Remedy::ChangeAgain | Remedy::Halt) && this.probe().is_err() && this.is_served() {
+            this.wait_out(|| this.probe());
+        }
+        Some(this)
+    }
+
+    /// The call has been made if there is a `result`.
+    pub fn finish(self, result: Option<Returned>) -> Returned {
+        let call = self.call;
+        let mut result = result.unwrap_or_else(|| call.execute());
+        // That is the pipe's error.
+        let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
+        let outage = |result| outage_of(result).filter(|_| !is_copy || result != failure(EPIPE));
+        let Some(errno) = outage(result).filter(|_| self.is_served()) else { return result };
+        match self.remedy {
+            Remedy::Ignore => result = 0,
+            Remedy::Halt => script::halt_by(&self.board(), &self.why_in_doubt(errno)),
+            // The checks that come before the call could not see the file either.
+            Remedy::LookAgain | Remedy::ChangeAgain => self.wait_out(|| {
+                let answer =
+                    if self.is_script { script::route(call, place_of(call)) } else { others::route(call) };
+                let answer = answer.or_else(|| crate::code::before_kernel(call));
+                result = crate::files::late_input::after_call(call, answer).unwrap_or_else(|| call.execute());
+                outage(result).map_or(Ok(()), Err)
+            }),
+        }
+        result
+    }
+
+    fn board(&self) -> Board<BorrowedFd<'static>> {
+        Board(borrow(if self.is_script { fd::BOARD } else { fd::LENT_BOARD }))
+    }
+
+    fn path(&self) -> Vec<u8> {
+        match self.target {
+            Target::Open(fd) => self.closed_path.clone().unwrap_or_else(|| path_of(fd)),
+            Target::Name(place) => match (self.call.path(place.argument), descriptor_named(self.call, place)) {
+                (_, Some(fd)) => path_of(fd),
+                (b"", _) => path_of(place.directory),
+                (path, _) => path.to_vec(),
+            },
+        }
+    }
+
+    /// Whether an error may be that of a file server, and is the job's concern.
+    fn is_served(&self) -> bool {
+        let (path, board) = (self.path(), self.board());
+        // Regrow's own work there comes through the C library too, and waits by itself.
+        let is_own = self.remedy != Remedy::LookAgain
+            && [board.undo(), board.claims()].iter().any(|it| !it.is_empty() && path.starts_with(it));
+        script::is_a_file(&path)
+            && !path.starts_with(b"/sys/")
+            && !is_own
+            && !board.is_dismissed()
+            // `df` looks at every mount, and says which of them have failed.
+            && !script::is_command(&["df"])
+    }
+
+    /// Fails if the server is out of reach. To ask it afresh about an open file would make NFS write that out each time.
+    fn probe(&self) -> Result<()> {
+        let outcome = match self.target {
+            Target::Open(fd) => rustix::fs::fstat(borrow(fd)).map(drop),
+            Target::Name(place) => {
+                let path = self.call.path(place.argument);
+                let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
+                let (above, flags) = (&path[..start_of_last(path)], AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC);
+                rustix::fs::statx(directory, above, flags, StatxFlags::MTIME).map(drop)
+            }
+        };
+        outcome.or_else(|errno| if is_outage(errno) { Err(errno) } else { Ok(()) })
+    }
+
+    fn wait_out(&self, mut attempt: impl FnMut() -> Result<()>) {
+        let board = self.board();
+        if let Err(errno) = regrow_undo::outage::wait_out(|_| !board.is_dismissed(), |_| attempt())
+            && !board.is_dismissed()
+        {
+            let verb = if self.remedy == Remedy::LookAgain { "look at" } else { "change" };
+            script::halt_by(&board, &waited_in_vain(&format!("{verb} {}", show(&self.path())), errno));
+        }
+    }
+
+    fn why_in_doubt(&self, errno: Errno) -> String {
+        format!(
+            "a command's change to {} may have been lost or made in part, and cannot safely be made again: \
+             {errno}. See to the file server, and resume",
+            show(&self.path())
+        )
+    }
+}
