@@ -30,7 +30,7 @@ In `a_length_that_lacks_what_python_had_written_halts_the_job`, Python now opens
 ## An independent test
 
 An independent tester ran over 50 wrappers at 451a1db8, with and without a kill before the first checkpoint, and most of them also before the fix. They shared logs and inputs with Python, rewound them, truncated them, and ran Perl, awk, Fortran and C++.
-None had begun to halt where it was right before, and eleven that had halted or been wrong were right. Three bugs showed, all with a Python that runs beside something else. The first is open, and the others [have been fixed](bug-two-pythons-at-once.md).
+None had begun to halt where it was right before, and eleven that had halted or been wrong were right. Three bugs showed, all with a Python that runs beside something else. They [have been fixed](bug-two-pythons-at-once.md).
 
 - **This fix caused one.** A shell read a line from a descriptor, and then let a Python in the background read the next. Replay skips Python's waiting, and so moved the offset before the shell had read. The shell got the third line for the first, and the job exited with 0.
   With writes in place of reads, such a script lost a line before the fix, and now halts.

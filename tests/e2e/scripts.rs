@@ -774,15 +774,34 @@ fn a_python_that_ran_beside_another_does_not_append_twice() {
     assert_eq!(job.assert_halts(&["had to run again"]).read("log"), "a\n");
 }
 
-/// A known issue. Replay moves the offset that they share at its own pace.
-#[test]
-#[should_panic(expected = "it read another line")]
-fn a_script_reads_the_same_line_again_beside_a_python_in_the_background() {
-    let mut job = killed_after_a_python_in_the_background("python-beside-shell");
+fn assert_reads_again_or_halts(how: &str, line: &str) {
+    let mut job = killed_after_a_python_in_the_background(how);
     job.wait("the job to end", |job| job.has_ended().then_some(()));
-    if !job.has_warned_of("halted") {
-        assert!(job.finish().read("seen") == "one\n", "it read another line");
+    if job.has_warned_of("halted") {
+        job.assert_halts(&["shares a descriptor of", "/input"]);
+    } else {
+        assert!(job.finish().read("seen") == line, "it read another line");
     }
+}
+
+#[test]
+fn a_script_reads_the_same_line_again_beside_a_python_in_the_background() {
+    assert_reads_again_or_halts("python-beside-shell", "one\n");
+}
+
+#[test]
+fn so_it_does_if_that_python_had_yet_to_read() {
+    assert_reads_again_or_halts("python-about-to-read", "one\n");
+}
+
+#[test]
+fn so_it_does_if_that_python_had_read_first() {
+    assert_reads_again_or_halts("python-reading-first", "two\n");
+}
+
+#[test]
+fn a_python_in_the_background_that_leaves_the_scripts_input_alone_halts_nothing() {
+    assert_eq!(killed_after_a_python_in_the_background("python-not-reading").finish().read("seen"), "one\n");
 }
 
 #[test]

@@ -90,6 +90,35 @@ os.read(3, 4)' &
     if [ $2 = python-beside-shell ]; then read -r it <&3; else python3 -c 'print("a", file=open("log", "a"))'; fi
     echo second; wait; echo waiting; await go; "$@"; echo $it >seen
     ;;
+# The Python is still waiting when the rank fails, and so has no receipt for its read.
+python-about-to-read)
+    await ready; exec 3<input
+    python3 -c 'import os, time
+print("first", flush=True)
+while not os.path.exists("more") and os.path.exists("job"): time.sleep(0.1)
+os.mkdir("woken")
+while not os.path.exists("go") and os.path.exists("job"): time.sleep(0.1)
+os.read(3, 4)' &
+    await second; [ ! -e again ] || wait
+    read -r it <&3; echo second; await woken; echo waiting; wait; "$@"; echo $it >seen
+    ;;
+# The Python has ended when the shell reads. `again` stands for a run in which the shell is the quicker.
+python-reading-first)
+    await ready; exec 3<input
+    [ ! -e again ] || read -r it <&3
+    python3 -c 'import os; os.read(3, 4)'
+    [ -e again ] || read -r it <&3
+    echo first; await second; echo second; echo waiting; await go; "$@"; echo $it >seen
+    ;;
+# This Python has the shell's input, and leaves it alone.
+python-not-reading)
+    await ready; exec <input
+    python3 -c 'import os, time
+print("first", flush=True)
+while not os.path.exists("more") and os.path.exists("job"): time.sleep(0.1)' <&0 &
+    await second; [ ! -e again ] || wait
+    read -r it; echo second; wait; echo waiting; await go; "$@"; echo $it >seen
+    ;;
 counting) { seq 300000; wc -l "$0"; stat -c %s "$0"; } >notes; echo waiting; await go; exec "$@" ;;
 asking-the-kind) exec 3>notes; echo one >&3; [ -p /dev/fd/3 ] || python3 -c 'print("two")' >&3
     seen=$(stat -c %s notes); echo three >&3; echo waiting; await go; "$@"; echo $seen >seen ;;

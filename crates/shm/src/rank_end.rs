@@ -96,6 +96,13 @@ impl RankEnd {
         RankEnd::of(fd::inherited(fd::LINK)).map(Some)
     }
 
+    /// The process that is the rank just now, for one that has the link and has not mapped it.
+    pub fn inherited_holder() -> Option<u32> {
+        let (mut word, at) = ([0; 4], std::mem::offset_of!(Header, from_rank.holder));
+        rustix::io::pread(fd::inherited(fd::LINK), &mut word[..], at as u64).ok()?;
+        Some(u32::from_ne_bytes(word)).filter(|&pid| pid != 0)
+    }
+
     /// Opens the link that is in this file.
     pub fn of(link: BorrowedFd) -> io::Result<RankEnd> {
         let mapping = Mapping::new(link)?;

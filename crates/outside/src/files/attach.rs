@@ -4,7 +4,7 @@ use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::mapping::Mapping;
 use super::read::Asked;
-use super::table::{Found, Kind, State, examine, inode_of, version};
+use super::table::{Found, Kind, Sharing, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
 use crate::outage::{is_outage, waited_in_vain};
@@ -233,8 +233,10 @@ impl Session<'_> {
         }
         // Before `MPI_Init`, a child is part of the script and has run again. `follow_offset` will find how far it got.
         let is_ahead = || rustix::fs::tell(&opened).is_ok_and(|offset| offset > file.found.offset);
-        if self.recorder.has_joined() || !is_same || !is_ahead() {
+        if self.recorder.has_joined() || !is_same || file.sharing == Sharing::None && !is_ahead() {
             let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
+        } else if rustix::fs::tell(&opened).is_ok_and(|offset| offset < file.found.offset) {
+            file.sharing = Sharing::OutOfStep;
         }
         if file.is_copy {
             file.found.version = version(opened.as_fd()).unwrap_or(file.found.version);

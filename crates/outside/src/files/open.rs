@@ -7,7 +7,7 @@ use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::paths::Place;
 use super::read::Asked;
-use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
+use super::table::{Sharing, File, Found, Inode, Kind, State, examine, inode_of};
 use super::{join, parent, show};
 use crate::Session;
 use crate::children::pipes;
@@ -481,8 +481,16 @@ impl Session<'_> {
                 Err(original) => self.outside.files.table.duplicate(original, fd),
                 Ok(found) => {
                     let inode = inodes.get(index).copied();
+                    let is_read = matches!(found.kind, Kind::Regular | Kind::Input)
+                        && found.flags & (O_WRONLY | O_APPEND | O_PATH) == 0;
+                    let sharing = match is_read {
+                        false => Sharing::None,
+                        true if crate::script::has_read_beside_rank(&found.at.path) => Sharing::OutOfStep,
+                        true => Sharing::Script,
+                    };
                     self.list(fd, found, inode);
-                    self.outside.files.table[fd].is_reopened_by_script = inode.is_none();
+                    let file = &mut self.outside.files.table[fd];
+                    (file.is_reopened_by_script, file.sharing) = (inode.is_none(), sharing);
                 }
             }
         }

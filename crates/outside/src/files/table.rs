@@ -88,6 +88,16 @@ pub enum State {
     Scratch,
 }
 
+/// Who else may move a file's offset before `MPI_Init`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    None,
+    /// The script has opened it for reading. That runs again for real, while replay skips the rank's waiting.
+    Script,
+    /// So the two may not come to it in the order of the first time.
+    OutOfStep,
+}
+
 /// One open file description, which duplicated descriptors share.
 pub struct File {
     pub found: Found,
@@ -112,6 +122,7 @@ pub struct File {
     pub captured_offset: Option<u64>,
     /// A script opened it before the program started, and has just done so again.
     pub is_reopened_by_script: bool,
+    pub sharing: Sharing,
     /// Of a directory that the program is listing.
     pub listing: Option<super::listing::Listing>,
 }
@@ -131,6 +142,7 @@ impl File {
             is_copy: false,
             captured_offset: None,
             is_reopened_by_script: false,
+            sharing: Sharing::None,
             listing: None,
         }
     }

@@ -175,7 +175,7 @@ impl Session<'_> {
     ) -> Returned {
         let has_flag = self.outside.files.table[fd].found.flags & libc::O_APPEND != 0;
         if at.is_none() || appends.unwrap_or(has_flag) {
-            self.follow_offset(fd);
+            self.take_offset(fd, true);
         }
         let file = &self.outside.files.table[fd];
         let flag = appends.filter(|&appends| appends != has_flag);

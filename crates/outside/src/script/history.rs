@@ -45,6 +45,8 @@ enum Step {
     Shortened(lengths::File, i64),
     /// A process that might be the rank next time, and so go unwatched, is about to change a file. It has no path.
     Rival,
+    /// The script is about to read it while a Python beside it, which is the rank for now, has it open too.
+    ReadBeside,
 }
 
 impl Step {
@@ -89,13 +91,42 @@ pub fn note_written(fd: RawFd) {
     {
         return;
     }
-    // Any number of commands may print to one file.
-    let (path, _lifted) = (path_of(fd), crate::lift_limits());
+    note_once(Step::Written, path_of(fd));
+}
+
+/// Any number of commands may use one file.
+fn note_once(step: Step, path: Vec<u8>) {
+    let _lifted = crate::lift_limits();
     let (bytes, _) = in_job_directory(|log| log.read(&log_name(), LONGEST)).unwrap_or_default();
-    let wanted = entry(Step::Written, &path);
+    let wanted = entry(step, &path);
     if !bytes.windows(wanted.len()).any(|part| part == wanted) {
-        note(Step::Written, &[path]);
+        note(step, &[path]);
     }
+}
+
+/// Comes before any call. A Python that this process descends from really waits for it, in replay too.
+fn note_read_beside_rank(call: Syscall) -> Option<()> {
+    /// The rank and the inode that this process has dealt with last.
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    let fd = match call.number {
+        SYS_read | SYS_readv | SYS_preadv2 | SYS_copy_file_range | SYS_splice => call.int(0),
+        SYS_lseek if call.args[1] != 0 || call.int(2) != SEEK_CUR => call.int(0),
+        SYS_sendfile => call.int(1),
+        _ => return None,
+    };
+    (board().rank_process().is_none() && !board().has_checkpoint()).then_some(())?;
+    let holder = regrow_shm::RankEnd::inherited_holder()?;
+    let pair = named_file(fd)?.st_ino ^ u64::from(holder) << 40;
+    (LAST.swap(pair, Relaxed) != pair).then_some(())?;
+    let (path, _lifted) = (path_of(fd), crate::lift_limits());
+    let is_open = super::sharing::descriptors(holder).any(|it| super::link(holder, &format!("fd/{it}")) == path);
+    (is_open && !super::descends_from(holder)).then(|| note_once(Step::ReadBeside, path))
+}
+
+/// Whether an earlier incarnation's script has.
+pub fn has_read_beside_rank(path: &[u8]) -> bool {
+    regrow_shm::Board::inherited().is_some_and(|board| !board.has_checkpoint())
+        && History::read().tally(path, |step| (step == Step::ReadBeside).into()).0 > 0
 }
 
 pub fn note_rival() {
@@ -260,7 +291,7 @@ impl History {
 
     /// Whether the script has made or written this name. If it has removed it too, it cannot do that again, and halts.
     fn has_put(&self, path: &[u8]) -> bool {
-        self.0.iter().any(|entry| entry.2 == path && !matches!(entry.1, Step::Begun | Step::Failed))
+        self.0.iter().any(|entry| entry.2 == path && !matches!(entry.1, Step::Begun | Step::Failed | Step::ReadBeside))
     }
 
     /// Whether an earlier incarnation took this step more often than this one has so far.
@@ -367,6 +398,7 @@ pub fn follow(
     place: Option<Place>,
     answer: impl FnOnce(Syscall) -> Option<Returned>,
 ) -> Option<Returned> {
+    note_read_beside_rank(call);
     // Opening a file to read and write it has counted as a change, and not as a look.
     // `fopen` seeks there unasked if it is to append.
     let asks_for_end = call.number == SYS_lseek

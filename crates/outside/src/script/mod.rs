@@ -27,7 +27,7 @@ mod witness;
 
 pub use changes::{cannot_be_watched, is_a_file, may_change, named_file, program_of};
 pub use family::{link, read};
-pub use history::{is_command, require_same_changes};
+pub use history::{has_read_beside_rank, is_command, require_same_changes};
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
@@ -58,8 +58,13 @@ static IS_RIVAL: AtomicBool = AtomicBool::new(false);
 /// Call in a process that has found the rank's place taken by `holder`. An ancestor would take it first again.
 pub fn note_holder(holder: u32) {
     let is_alive = !link(holder, "exe").is_empty();
-    let mut line = std::iter::successors(Some(crate::threads::real_pid() as u32), |&pid| family::parent(pid));
-    IS_RIVAL.store(is_alive && !line.any(|pid| pid == holder), Relaxed);
+    IS_RIVAL.store(is_alive && !descends_from(holder), Relaxed);
+}
+
+/// Or is that process.
+fn descends_from(ancestor: u32) -> bool {
+    let own = crate::threads::real_pid() as u32;
+    std::iter::successors(Some(own), |&pid| family::parent(pid)).any(|pid| pid == ancestor)
 }
 
 /// Watches this process, except while it is the rank.
