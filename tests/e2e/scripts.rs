@@ -774,6 +774,24 @@ fn a_python_that_ran_beside_another_does_not_append_twice() {
     assert_eq!(job.assert_halts(&["had to run again"]).read("log"), "a\n");
 }
 
+#[test]
+fn nor_does_one_that_has_found_the_place_held_by_a_process_that_had_gone() {
+    let mut job = killed_after_a_python_in_the_background("python-after-python");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert_eq!(std::fs::read_to_string(job.path("log")).unwrap(), "a\n");
+    job.assert_halts(&["had run two Pythons"]);
+}
+
+/// A known issue. Nothing records which of them was the rank.
+#[test]
+#[should_panic(expected = "it has halted as diverged")]
+fn a_script_runs_again_though_the_other_of_two_pythons_is_now_the_quicker() {
+    let mut job = killed_after_a_python_in_the_background("python-overtaken");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!(job.has_warned_of("halted") && job.has_warned_of("diverged")), "it has halted as diverged");
+    job.finish();
+}
+
 fn assert_reads_again_or_halts(how: &str, line: &str) {
     let mut job = killed_after_a_python_in_the_background(how);
     job.wait("the job to end", |job| job.has_ended().then_some(()));

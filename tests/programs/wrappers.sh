@@ -90,6 +90,22 @@ os.read(3, 4)' &
     if [ $2 = python-beside-shell ]; then read -r it <&3; else python3 -c 'print("a", file=open("log", "a"))'; fi
     echo second; wait; echo waiting; await go; "$@"; echo $it >seen
     ;;
+# The first Python has gone, and still has the rank's place, when the second starts. With `again` it gives that up.
+python-after-python)
+    python3 -c 'import os, time
+print("first", flush=True)
+while not os.path.exists("again") and os.path.exists("job"): time.sleep(0.1)' &
+    await second; [ -e again ] || kill -KILL $!; wait 2>/dev/null
+    python3 -c 'print("a", file=open("log", "a"))'; echo second; echo waiting; await go; "$@"
+    ;;
+# The first to start is the rank. With `again`, that is the other.
+python-overtaken)
+    one() { python3 -c 'import os, time
+print("first", flush=True)
+while not os.path.exists("more") and os.path.exists("job"): time.sleep(0.1)'; }
+    if [ -e again ]; then python3 -c pass; one; else one & await second; python3 -c pass; fi
+    echo second; wait; echo waiting; await go; "$@"
+    ;;
 # The Python is still waiting when the rank fails, and so has no receipt for its read.
 python-about-to-read)
     await ready; exec 3<input

@@ -56,9 +56,9 @@ static TURN: AtomicU8 = AtomicU8::new(Turn::First as u8);
 static IS_RIVAL: AtomicBool = AtomicBool::new(false);
 
 /// Call in a process that has found the rank's place taken by `holder`. An ancestor would take it first again.
+/// One that has gone may have left only just now, or have been killed, and might leave in good time when it runs again.
 pub fn note_holder(holder: u32) {
-    let is_alive = !link(holder, "exe").is_empty();
-    IS_RIVAL.store(is_alive && !descends_from(holder), Relaxed);
+    IS_RIVAL.store(!descends_from(holder), Relaxed);
 }
 
 /// Or is that process.
