@@ -27,7 +27,7 @@ An independent tester compared some fifty scripts with and without a failure, am
 | What went wrong | Fix |
 |---|---|
 | `wc` and `stat` ask about their output too. The first fix then halted the job if that had over 1 MiB, or if the program printed to it before `MPI_Init` | Only their input counts |
-| A seek to the end of an unfinished file showed the first run's length | It halts the job, as a read does, unless the descriptor is for appending, where `fopen` always seeks |
+| A seek to the end of an unfinished file showed the first run's length | It halts the job, as a read does. Through a descriptor for appending, where `fopen` always seeks, it shows the hollow file's length, as `stat` does, and halts the job if there is none. `tee` and `awk` ignore the answer, and are left alone |
 | A file that `: >>stamp` had made, and an old directory with a new name in it, kept the first run's time | They get new times too |
 
 It also found that [Python's lines were written over](bug-offset-shared-with-python.md).
@@ -36,11 +36,12 @@ A script that asks `[ -p /dev/stdout ]` still halts if that is an unfinished fil
 ## Cost
 
 Only a script that runs again pays. It reads its history at each `fstat` of a file, and has a hollow file for each empty one too. This was not measured.
+A command that only opens an unfinished file for appending now halts the job wherever `stat` would, as when that has over 1 MiB.
 
 ## Test
 
 `scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. The two tests after that one kill the rank a second time, without and with a stranger's change.
 `wc_and_stat_may_print_to_a_long_log_again`, `a_script_does_not_seek_to_the_end_of_its_later_lines` and the test after it failed without the later fixes.
-`nor_does_it_through_a_descriptor_for_appending`, in which a seek shows the first run's length and the job exits with 0, and `a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again` are expected to fail.
+So did `such_a_seek_halts_the_job_if_the_length_is_not_followed`. `a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again` is expected to fail.
 
 An independent tester read the change for locked files and its tests, and found no fault, but ran no case of their own against it.

@@ -36,7 +36,7 @@ No fix was tried. A process is known in the next incarnation only by its command
 ## Test
 
 `scripts::of_two_pythons_that_start_together_only_one_is_the_rank` starts 32 pairs, and failed without the fix, though that is a matter of chance. `only_the_first_claim_on_a_vacant_place_succeeds` in `crates/shm` tests the claim itself.
-`scripts::a_python_that_ran_beside_another_does_not_append_twice` and the test after it failed without the second fix. `a_script_reads_the_same_line_again_beside_a_python_in_the_background` and the three tests after it failed without the third.
+`scripts::a_python_that_ran_beside_another_does_not_append_twice` and the test after it failed without the second fix. `a_script_reads_the_same_line_again_beside_a_python_in_the_background` and the two tests after it failed without the third.
 No independent tester has tried to break these fixes.
 
 Another independent tester ran ten jobs with pipelines of three Pythons, which all finished with the right lines. Of seventeen kinds of wrapper that were killed before the first checkpoint, sixteen halted and one finished, and none wrote a line twice.

@@ -839,16 +839,19 @@ fn a_script_does_not_seek_to_the_end_of_its_later_lines() {
     job.assert_halts(&["had changed", "/notes the first time"]);
 }
 
-/// A known issue. `fopen` always seeks there, so a halt would strike every script that appends with it.
 #[test]
-#[should_panic(expected = "it was shown the length of its later lines")]
 fn nor_does_it_through_a_descriptor_for_appending() {
-    let mut job = wrapped("seeking-to-append");
+    assert!(
+        run_again("seeking-to-append").read("seen") == "0\n",
+        "it was shown the length of its later lines"
+    );
+}
+
+#[test]
+fn such_a_seek_halts_the_job_if_the_length_is_not_followed() {
+    let mut job = wrapped("seeking-in-a-long-log");
     job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    if !job.has_warned_of("halted") {
-        assert!(job.finish().read("seen") == "0\n", "it was shown the length of its later lines");
-    }
+    job.assert_halts(&["had changed", "/notes the first time"]);
 }
 
 /// A known issue. Nothing shows that the script ignores the length.

@@ -142,6 +142,8 @@ seeking) exec 3>notes; seen=$(perl -e 'open F, ">&=3"; print 0 + sysseek F, 0, 2
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 seeking-to-append) exec 3>notes; seen=$(perl -e 'open F, ">>notes"; print 0 + sysseek F, 0, 2')
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
+seeking-in-a-long-log) exec 3>notes; seen=$(perl -e 'open F, ">>notes"; print 0 + sysseek F, 0, 2')
+    seq 300000 >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 asking-of-a-long-log) { seq 300000; [ -p /dev/stdout ] || echo file; } >notes; echo waiting; await go; exec "$@" ;;
 ordering-more) echo one >a; sleep 0.1; : >>b; sleep 0.1; mkdir c; seen=$(ls -dtr a b)
     [ . -nt a ] && seen+=' .'; echo waiting; await go; "$@"; echo $seen $(ls -dtr a b) >seen ;;

@@ -161,7 +161,10 @@ pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned
         if !session.recorder.has_joined() && is_listed(fd) {
             // Replay moves no offset by itself, and a script that shares this one may go on from there.
             let file = &session.outside.files.table[fd];
-            if file.state == State::Detached && file.found.offset != before && file.sharing != Sharing::OutOfStep {
+            if file.state == State::Detached
+                && file.found.offset != before
+                && file.sharing != Sharing::OutOfStep
+            {
                 let _ = rustix::fs::seek(borrow(fd), rustix::fs::SeekFrom::Start(file.found.offset));
             }
         }

@@ -7,7 +7,7 @@ use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::paths::Place;
 use super::read::Asked;
-use super::table::{Sharing, File, Found, Inode, Kind, State, examine, inode_of};
+use super::table::{File, Found, Inode, Kind, Sharing, State, examine, inode_of};
 use super::{join, parent, show};
 use crate::Session;
 use crate::children::pipes;

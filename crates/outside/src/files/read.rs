@@ -173,7 +173,9 @@ impl Session<'_> {
             return is_real;
         }
         let file = &mut self.outside.files.table[fd];
-        if file.state == State::Detached && rustix::fs::tell(borrow(fd)).is_ok_and(|it| it != file.found.offset) {
+        if file.state == State::Detached
+            && rustix::fs::tell(borrow(fd)).is_ok_and(|it| it != file.found.offset)
+        {
             file.sharing = Sharing::OutOfStep;
         }
         if moves && file.sharing == Sharing::OutOfStep {
@@ -284,7 +286,8 @@ impl Session<'_> {
         let fd = call.int(0);
         let (is_from_here, is_shared) = (call.int(2) == SEEK_CUR, self.sharing(fd) != Sharing::None);
         let moves = !is_from_here || call.args[1] != 0;
-        let is_relative = (is_from_here || is_shared) && self.take_offset(fd, moves) && is_from_here;
+        let is_real = (is_from_here || is_shared) && self.take_offset(fd, moves);
+        let is_relative = is_real && is_from_here;
         let file = &self.outside.files.table[fd];
         // Every Python asks this of its stdin, which the script may be reading meanwhile.
         if is_shared && !moves {

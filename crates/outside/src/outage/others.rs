@@ -155,7 +155,8 @@ impl FileCall {
     fn path(&self) -> Vec<u8> {
         match self.target {
             Target::Open(fd) => self.closed_path.clone().unwrap_or_else(|| path_of(fd)),
-            Target::Name(place) => match (self.call.path(place.argument), descriptor_named(self.call, place)) {
+            Target::Name(place) => match (self.call.path(place.argument), descriptor_named(self.call, place))
+            {
                 (_, Some(fd)) => path_of(fd),
                 (b"", _) => path_of(place.directory),
                 (path, _) => path.to_vec(),
@@ -184,7 +185,8 @@ impl FileCall {
             Target::Name(place) => {
                 let path = self.call.path(place.argument);
                 let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
-                let (above, flags) = (&path[..start_of_last(path)], AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC);
+                let (above, flags) =
+                    (&path[..start_of_last(path)], AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC);
                 rustix::fs::statx(directory, above, flags, StatxFlags::MTIME).map(drop)
             }
         };

@@ -119,7 +119,8 @@ fn note_read_beside_rank(call: Syscall) -> Option<()> {
     let pair = named_file(fd)?.st_ino ^ u64::from(holder) << 40;
     (LAST.swap(pair, Relaxed) != pair).then_some(())?;
     let (path, _lifted) = (path_of(fd), crate::lift_limits());
-    let is_open = super::sharing::descriptors(holder).any(|it| super::link(holder, &format!("fd/{it}")) == path);
+    let is_open =
+        super::sharing::descriptors(holder).any(|it| super::link(holder, &format!("fd/{it}")) == path);
     (is_open && !super::descends_from(holder)).then(|| note_once(Step::ReadBeside, path))
 }
 
@@ -291,7 +292,9 @@ impl History {
 
     /// Whether the script has made or written this name. If it has removed it too, it cannot do that again, and halts.
     fn has_put(&self, path: &[u8]) -> bool {
-        self.0.iter().any(|entry| entry.2 == path && !matches!(entry.1, Step::Begun | Step::Failed | Step::ReadBeside))
+        self.0
+            .iter()
+            .any(|entry| entry.2 == path && !matches!(entry.1, Step::Begun | Step::Failed | Step::ReadBeside))
     }
 
     /// Whether an earlier incarnation took this step more often than this one has so far.
@@ -400,10 +403,7 @@ pub fn follow(
 ) -> Option<Returned> {
     note_read_beside_rank(call);
     // Opening a file to read and write it has counted as a change, and not as a look.
-    // `fopen` seeks there unasked if it is to append.
-    let asks_for_end = call.number == SYS_lseek
-        && call.int(2) > SEEK_CUR
-        && rustix::fs::fcntl_getfl(borrow(call.int(0).max(0))).is_ok_and(|it| !it.contains(OFlags::APPEND));
+    let asks_for_end = call.number == SYS_lseek && call.int(2) > SEEK_CUR;
     let reads_own = (asks_for_end || matches!(call.number, SYS_read | SYS_pread64 | SYS_readv))
         && super::is_repeating()
         && crate::undoing::calls::is_writable(call.int(0));
@@ -421,7 +421,10 @@ pub fn follow(
         let is_heeded = call.int(0) == STDIN_FILENO && is_command(&["stat", "wc"]);
         return look(call, &History::read(), b"", Some(call.int(0)), is_heeded, answer);
     }
-    if reads_own {
+    let appends = || rustix::fs::fcntl_getfl(borrow(call.int(0))).is_ok_and(|it| it.contains(OFlags::APPEND));
+    if reads_own && asks_for_end && appends() {
+        return seek_to_append(call).or_else(|| answer(call));
+    } else if reads_own {
         named_file(call.int(0)).inspect(|_| History::read().refuse_look(b"", Some(call.int(0)), true));
         return answer(call);
     }
@@ -483,6 +486,27 @@ pub fn follow(
         history.refuse_look(&name, target.as_ref().map(AsRawFd::as_raw_fd), shows_contents);
     }
     answer(call)
+}
+
+/// A seek to the end through a descriptor for appending, which `fopen` makes unasked. `None` if the real end will do.
+fn seek_to_append(call: Syscall) -> Option<Returned> {
+    // These make no use of the answer.
+    named_file(call.int(0)).filter(|_| !is_command(&["tee", "awk", "gawk", "mawk"]))?;
+    let (history, path) = (History::read(), path_of(call.int(0)));
+    let unfinished = history.unfinished(call.int(0)).filter(|it| it.0.st_size > 0 && call.int(2) == SEEK_END);
+    let Some((real, hollow)) = unfinished else {
+        // That the script has yet to open the file again as often as the first time does not change its length.
+        if history.0.iter().any(|entry| entry.1 == Step::Written && entry.2 == path)
+            && !history.is_rewritten(&path)
+        {
+            refuse(&path);
+        }
+        return None;
+    };
+    note(Step::Shortened((real.st_dev, real.st_ino), real.st_size), &[path]);
+    Some(
+        call.with(1, call.args[1].wrapping_add(hollow.st_size as usize)).with(2, SEEK_SET as usize).execute(),
+    )
 }
 
 fn is_stat(call: Syscall) -> bool {
