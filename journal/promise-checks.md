@@ -347,3 +347,36 @@ This was one pass over all 81 scenarios, with `--minutes 0 --jobs 5`. No run was
 | 1eac2b08 | 281300 | 1 | 113 | 830 | 22,375,906 | P2, P7 |
 
 The bad run was `lost-with-a-mapping`. The only later change to Regrow undid [a fix that could lose an update](bug-lock-and-an-earlier-command.md).
+
+## 8e0675e8, before the final fixes
+
+All checks ran side by side on 32 shared cores, at a load of up to 925. **None showed a wrong answer, a lost file or a hang.** No message was lost, repeated, reordered or changed, and every forgery was caught.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 8e0675e8 | 291000 | 1 | 113 | 801 | 6,404,180 | P2, P7 |
+
+That was one pass, with `--minutes 0 --jobs 3`, and no run was undecided. The bad run was `lost-with-a-mapping`, which halts, and is a known issue. P30, P57 and P58 held in part, and P59 was not checked.
+The README's other known issues still break promises, in ways that these scenarios do not try. **P55 held:** the 17 cases of a batch system or a failing file server that were bad at 7481b8d were right, once each, the five under a private Slurm among them.
+
+**Of the 193 scenarios of `audit/run` 190 held at the first try,** with 2.5 million recorded messages, 4,361 restarts and 327 resumes. It has no option for a seed, so a copy added 291000 to each scenario's own.
+After 26 scenarios the busy disk proved too slow. The six that were then under way were begun again, and they and the rest ran in tmpfs, in six parts.
+
+- **`set-aside` failed in both of two runs, and broke the audit's promises 48 and 66.** It wants a resume to go on though somebody else has made a file in a directory of the job's. [Since f87b95c0](bug-resume-cuts-another-jobs-lines.md) that is refused, as the documents say and P45 allows,
+  and the scenario had not followed. Its other conditions held without that file, with the file moved away after the refusal, and with `--accept-wrong-files`, which set it aside.
+- `archive-unsynced-leaver` missed its 90 s for 20 steps, before its first fault, and so broke 20, 53 and 61. That is put down to the disk: it had just made step 18, and had written 33 archives. In tmpfs it held, in 27 s.
+- `same-pid` did not draw the old pid often enough to be checked, and held when it was run alone.
+
+The run without failures that `crowd-rack-dense` is compared with could not write its records in a tmpfs of 6 GiB. Both were run again on the disk, and held.
+
+**The four cases that can be right by luck were each right ten times running.**
+
+| Case | How |
+|---|---|
+| `openmp-timers-and-a-printed-time`, `openmp-many-readings` | on two shared cores |
+| `halo-stands-still-after-a-loss` | on eight shared cores, in 87 to 108 s each |
+| `replay-stalls-with-full-logs` | with seeds 291001 to 291010, in 49 to 91 s each |
+
+**Two new programs, in C and Fortran, showed no new bug.** They were written for this check, and are not kept. They used rounding modes, masks, limits, protected and remapped memory, shared offsets, links, listings, attributes, locks, stdin, MPI-IO, freed requests and datatypes,
+held mutexes, coroutines, plugins, commands, Fortran's records and a large stack, under six kinds of wrapper. Their output and files were compared with a run with protection off. There were 28 jobs, with over 360 kills, shutdowns, pauses, drains, stops and power cuts, and over 100 resumes.
+Of those jobs 25 were right, and one ran into the check's own 400 s as it made step 148 of 150. Two halted, since a failed rank had run a command that inherited an `eventfd`. That breaks P2 and P7, and is a [known limit](../docs/limits.md#what-cannot-be-restored).
