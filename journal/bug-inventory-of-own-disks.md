@@ -67,5 +67,13 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 A second independent tester found that a staged file was missed again, with exit code 0, if the disk also held a copy of the job directory or served the shared one. A job of several computers now lists that disk too.
 A drain is still accepted there, and the job halts when it looks for the file. The test is `nor_is_one_on_the_disk_that_serves_the_job_directory`.
 
-A third independent tester reran those cases, and each halted the job. But **it is still open** that a moved rank adopts any file of the same name on the disk that holds its job directory, and the job exits with 0.
-To adopt only proved files there has not been tried. `nor_is_it_taken_for_an_old_one_on_the_disk_of_the_job_directory` is expected to fail.
+A third independent tester reran those cases, and each halted the job. That tester also found the next bug.
+
+## An old file on the disk of the job directory
+
+A rank that had moved adopted any file of the same name on the disk that held its job directory, and the job exited with 0. Such a file was taken to be shared, wherever the job had made its own.
+Each entry now says which job directory was on the same disk, if any. A file is adopted without proof only if it was beside the job directory, and that is the same one here, or is on a file server, or the job has been resumed since.
+To adopt only proved files would have halted a job whose file server is one of its machines.
+
+Each listed change costs two more looks at a directory, and on that disk about 15 more bytes. The lists have a new format.
+The tests are `nor_is_it_taken_for_an_old_one_on_the_disk_of_the_job_directory` and `one_that_is_shared_with_the_job_directory_is_no_loss`.

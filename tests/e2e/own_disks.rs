@@ -56,13 +56,17 @@ fn nor_is_one_on_the_disk_that_serves_the_job_directory() {
     assert_says_after(serve, SPARE, STAGING, steps, "lose b; finish", &[LEFT, "exit 70"]);
 }
 
-/// A known issue. The rank is given the spare's old file.
 #[test]
-#[should_panic(expected = "read 1234")]
 fn nor_is_it_taken_for_an_old_one_on_the_disk_of_the_job_directory() {
     let serve = "mkdir disk; ssh d mount --bind disk /mnt";
     let (steps, commands) = ("*:wait:go 2:read:/mnt/input", "echo 1234 >disk/input; lose b; finish");
     assert_says_after(serve, SPARE, STAGING, steps, commands, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn one_that_is_shared_with_the_job_directory_is_no_loss() {
+    let wrapper = r#"hostname >input.$$; mv input.$$ $(hostname).input; "$@""#;
+    assert_says(SPARE, wrapper, "*:wait:go 2:read:b.input", "lose b; finish", &["read b", "exit 0"]);
 }
 
 #[test]

@@ -65,6 +65,8 @@ struct Entry {
     rank: u32,
     is_by_script: bool,
     cut: u64,
+    /// The job directory, if that is on the same own disk.
+    home: Option<FileId>,
 }
 
 #[derive(Clone, Default)]
@@ -77,6 +79,17 @@ struct Item {
     /// A directory's.
     mode: Option<u32>,
     proof: Option<Proof>,
+    /// As in its entry. After a resume any job directory will do, since the files are copied with it.
+    home: Option<FileId>,
+    is_from_archive: bool,
+}
+
+impl Item {
+    /// Whether whatever is beside the job directory here at its `path` is this file. It has to have been beside the same one.
+    fn is_shared(&self, board: &Board<BorrowedFd>, path: &[u8]) -> bool {
+        self.home
+            .is_some_and(|then| self.is_from_archive || home_of(board, path).is_none_or(|now| now == then))
+    }
 }
 
 /// A rank's time on one computer, in one leg.
@@ -141,6 +154,13 @@ fn is_with_job(board: &Board<BorrowedFd>, path: &[u8]) -> bool {
     device(path).is_some_and(|own| Some(own) == device(&join(parent(&board.claims()), b".")))
 }
 
+/// The job directory, if it is on this computer's own disk, and `path` is there too.
+fn home_of(board: &Board<BorrowedFd>, path: &[u8]) -> Option<FileId> {
+    let job = is_with_job(board, &join(parent(path), b".")).then(|| join(parent(&board.undo()), b"."))?;
+    let job = open_path(CWD, &job).ok().filter(|job| regrow_undo::is_on_own_disk(job.as_fd()))?;
+    FileId::of(job.as_fd()).ok()
+}
+
 fn origin(board: &Board<BorrowedFd>) -> u32 {
     board.origin().unwrap_or_else(this_host)
 }
@@ -155,7 +175,9 @@ fn append(
         return Ok(());
     }
     let (origin, rank, log) = (origin(board), board.rank(), Log::of_children(board.claims()));
-    let entry = |(path, event)| frame(&Entry { path, event, origin, rank, is_by_script, cut });
+    let entry = |(path, event): (Vec<u8>, Event)| {
+        frame(&Entry { home: home_of(board, &path), path, event, origin, rank, is_by_script, cut })
+    };
     board.note_own_disk_in_use();
     let list = log.open(&list_of(this_host()), OFlags::APPEND)?;
     log.write(list, &Vec::from_iter(events.iter().cloned().flat_map(entry)))
@@ -449,6 +471,7 @@ impl Inventory {
     /// A leg has begun, from the archive of `cut`.
     pub(super) fn enter_leg(&mut self, cut: u64) {
         self.stays.iter_mut().for_each(|stay| stay.until = stay.until.min(cut));
+        self.items.values_mut().for_each(|item| item.is_from_archive = true);
     }
 
     fn stay(&mut self, claims: &[u8], host: u32) -> bool {
@@ -462,14 +485,15 @@ impl Inventory {
         let Stay { host, until, .. } = self.stays[index];
         for entry in self.stays[index].news()? {
             if entry.origin == self.origin && entry.cut < until {
-                self.apply(host, entry);
+                self.apply(host, until != u64::MAX, entry);
             }
         }
         Ok(())
     }
 
-    fn apply(&mut self, host: u32, Entry { path, event, rank, is_by_script, .. }: Entry) {
-        let new = Item { host, rank, is_by_script, ..Item::default() };
+    fn apply(&mut self, host: u32, is_from_archive: bool, entry: Entry) {
+        let Entry { path, event, rank, is_by_script, home, .. } = entry;
+        let new = Item { host, rank, is_by_script, home, is_from_archive, ..Item::default() };
         match event {
             Event::Made => _ = self.items.insert(path, new),
             Event::Directory(mode) => _ = self.items.insert(path, Item { mode: Some(mode), ..new }),
@@ -498,7 +522,13 @@ impl Inventory {
                     .map(|it| it.proof.replace(proof));
             }
             Event::Adopted => {
-                _ = self.items.get_mut(&path).map(|it| (it.host, it.proof, it.rank) = (host, None, rank))
+                if let Some(it) = self.items.get_mut(&path) {
+                    (it.host, it.proof, it.rank) = (host, None, rank);
+                    // A client of a file server cannot tell what the job directory is called there.
+                    if home.is_some() {
+                        (it.home, it.is_from_archive) = (home, is_from_archive);
+                    }
+                }
             }
         }
     }
@@ -630,7 +660,7 @@ impl Session<'_> {
             if is_proved {
                 self.outside.files.own_disk.find_again(path);
             }
-            match is_proved || is_with_job(&board, path) {
+            match is_proved || is_with_job(&board, path) && item.is_shared(&board, path) {
                 true => events.push((path.clone(), Event::Adopted)),
                 false => left.push(frame(&(path, item.is_log))),
             }
