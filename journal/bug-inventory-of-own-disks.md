@@ -77,3 +77,12 @@ To adopt only proved files would have halted a job whose file server is one of i
 
 Each listed change costs two more looks at a directory, and on that disk about 15 more bytes. The lists have a new format.
 The tests are `nor_is_it_taken_for_an_old_one_on_the_disk_of_the_job_directory` and `one_that_is_shared_with_the_job_directory_is_no_loss`.
+
+## A rank that comes back
+
+An independent review suspected this, and tests confirmed it. A rank went from one computer to another, where a neighbour wrote a file, and then came back. If the job had made or removed that name there before, the rank read the old file or found none, and the job exited with 0.
+Nothing said which of two computers' entries was the later, and this computer's always won.
+
+Each entry now has a *stamp*: the total length of the lists that ranks of its origin may add to. Entries are applied in that order, and only a later one clears a file that was left behind. A file that has been changed in place on two computers counts as whole on neither.
+After a move each listed change costs a listing of `claims/origin-HOST` and a look at each list that is named there. The lists and the board have a new format.
+The tests are `a_rank_that_comes_back_does_not_take_its_old_file_for_the_new_one` and the two after it.

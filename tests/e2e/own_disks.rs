@@ -241,6 +241,36 @@ fn a_file_that_was_made_anew_long_ago_is_not_left_behind() {
     assert_says(SPARE, r#"date >/mnt/f; "$@""#, steps, "lose b; finish", &["read 2", "exit 0"]);
 }
 
+/// Rank 3 writes `/mnt/f` on d and ends. Rank 2 then comes back to b, where both began.
+#[track_caller]
+fn assert_says_after_return(wrapper: &str, first: &str, last: &str, expected: &[&str]) {
+    let steps = format!("{first} *:wait:go 3:write:/mnt/f *:finalize 3:exit *:wait:end {last}");
+    let commands = format!(
+        r#"lose b; touch go; reach end; {AWAIT_END}
+        ssh b regrow node job --name e --address b --store /var/tmp/e & await "grep -q 'e joined' out"
+        regrow kill job --force --machine d; await '[ $(grep -c "restarting rank" out) -ge 2 ]'; touch end; ended"#
+    );
+    assert_says(SPARE, wrapper, &steps, &commands, expected);
+}
+
+const OLD: &str = r#"echo old >/mnt/f; "$@""#;
+
+#[test]
+fn a_rank_that_comes_back_does_not_take_its_old_file_for_the_new_one() {
+    assert_says_after_return(OLD, "", "2:read:/mnt/f", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_does_it_miss_one_whose_name_it_had_once_removed_there() {
+    let first = "2:write:/mnt/f 2:unlink:/mnt/f";
+    assert_says_after_return(PLAIN, first, "2:read:/mnt/f", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn but_it_can_make_that_file_anew() {
+    assert_says_after_return(OLD, "", "2:write:/mnt/f 2:read:/mnt/f", &["read 2", "exit 0"]);
+}
+
 const LOGGING: &str = r#"echo begun >>/mnt/log; "$@""#;
 
 #[test]

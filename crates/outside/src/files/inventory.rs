@@ -67,10 +67,13 @@ struct Entry {
     cut: u64,
     /// The job directory, if that is on the same own disk.
     home: Option<FileId>,
+    /// Its place among the entries of its origin on all computers. See [`stamp`].
+    stamp: u64,
 }
 
 #[derive(Clone, Default)]
 struct Item {
+    /// The computer that has it as it now is. Zero if none has, because it has been changed in place on two.
     host: u32,
     rank: u32,
     is_by_script: bool,
@@ -82,6 +85,8 @@ struct Item {
     /// As in its entry. After a resume any job directory will do, since the files are copied with it.
     home: Option<FileId>,
     is_from_archive: bool,
+    /// That of the entry which last changed it, or zero if that was in an earlier leg.
+    stamp: u64,
 }
 
 impl Item {
@@ -92,8 +97,11 @@ impl Item {
     }
 }
 
+/// The path of a file that is on another computer, with its item's stamp.
+type Left = (Vec<u8>, u64);
+
 /// A rank's time on one computer, in one leg.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Stay {
     claims: Vec<u8>,
     host: u32,
@@ -165,6 +173,22 @@ fn origin(board: &Board<BorrowedFd>) -> u32 {
     board.origin().unwrap_or_else(this_host)
 }
 
+/// The computers on which ranks of this origin have arrived in this leg.
+fn arrivals(board: &Board<BorrowedFd>) -> Result<BTreeSet<u32>> {
+    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", origin(board)).as_bytes())?;
+    Ok(names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()).collect())
+}
+
+/// A clock for the ranks of one origin: the length of all the lists that they may add to. It stays at zero until they move.
+fn stamp(board: &Board<BorrowedFd>) -> Result<u64> {
+    let mut hosts = arrivals(board)?;
+    hosts.insert(origin(board));
+    hosts.into_iter().try_fold(1, |sum, host| {
+        let list = rustix::fs::open(join(&board.claims(), &list_of(host)), OFlags::CLOEXEC, Mode::empty());
+        Ok(sum + unless_absent(list)?.map_or(Ok(0), |list| regrow_undo::identity::true_size(list.as_fd()))?)
+    })
+}
+
 fn append(
     board: &Board<BorrowedFd>,
     cut: u64,
@@ -175,8 +199,9 @@ fn append(
         return Ok(());
     }
     let (origin, rank, log) = (origin(board), board.rank(), Log::of_children(board.claims()));
+    let stamp = if board.has_moved() { stamp(board)? } else { 0 };
     let entry = |(path, event): (Vec<u8>, Event)| {
-        frame(&Entry { home: home_of(board, &path), path, event, origin, rank, is_by_script, cut })
+        frame(&Entry { home: home_of(board, &path), path, event, origin, rank, is_by_script, cut, stamp })
     };
     board.note_own_disk_in_use();
     let list = log.open(&list_of(this_host()), OFlags::APPEND)?;
@@ -285,16 +310,13 @@ fn entries(board: &Board<BorrowedFd>, host: u32, most: u64) -> Result<Vec<Entry>
 }
 
 /// What ranks of this origin have made on other computers within `wanted`, and is not here. Directories above it are made here too.
-fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> {
-    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", origin(board)).as_bytes())?;
-    let hosts = names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok());
-    let others = Vec::from_iter(hosts.filter(|&host| host != this_host()));
+fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Left>> {
+    let others = Vec::from_iter(arrivals(board)?.into_iter().filter(|&host| host != this_host()));
     with_watch(board, |Watch { apart, here, .. }| {
         for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
             apart.stay(&here.claims, host);
         }
-        apart.stays.sort_by_key(|stay| stay.host == this_host());
-        (0..apart.stays.len()).try_for_each(|index| apart.follow(index))?;
+        apart.follow(|_| true)?;
         let mut files = Vec::new();
         for (path, item) in apart.items.iter().filter(|(_, item)| item.host != this_host()) {
             match item.mode {
@@ -302,7 +324,7 @@ fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Vec<u8>>> 
                     _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
                 }
                 None if path.starts_with(wanted) && rustix::fs::lstat(&path[..]).is_err() => {
-                    files.push(path.clone())
+                    files.push((path.clone(), item.stamp))
                 }
                 _ => {}
             }
@@ -330,21 +352,23 @@ fn is_foreign(board: &Board<BorrowedFd>, path: &[u8]) -> Result<bool> {
 
 /// Why a process of a rank that has moved must not make the call.
 fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
-    let left_behind = || frames::<(Vec<u8>, bool)>(&mut board.left_behind());
-    let left = || Vec::from_iter(left_behind().into_iter().map(|(path, _)| path));
+    let left_behind = || frames::<(Left, bool)>(&mut board.left_behind());
+    let left = || Vec::from_iter(left_behind().into_iter().map(|(left, _)| left));
     let recent = || entries(board, this_host(), RECENT);
     let origin = origin(board);
-    let still_left = |mut paths: Vec<Vec<u8>>| -> Result<Vec<Vec<u8>>> {
+    let still_left = |mut paths: Vec<Left>| -> Result<Vec<Left>> {
         for most in [RECENT, u64::MAX] {
             for entry in if paths.is_empty() { Vec::new() } else { entries(board, this_host(), most)? } {
                 let is_anew = matches!(entry.event, Event::Made | Event::Removed | Event::RenamedFrom(_));
-                paths.retain(|path| !(is_anew && entry.origin == origin && *path == entry.path));
+                // The rank may have been here before.
+                let is_replaced = |(path, stamp): &Left| *path == entry.path && *stamp <= entry.stamp;
+                paths.retain(|left| !(is_anew && entry.origin == origin && is_replaced(left)));
             }
         }
         Ok(paths)
     };
-    let refuse_any = |paths: Vec<Vec<u8>>| -> Result<Option<String>> {
-        Ok(still_left(paths)?.first().map(|path| {
+    let refuse_any = |paths: Vec<Left>| -> Result<Option<String>> {
+        Ok(still_left(paths)?.first().map(|(path, _)| {
             format!(
                 "it looks for {}, which the job has left on the disk of another machine. {SHARE}",
                 show(path)
@@ -359,15 +383,16 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             let is_own =
                 super::own_disk::own_host(borrow(call.int(0).max(0))).is_some() && !is_shared(&directory);
             let apart = if is_own { made_apart(board, &directory)? } else { Vec::new() };
-            let inside = left_behind().into_iter().filter(|(path, _)| parent(path) == directory);
+            let inside = left_behind().into_iter().filter(|((path, _), _)| parent(path) == directory);
             let (logs, files): (Vec<_>, Vec<_>) = inside.partition(|&(_, is_log)| is_log);
             // A listing shows only names, so a log is begun here, as its next line would begin it. To read it still halts the job.
-            let is_missing = |path: &Vec<u8>| rustix::fs::lstat(&path[..]).is_err();
-            let mut missed = still_left(logs.into_iter().map(|(path, _)| path).filter(is_missing).collect())?;
+            let is_missing = |(path, _): &Left| rustix::fs::lstat(&path[..]).is_err();
+            let mut missed = still_left(logs.into_iter().map(|(left, _)| left).filter(is_missing).collect())?;
             let flags = OFlags::CREATE | OFlags::CLOEXEC;
-            missed.retain(|path| rustix::fs::open(&path[..], flags, Mode::from_raw_mode(0o666)).is_err());
-            missed.extend(files.into_iter().map(|(path, _)| path));
-            missed.extend(apart.into_iter().filter(|path| parent(path) == directory && is_missing(path)));
+            missed
+                .retain(|(path, _)| rustix::fs::open(&path[..], flags, Mode::from_raw_mode(0o666)).is_err());
+            missed.extend(files.into_iter().map(|(left, _)| left));
+            missed.extend(apart.into_iter().filter(|left| parent(&left.0) == directory && is_missing(left)));
             return refuse_any(missed);
         }
         SYS_execve if cannot_be_watched(call) => return refuse_any(left()),
@@ -388,7 +413,7 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
         let replaces = flags.is_some_and(|flags| flags & (O_CREAT | O_TRUNC | O_EXCL) == O_CREAT | O_TRUNC)
             || index == 1 && is_rename(call);
         let is_left =
-            |it: &Vec<u8>| moved(it, &path, b"").is_some_and(|rest| rest.is_empty() || is_rename(call));
+            |(it, _): &Left| moved(it, &path, b"").is_some_and(|rest| rest.is_empty() || is_rename(call));
         let is_own = name.directory.host.is_some() && !is_shared(&name.directory.path);
         let may_be_apart =
             name.file.is_none() && (is_own || name.directory.path.is_empty() && !is_shared(&path));
@@ -471,7 +496,7 @@ impl Inventory {
     /// A leg has begun, from the archive of `cut`.
     pub(super) fn enter_leg(&mut self, cut: u64) {
         self.stays.iter_mut().for_each(|stay| stay.until = stay.until.min(cut));
-        self.items.values_mut().for_each(|item| item.is_from_archive = true);
+        self.items.values_mut().for_each(|item| (item.is_from_archive, item.stamp) = (true, 0));
     }
 
     fn stay(&mut self, claims: &[u8], host: u32) -> bool {
@@ -480,20 +505,29 @@ impl Inventory {
         is_new
     }
 
-    /// Reads what has been added to the list of one stay.
-    fn follow(&mut self, index: usize) -> Result<()> {
-        let Stay { host, until, .. } = self.stays[index];
-        for entry in self.stays[index].news()? {
-            if entry.origin == self.origin && entry.cut < until {
-                self.apply(host, until != u64::MAX, entry);
+    /// Reads what has been added to the lists of some stays, and applies it in the order in which it happened.
+    fn follow(&mut self, is_wanted: impl Fn(&Stay) -> bool) -> Result<()> {
+        let (mut stays, mut news) = (self.stays.clone(), Vec::new());
+        for stay in stays.iter_mut().filter(|stay| is_wanted(stay)) {
+            let (leg, mut latest) = (self.stays.iter().position(|it| it.claims == stay.claims), 0);
+            for entry in stay.news()? {
+                if entry.origin == self.origin && entry.cut < stay.until {
+                    latest = entry.stamp.max(latest);
+                    news.push(((leg, latest), stay.host, stay.until != u64::MAX, entry));
+                }
             }
         }
+        self.stays = stays;
+        news.sort_by_key(|&(order, ..)| order);
+        news.into_iter()
+            .for_each(|(_, host, is_from_archive, entry)| self.apply(host, is_from_archive, entry));
         Ok(())
     }
 
     fn apply(&mut self, host: u32, is_from_archive: bool, entry: Entry) {
         let Entry { path, event, rank, is_by_script, home, .. } = entry;
-        let new = Item { host, rank, is_by_script, home, is_from_archive, ..Item::default() };
+        let stamp = if is_from_archive { 0 } else { entry.stamp };
+        let new = Item { host, rank, is_by_script, home, is_from_archive, stamp, ..Item::default() };
         match event {
             Event::Made => _ = self.items.insert(path, new),
             Event::Directory(mode) => _ = self.items.insert(path, Item { mode: Some(mode), ..new }),
@@ -503,6 +537,10 @@ impl Inventory {
                 let item = self.items.entry(path).or_insert(Item { is_log: is_by_script, ..new });
                 item.is_log &= event == Event::Appended;
                 item.proof.iter_mut().for_each(|proof| proof.digest = None);
+                item.stamp = stamp;
+                if item.host != host {
+                    (item.host, item.proof) = (0, None);
+                }
             }
             Event::RenamedFrom(from) => {
                 self.items.entry(from.clone()).or_insert(new);
@@ -511,7 +549,7 @@ impl Inventory {
                     inside.filter_map(|(old, _)| Some((old.clone(), moved(old, &from, &path)?))),
                 );
                 for (old, now) in names {
-                    self.items.remove(&old).map(|item| self.items.insert(now, item));
+                    self.items.remove(&old).map(|item| self.items.insert(now, Item { host, stamp, ..item }));
                 }
             }
             Event::Kept => {}
@@ -598,9 +636,12 @@ impl Session<'_> {
     /// Live, before a capture. It makes no receipt, and what fails is tried again at the next.
     pub(super) fn take_stock(&mut self) {
         let (board, files) = (own_board(), &mut self.outside.files);
-        let is_current = |stay: &Stay| stay.host == this_host() && stay.claims == files.claims.directory;
-        let Some(index) = files.inventory.stays.iter().position(is_current) else { return };
-        if !board.is_own_disk_in_use() || files.inventory.follow(index).is_err() {
+        let claims = files.claims.directory.clone();
+        let is_current = |stay: &Stay| stay.host == this_host() && stay.claims == claims;
+        if !files.inventory.stays.iter().any(is_current)
+            || !board.is_own_disk_in_use()
+            || files.inventory.follow(is_current).is_err()
+        {
             return;
         }
         let is_due =
@@ -613,7 +654,7 @@ impl Session<'_> {
         };
         let events = Vec::from_iter(due.into_iter().filter_map(prove));
         let _ = append(&board, self.recorder.cut(), false, &events)
-            .and_then(|()| self.outside.files.inventory.follow(index));
+            .and_then(|()| self.outside.files.inventory.follow(is_current));
     }
 
     /// Replay has ended, perhaps on another computer.
@@ -629,11 +670,7 @@ impl Session<'_> {
             self.in_job_directory(|log| log.write(log.open(&hosts, OFlags::APPEND)?, &frame(&this_host())));
         }
         inventory.has_moved |= inventory.stays.iter().any(|stay| stay.host != this_host());
-        // This computer's list comes last, since the rank may have been here before.
-        inventory.stays.sort_by_key(|stay| stay.claims == claims && stay.host == this_host());
-        for index in 0..inventory.stays.len() {
-            self.in_job_directory(|_| inventory.follow(index));
-        }
+        self.in_job_directory(|_| inventory.follow(|_| true));
         board.set_origin(inventory.origin);
         if inventory.has_moved || self.outside.files.leg.is_resumed {
             let mark = format!("origin-{:x}/{:x}", inventory.origin, this_host());
@@ -644,11 +681,14 @@ impl Session<'_> {
             |it: &Item| is_from_archive && (it.host, it.rank, it.mode) == (this_host(), board.rank(), None);
         let kept = inventory.items.iter().filter(|(_, item)| is_kept(item));
         let mut events = Vec::from_iter(kept.map(|(path, _)| (path.clone(), Event::Kept)));
-        let mut left = Vec::new();
+        // A copy of the job directory may lack the lists that a stamp has counted.
+        let now = if inventory.has_moved { self.in_job_directory(|_| stamp(&board)) } else { 0 };
+        let (mut left, entry) =
+            (Vec::new(), |path, item: &Item| frame(&((path, item.stamp.min(now)), item.is_log)));
         for (path, item) in inventory.items.iter().filter(|(_, item)| item.host != this_host()) {
             if let Some(mode) = item.mode {
                 let _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode));
-                left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| frame(&(path, false))));
+                left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| entry(path, item)));
                 continue;
             }
             let is_proved = item.proof.is_some_and(|then| {
@@ -662,17 +702,17 @@ impl Session<'_> {
             }
             match is_proved || is_with_job(&board, path) && item.is_shared(&board, path) {
                 true => events.push((path.clone(), Event::Adopted)),
-                false => left.push(frame(&(path, item.is_log))),
+                false => left.push(entry(path, item)),
             }
         }
-        let cut = self.recorder.cut();
-        self.in_job_directory(|_| append(&board, cut, false, &events));
         if inventory.items.values().any(|item| item.mode.is_none()) {
             board.note_own_disk_in_use();
         }
         if inventory.has_moved {
             board.note_move(&left.concat());
         }
+        let cut = self.recorder.cut();
+        self.in_job_directory(|_| append(&board, cut, false, &events));
         // The lists of earlier legs are complete.
         inventory.stays.retain(|stay| stay.claims == claims);
         self.outside.files.inventory = inventory;
