@@ -60,7 +60,9 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 ## Still open
 
 - A program that cannot be watched halts a rank that has left any file behind, even a script's log, for which a drain is not refused (`a_program_that_cannot_be_watched_can_run_after_a_log_was_left_behind`). Nothing shows that it does not read that file.
-- Only the calls of a rank that has moved are checked. One that a resume has left on its computer does not find a file that a former neighbour makes elsewhere afterwards (`nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved`). It would have to learn that its neighbours have gone before they have started. There was no time to try that.
+- A file that a former neighbour has removed on its own computer is still found on this one (`a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed`). That needs a trace of each removal, which has not been tried.
+- A rank that has stayed can read a file that a newcomer has made on its disk (`nor_does_one_that_has_been_joined_read_the_newcomers_file`). So can a newcomer read theirs, on the disk of the job directory (`nor_does_one_that_has_joined_others_read_their_file_on_the_disk_of_the_job_directory`), since nothing shows which part of that is shared. Neither fix has been tried.
+- In a job's first leg a rank that has never been restarted is not checked. It misses a new file of a neighbour that has moved without it, as during a drain or where a computer has two daemons. No test shows that. To check every rank would make each look at its own disk wait for the job directory.
 - What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). To halt at once would halt for every log. A file that such a rank has changed in place after opening it to read and write is not listed, so even a look for it halts nothing (`so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place`).
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.
 
@@ -86,3 +88,14 @@ Nothing said which of two computers' entries was the later, and this computer's 
 Each entry now has a *stamp*: the total length of the lists that ranks of its origin may add to. Entries are applied in that order, and only a later one clears a file that was left behind. A file that has been changed in place on two computers counts as whole on neither.
 After a move each listed change costs a listing of `claims/origin-HOST` and a look at each list that is named there. The lists and the board have a new format.
 The tests are `a_rank_that_comes_back_does_not_take_its_old_file_for_the_new_one` and the two after it.
+
+## A rank that a resume leaves where it was
+
+Only the calls of a rank that had moved were checked. One that stayed did not find a file that a former neighbour then made elsewhere, and the job exited with 0.
+Even one that was checked read its own old file after the neighbour had replaced it, forgot the neighbour's files at the next resume, and was not checked on the disk of the job directory.
+
+Every rank of a resumed job of several computers is now checked against its neighbours' lists, for files that exist too, and on that disk too. A rank's inventory follows those lists from leg to leg.
+
+In such a job, and after a move, each use of a path on a machine's own disk, outside the operating system's directories, costs a listing of `claims/origin-HOST` and a look at the lists that are named there. That was not measured. It also waits if the job directory does.
+The job now halts if parted ranks write one name and the earlier writer then reads it, even if both wrote the same. The board has a new bit.
+The tests are those from `nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved` to `parted_ranks_can_use_shared_files_and_their_own`.

@@ -298,11 +298,88 @@ fn a_program_that_cannot_be_watched_can_run_after_a_log_was_left_behind() {
     assert_says(SPARE, LOGGING, "*:wait:go 2:run:'env -i true'", "drain b; finish", &["exit 0"]);
 }
 
-/// A known issue. Only the calls of a rank that has moved are checked.
 #[test]
-#[should_panic(expected = "the job has missed a file, and exited with 0")]
 fn nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved() {
-    assert_says("-n 2 --host-list a:2", PLAIN, "*:wait:go 1:write:/mnt/f 0:read:/mnt/f", PART, &[]);
+    assert_says(
+        "-n 2 --host-list a:2",
+        PLAIN,
+        "*:wait:go 1:write:/mnt/f 0:read:/mnt/f",
+        PART,
+        &[LEFT, "exit 70"],
+    );
+}
+
+#[test]
+fn nor_does_it_read_the_old_file_that_the_other_has_replaced() {
+    let steps = "0:write:/mnt/f *:wait:go 1:write:/mnt/f 0:read:/mnt/f";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_does_it_miss_the_new_one_after_another_resume() {
+    let resume = "stop; launch resume job -k 1 --host-list a,b";
+    let commands = format!("{resume}; touch go; reach end; {resume}; touch end; ended");
+    let steps = "*:wait:go 1:write:/mnt/f *:wait:end 0:read:/mnt/f";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, &commands, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_on_the_disk_that_serves_the_job_directory() {
+    let (serve, steps) =
+        ("mkdir disk; ssh a mount --bind disk /mnt", "*:wait:go 1:write:/mnt/f 0:read:/mnt/f");
+    assert_says_after(serve, "-n 2 --host-list a:2", PLAIN, steps, PART, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn ranks_that_are_joined_and_parted_again_keep_a_staged_file_that_both_have() {
+    let wrapper = r#"echo 7 >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
+    let steps = "*:wait:go 1:read:/mnt/input 0:read:/mnt/input";
+    let commands = "stop; launch resume job --host-list a:2; touch go; reach end; stop; \
+                    launch resume job -k 1 --host-list a,b; touch end; ended";
+    let steps = format!("{steps} *:wait:end 1:read:/mnt/input 0:read:/mnt/input");
+    assert_says("-n 2 -k 1 --host-list a,b", wrapper, &steps, commands, &["read 7", "exit 0"]);
+}
+
+#[test]
+fn one_that_has_stayed_can_share_a_staged_file_with_one_that_joins_it() {
+    let wrapper = r#"echo 7 >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
+    let steps = "*:wait:go *:read:/mnt/input *:read:/mnt/input";
+    let commands = "stop; launch resume job -k 1 --host-list a:2,b:2; finish";
+    assert_says("-n 4 -k 1 --host-list a,b,c,d", wrapper, steps, commands, &["read 7", "exit 0"]);
+}
+
+#[test]
+fn parted_ranks_can_use_shared_files_and_their_own() {
+    let steps = "0:write:/mnt/0 0:write:f *:wait:go 1:append:f 1:write:g 1:write:/mnt/1 1:append:/mnt/log 0:append:/mnt/log \
+                 0:read:f 0:read:g 0:append:g 1:read:g 0:read:/mnt/0 1:read:/mnt/1";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &["exit 0"]);
+}
+
+/// A known issue. A removal takes the name off the list, and no trace of it is kept.
+#[test]
+#[should_panic(expected = "read 0")]
+fn a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed() {
+    let steps = "0:write:/mnt/f *:wait:go 1:unlink:/mnt/f 0:read:/mnt/f";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &[LEFT, "exit 70"]);
+}
+
+/// A known issue. Nothing shows which part of that disk the other computers share.
+#[test]
+#[should_panic(expected = "read 0")]
+fn nor_does_one_that_has_joined_others_read_their_file_on_the_disk_of_the_job_directory() {
+    let (serve, steps) =
+        ("mkdir disk; ssh a mount --bind disk /mnt", "*:wait:go 0:write:/mnt/f 1:read:/mnt/f");
+    let commands = "stop; launch resume job --host-list a:2; finish";
+    assert_says_after(serve, "-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["exit 70"]);
+}
+
+/// A known issue. A rank that has stayed is not checked for the files of those that have joined it.
+#[test]
+#[should_panic(expected = "read 1")]
+fn nor_does_one_that_has_been_joined_read_the_newcomers_file() {
+    let commands = "stop; launch resume job --host-list a:2; finish";
+    let steps = "*:wait:go 1:write:/mnt/f 0:read:/mnt/f";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["exit 70"]);
 }
 
 /// A known issue. Nothing tells it from a file that nobody needs.

@@ -71,6 +71,8 @@ const IS_OWN_DISK_IN_USE: u64 = HAS_REAL_ADDRESS - 4;
 const ORIGIN: u64 = IS_OWN_DISK_IN_USE - 4;
 /// One more than the length of the list at [`LEFT_BEHIND`], which comes after all else.
 const HAS_MOVED: u64 = ORIGIN - 4;
+/// A bit of that word.
+const HAS_STAYED: u32 = 1 << 31;
 const LEFT_BEHIND: u64 = WORDS + FAMILIES * 1024;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
 const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
@@ -390,21 +392,26 @@ impl<F: AsFd> Board<F> {
         self.set_word(ORIGIN, host);
     }
 
-    /// Whether the rank has been on another computer.
+    /// Whether the rank has been on another computer, or a resume may have put its neighbours on one.
     pub fn has_moved(&self) -> bool {
         self.word(HAS_MOVED) != 0
     }
 
-    /// The files that are still there.
+    /// Whether it is only its neighbours that may have moved.
+    pub fn has_stayed(&self) -> bool {
+        self.word(HAS_MOVED) & HAS_STAYED != 0
+    }
+
+    /// The files that are on other computers.
     pub fn left_behind(&self) -> Vec<u8> {
-        let mut list = vec![0; self.word(HAS_MOVED).saturating_sub(1) as usize];
+        let mut list = vec![0; (self.word(HAS_MOVED) & !HAS_STAYED).saturating_sub(1) as usize];
         let _ = rustix::io::pread(&self.0, &mut list[..], LEFT_BEHIND);
         list
     }
 
-    pub fn note_move(&self, left_behind: &[u8]) {
+    pub fn note_move(&self, left_behind: &[u8], has_stayed: bool) {
         self.write_despite_limit(left_behind, LEFT_BEHIND);
-        self.set_word(HAS_MOVED, left_behind.len() as u32 + 1);
+        self.set_word(HAS_MOVED, (left_behind.len() as u32 + 1) | if has_stayed { HAS_STAYED } else { 0 });
     }
 
     /// That of the archive from which this leg has gone on. Zero in the first.

@@ -108,6 +108,8 @@ struct Stay {
     read: u64,
     /// A resume has gone back to before this cut.
     until: u64,
+    /// Only its neighbours have been there. A copy that they adopt is not the rank's.
+    is_apart: bool,
 }
 
 /// What a rank knows of the names that have been made by those of its origin.
@@ -116,8 +118,9 @@ pub struct Inventory {
     origin: u32,
     stays: Vec<Stay>,
     items: BTreeMap<Vec<u8>, Item>,
-    /// Whether each call has to be [checked](check).
+    /// Whether each call has to be [checked](why_missed), since the rank or its neighbours may have moved.
     has_moved: bool,
+    has_been_elsewhere: bool,
 }
 
 /// What a process of a rank that has moved has read of this leg's lists, so that no call has to read them all again.
@@ -173,15 +176,15 @@ fn origin(board: &Board<BorrowedFd>) -> u32 {
     board.origin().unwrap_or_else(this_host)
 }
 
-/// The computers on which ranks of this origin have arrived in this leg.
-fn arrivals(board: &Board<BorrowedFd>) -> Result<BTreeSet<u32>> {
-    let names = Log::of_children(board.claims()).list(format!("origin-{:x}", origin(board)).as_bytes())?;
+/// The computers on which ranks of one origin have arrived, in the leg of `claims`.
+fn arrivals(claims: &[u8], origin: u32) -> Result<BTreeSet<u32>> {
+    let names = Log::of_children(claims.to_vec()).list(format!("origin-{origin:x}").as_bytes())?;
     Ok(names.iter().filter_map(|name| u32::from_str_radix(name, 16).ok()).collect())
 }
 
 /// A clock for the ranks of one origin: the length of all the lists that they may add to. It stays at zero until they move.
 fn stamp(board: &Board<BorrowedFd>) -> Result<u64> {
-    let mut hosts = arrivals(board)?;
+    let mut hosts = arrivals(&board.claims(), origin(board))?;
     hosts.insert(origin(board));
     hosts.into_iter().try_fold(1, |sum, host| {
         let list = rustix::fs::open(join(&board.claims(), &list_of(host)), OFlags::CLOEXEC, Mode::empty());
@@ -309,23 +312,30 @@ fn entries(board: &Board<BorrowedFd>, host: u32, most: u64) -> Result<Vec<Entry>
     Ok(frames(&mut read.unwrap_or_default().0))
 }
 
-/// What ranks of this origin have made on other computers within `wanted`, and is not here. Directories above it are made here too.
+/// What ranks of this origin have made or changed on other computers within `wanted`. Directories above it are made here too.
 fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Left>> {
-    let others = Vec::from_iter(arrivals(board)?.into_iter().filter(|&host| host != this_host()));
     with_watch(board, |Watch { apart, here, .. }| {
-        for &host in others.iter().chain(others.first().map(|_| this_host()).as_ref()) {
-            apart.stay(&here.claims, host);
+        if apart.stays.is_empty() {
+            if arrivals(&here.claims, apart.origin)?.iter().all(|&host| host == this_host()) {
+                return Ok(Vec::new());
+            }
+            apart.stay(&here.claims, this_host());
         }
-        apart.follow(|_| true)?;
+        apart.follow()?;
+        let above = (1..wanted.len()).filter(|&at| wanted[at] == b'/');
+        let above = above.filter_map(|at| apart.items.get_key_value(&wanted[..at]));
+        let within = apart.items.range(wanted.to_vec()..).take_while(|(path, _)| path.starts_with(wanted));
+        let is_apart = |&(path, item): &(&Vec<u8>, &Item)| {
+            item.host != this_host()
+                && !(item.is_shared(board, path) && is_with_job(board, &join(parent(path), b".")))
+        };
         let mut files = Vec::new();
-        for (path, item) in apart.items.iter().filter(|(_, item)| item.host != this_host()) {
+        for (path, item) in above.chain(within).filter(is_apart) {
             match item.mode {
                 Some(mode) if moved(wanted, path, b"").is_some() => {
                     _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
                 }
-                None if path.starts_with(wanted) && rustix::fs::lstat(&path[..]).is_err() => {
-                    files.push((path.clone(), item.stamp))
-                }
+                None if path.starts_with(wanted) => files.push((path.clone(), item.stamp)),
                 _ => {}
             }
         }
@@ -375,13 +385,12 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             )
         }))
     };
-    let is_shared = |path: &[u8]| super::is_in_system(path) || is_with_job(board, path);
     let place = match call.number {
         SYS_getdents64 if is_command(&["rm"]) => return Ok(None),
         SYS_getdents64 => {
             let directory = path_of(call.int(0));
-            let is_own =
-                super::own_disk::own_host(borrow(call.int(0).max(0))).is_some() && !is_shared(&directory);
+            let is_own = super::own_disk::own_host(borrow(call.int(0).max(0))).is_some()
+                && !super::is_in_system(&directory);
             let apart = if is_own { made_apart(board, &directory)? } else { Vec::new() };
             let inside = left_behind().into_iter().filter(|((path, _), _)| parent(path) == directory);
             let (logs, files): (Vec<_>, Vec<_>) = inside.partition(|&(_, is_log)| is_log);
@@ -414,9 +423,8 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             || index == 1 && is_rename(call);
         let is_left =
             |(it, _): &Left| moved(it, &path, b"").is_some_and(|rest| rest.is_empty() || is_rename(call));
-        let is_own = name.directory.host.is_some() && !is_shared(&name.directory.path);
         let may_be_apart =
-            name.file.is_none() && (is_own || name.directory.path.is_empty() && !is_shared(&path));
+            (name.directory.host.is_some() || name.directory.path.is_empty()) && !super::is_in_system(&path);
         let apart = if may_be_apart { made_apart(board, &path)? } else { Vec::new() };
         match refuse_any(left().into_iter().chain(apart).filter(is_left).collect())? {
             // What it held does not matter to the one who deletes it.
@@ -427,7 +435,12 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             refusal @ Some(_) if !replaces => return Ok(refusal),
             _ => {}
         }
-        if name.file.is_none() || !is_own {
+        // It is for those who have come to keep out of the way of those who were here.
+        if name.file.is_none()
+            || !may_be_apart
+            || board.has_stayed()
+            || is_with_job(board, &name.directory.path)
+        {
             continue;
         }
         let mut listed = recent()?;
@@ -500,18 +513,31 @@ impl Inventory {
     }
 
     fn stay(&mut self, claims: &[u8], host: u32) -> bool {
-        let is_new = !self.stays.iter().any(|stay| stay.host == host && stay.claims == claims);
-        self.stays.extend(is_new.then(|| Stay { claims: claims.to_vec(), host, read: 0, until: u64::MAX }));
-        is_new
+        std::mem::take(&mut self.stay_apart(claims, host, u64::MAX).is_apart)
     }
 
-    /// Reads what has been added to the lists of some stays, and applies it in the order in which it happened.
-    fn follow(&mut self, is_wanted: impl Fn(&Stay) -> bool) -> Result<()> {
+    fn stay_apart(&mut self, claims: &[u8], host: u32, until: u64) -> &mut Stay {
+        let known = self.stays.iter().position(|stay| stay.host == host && stay.claims == claims);
+        let index = known.unwrap_or(self.stays.len());
+        let new = || Stay { claims: claims.to_vec(), host, read: 0, until, is_apart: true };
+        self.stays.extend(known.is_none().then(new));
+        &mut self.stays[index]
+    }
+
+    /// Reads what has been added to the lists of its stays and its neighbours', and applies it in the order in which it happened.
+    fn follow(&mut self) -> Result<()> {
+        let legs = BTreeMap::from_iter(self.stays.iter().map(|stay| (stay.claims.clone(), stay.until)));
+        for (claims, until) in legs {
+            for host in arrivals(&claims, self.origin)? {
+                self.stay_apart(&claims, host, until);
+            }
+        }
         let (mut stays, mut news) = (self.stays.clone(), Vec::new());
-        for stay in stays.iter_mut().filter(|stay| is_wanted(stay)) {
+        for stay in &mut stays {
             let (leg, mut latest) = (self.stays.iter().position(|it| it.claims == stay.claims), 0);
             for entry in stay.news()? {
-                if entry.origin == self.origin && entry.cut < stay.until {
+                let is_copy = stay.is_apart && entry.event == Event::Adopted;
+                if entry.origin == self.origin && entry.cut < stay.until && !is_copy {
                     latest = entry.stamp.max(latest);
                     news.push(((leg, latest), stay.host, stay.until != u64::MAX, entry));
                 }
@@ -636,11 +662,10 @@ impl Session<'_> {
     /// Live, before a capture. It makes no receipt, and what fails is tried again at the next.
     pub(super) fn take_stock(&mut self) {
         let (board, files) = (own_board(), &mut self.outside.files);
-        let claims = files.claims.directory.clone();
-        let is_current = |stay: &Stay| stay.host == this_host() && stay.claims == claims;
+        let is_current = |stay: &Stay| stay.host == this_host() && stay.claims == files.claims.directory;
         if !files.inventory.stays.iter().any(is_current)
             || !board.is_own_disk_in_use()
-            || files.inventory.follow(is_current).is_err()
+            || files.inventory.follow().is_err()
         {
             return;
         }
@@ -654,7 +679,7 @@ impl Session<'_> {
         };
         let events = Vec::from_iter(due.into_iter().filter_map(prove));
         let _ = append(&board, self.recorder.cut(), false, &events)
-            .and_then(|()| self.outside.files.inventory.follow(is_current));
+            .and_then(|()| self.outside.files.inventory.follow());
     }
 
     /// Replay has ended, perhaps on another computer.
@@ -670,7 +695,11 @@ impl Session<'_> {
             self.in_job_directory(|log| log.write(log.open(&hosts, OFlags::APPEND)?, &frame(&this_host())));
         }
         inventory.has_moved |= inventory.stays.iter().any(|stay| stay.host != this_host());
-        self.in_job_directory(|_| inventory.follow(|_| true));
+        inventory.has_been_elsewhere |=
+            inventory.stays.iter().any(|it| it.host != this_host() && !it.is_apart);
+        // A resume may have put its neighbours on other computers.
+        inventory.has_moved |= self.outside.files.leg.is_resumed && board.spans_hosts();
+        self.in_job_directory(|_| inventory.follow());
         board.set_origin(inventory.origin);
         if inventory.has_moved || self.outside.files.leg.is_resumed {
             let mark = format!("origin-{:x}/{:x}", inventory.origin, this_host());
@@ -685,7 +714,12 @@ impl Session<'_> {
         let now = if inventory.has_moved { self.in_job_directory(|_| stamp(&board)) } else { 0 };
         let (mut left, entry) =
             (Vec::new(), |path, item: &Item| frame(&((path, item.stamp.min(now)), item.is_log)));
-        for (path, item) in inventory.items.iter().filter(|(_, item)| item.host != this_host()) {
+        // What neighbours have made in this leg may yet go again, so each call asks for that.
+        let is_apart = |item: &Item| {
+            let is_there = |stay: &Stay| stay.is_apart && stay.host == item.host && stay.claims == claims;
+            !item.is_from_archive && inventory.stays.iter().any(is_there)
+        };
+        for (path, item) in inventory.items.iter().filter(|(_, it)| it.host != this_host() && !is_apart(it)) {
             if let Some(mode) = item.mode {
                 let _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode));
                 left.extend(rustix::fs::lstat(&path[..]).is_err().then(|| entry(path, item)));
@@ -709,7 +743,7 @@ impl Session<'_> {
             board.note_own_disk_in_use();
         }
         if inventory.has_moved {
-            board.note_move(&left.concat());
+            board.note_move(&left.concat(), !inventory.has_been_elsewhere);
         }
         let cut = self.recorder.cut();
         self.in_job_directory(|_| append(&board, cut, false, &events));
