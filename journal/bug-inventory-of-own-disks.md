@@ -63,7 +63,7 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 - A file that a former neighbour has removed on its own computer is still found on this one (`a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed`). That needs a trace of each removal, which has not been tried.
 - A rank that has stayed can read a file that a newcomer has made on its disk (`nor_does_one_that_has_been_joined_read_the_newcomers_file`). So can a newcomer read theirs, on the disk of the job directory (`nor_does_one_that_has_joined_others_read_their_file_on_the_disk_of_the_job_directory`), since nothing shows which part of that is shared. Neither fix has been tried.
 - In a job's first leg a rank that has never been restarted is not checked. It misses a new file of a neighbour that has moved without it, as during a drain or where a computer has two daemons. No test shows that. To check every rank would make each look at its own disk wait for the job directory.
-- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). To halt at once would halt for every log. A file that such a rank has changed in place after opening it to read and write is not listed, so even a look for it halts nothing (`so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place`).
+- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). A script that leaves a result there makes the same calls as one that stages an input or notes its process id, so a halt, at once or at the end, would also stop those ordinary jobs. The right answer needs a copy of each such file on another machine, which has not been tried. A rank's own stores through a shared mapping are not listed either, which no test shows.
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.
 
 A second independent tester found that a staged file was missed again, with exit code 0, if the disk also held a copy of the job directory or served the shared one. A job of several computers now lists that disk too.
@@ -99,3 +99,11 @@ Every rank of a resumed job of several computers is now checked against its neig
 In such a job, and after a move, each use of a path on a machine's own disk, outside the operating system's directories, costs a listing of `claims/origin-HOST` and a look at the lists that are named there. That was not measured. It also waits if the job directory does.
 The job now halts if parted ranks write one name and the earlier writer then reads it, even if both wrote the same. The board has a new bit.
 The tests are those from `nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved` to `parted_ranks_can_use_shared_files_and_their_own`.
+
+## A file that is changed in place
+
+A file that was opened to read and write was not listed, because Fortran opens its input so. If a script, or a rank that then ended, changed it, a rank that had moved found none or read the spare's, and the job exited with 0.
+Such a file is now listed before the first change through its descriptor, and so is one that is cut by `truncate`.
+
+That costs one more entry for each such file, and a look at the descriptor's flags before each write of a child or a script. A drain is now refused while such a file is there.
+The tests are `so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place` and the two after it.

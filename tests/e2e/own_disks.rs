@@ -390,15 +390,27 @@ fn the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job() {
     assert_says(SPARE, r#"echo result >/mnt/part; "$@""#, "*:wait:go", commands, &[]);
 }
 
-/// A known issue. A file that is opened to read and write is not listed.
 #[test]
-#[should_panic(expected = "the job has missed a file, and exited with 0")]
 fn so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place() {
     let steps = "*:wait:go 3:update:/mnt/part *:finalize 3:exit *:wait:end 2:read:/mnt/part";
     let commands = format!(
         "ssh b 'echo 0 >/mnt/part'; touch go; reach end; {AWAIT_END}; ssh b grep -q 3 /mnt/part; lose b; touch end; ended"
     );
     assert_says(SPARE, PLAIN, steps, &commands, &["wrote", "exit 70"]);
+}
+
+const EVERYWHERE: &str = "for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
+
+#[test]
+fn a_file_that_a_script_has_changed_in_place_is_not_taken_for_the_spares() {
+    let (wrapper, steps) = (r#"echo 1 1<>/mnt/f; "$@""#, "*:wait:go 2:read:/mnt/f");
+    assert_says_after(EVERYWHERE, SPARE, wrapper, steps, "lose b; finish", &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn one_that_it_has_only_opened_so_is_no_loss() {
+    let (wrapper, steps) = (r#"cat <>/mnt/f >/dev/null; "$@""#, "*:wait:go 2:read:/mnt/f");
+    assert_says_after(EVERYWHERE, SPARE, wrapper, steps, "lose b; finish", &["read 0", "exit 0"]);
 }
 
 /// A known issue. A drain cannot know which names the program will use.

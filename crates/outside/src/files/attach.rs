@@ -103,7 +103,7 @@ impl Session<'_> {
         (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
-            (file.state, file.is_reopened_by_script) = (State::Detached, false);
+            (file.state, file.is_reopened_by_script, file.is_in_inventory) = (State::Detached, false, false);
             file.follow(file.captured_offset.unwrap_or(file.found.offset));
         }
         self.restore_scratch_attributes();

@@ -17,8 +17,9 @@ use super::own_disk::this_host;
 use super::table::{examine, inode_of};
 use super::{Place, flags_of, join, moved, parent, path_of, second_place, show};
 use crate::Session;
-use crate::script::{cannot_be_watched, is_a_file, is_command};
+use crate::script::{cannot_be_watched, is_a_file, is_command, named_file};
 use crate::syscall::{Syscall, borrow};
+use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::{Board, fd};
 use regrow_undo::identity::FileId;
@@ -26,8 +27,9 @@ use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// How much of the end of a computer's list is read first.
 const RECENT: u64 = 256 << 10;
@@ -261,19 +263,20 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
     let Some(place) = crate::route::place_of(call) else { return Ok(()) };
     let flags = flags_of(call, place);
     let is_change = flags.is_some_and(|it| it & (O_WRONLY | O_CREAT | O_TRUNC) != 0);
-    if !(is_change || is_making(call) || is_removal(call) || is_rename(call))
+    if !(is_change || call.number == SYS_truncate || is_making(call) || is_removal(call) || is_rename(call))
         || !is_a_file(call.path(place.argument))
         || !board.has_real_address()
     {
         return Ok(());
     }
-    let (name, mut path) = resolve(place.directory, call.path(place.argument), flags.is_some())?;
+    let follows = flags.is_some() || call.number == SYS_truncate;
+    let (name, mut path) = resolve(place.directory, call.path(place.argument), follows)?;
     // Among several computers, the job directory may be a copy, or this one may serve only part of that disk.
     let is_shared = || !board.spans_hosts() && is_with_job(board, &name.directory.path);
     if name.directory.host.is_none() || !is_a_file(&path) || is_shared() {
         return Ok(());
     }
-    let changed = if flags.is_some() && name.file.is_some() { &path } else { &name.directory.path };
+    let changed = if follows && name.file.is_some() { &path } else { &name.directory.path };
     if rustix::fs::access(&changed[..], rustix::fs::Access::WRITE_OK).is_err() {
         return Ok(());
     }
@@ -282,7 +285,7 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
         (Some(flags), false) if flags & O_CREAT == 0 => return Ok(()),
         (Some(flags), true) if flags & O_EXCL != 0 || !is_regular() => return Ok(()),
         (Some(flags), _) if flags & (O_APPEND | O_TRUNC) == O_APPEND => Event::Appended,
-        // Fortran opens its input so.
+        // Fortran opens its input so. It is listed when it is changed.
         (Some(flags), true) if flags & (O_WRONLY | O_TRUNC) == 0 => return Ok(()),
         (Some(flags), true) if flags & O_TRUNC == 0 => Event::Overwritten,
         (Some(_), _) => Event::Made,
@@ -290,6 +293,7 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
             Event::Directory(call.args[place.argument + 1] as u32)
         }
         (None, false) if is_making(call) => Event::Made,
+        (None, true) if call.number == SYS_truncate && is_regular() => Event::Overwritten,
         (None, true) if is_vain_rename(call) => return Ok(()),
         (None, true) if is_removal(call) && !is_vain_removal(call, &path) => Event::Removed,
         (None, true) if let Some(to) = second_place(call).filter(|_| is_rename(call)) => {
@@ -304,6 +308,32 @@ fn list(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, call: Syscall) 
         _ => return Ok(()),
     };
     append(board, cut, is_by_script, &[(path, event)])
+}
+
+/// Comes before a change through `fd`. A file that is opened to read and write is not listed until then.
+fn list_changed(board: &Board<BorrowedFd>, cut: u64, is_by_script: bool, fd: RawFd) -> Result<()> {
+    /// A digest of what this process has listed last, for each class of descriptors.
+    static LISTED: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
+    let flags = rustix::fs::fcntl_getfl(borrow(fd)).unwrap_or(OFlags::RDONLY);
+    let Some(status) = flags.contains(OFlags::RDWR).then(|| named_file(fd)).flatten() else { return Ok(()) };
+    let (path, slot) = (path_of(fd), &LISTED[fd as usize % LISTED.len()]);
+    let digest = xxhash_rust::xxh3::xxh3_64(&frame(&(&path, status.st_ino, this_host(), board.claims())));
+    if slot.load(Relaxed) != digest
+        && regrow_undo::is_on_own_disk(borrow(fd))
+        && rustix::fs::lstat(&path[..]).is_ok_and(|it| it.st_ino == status.st_ino)
+        && (board.spans_hosts() || !is_with_job(board, &path))
+    {
+        let event = if flags.contains(OFlags::APPEND) { Event::Appended } else { Event::Overwritten };
+        append(board, cut, is_by_script, &[(path, event)])?;
+    }
+    slot.store(digest, Relaxed);
+    Ok(())
+}
+
+/// The descriptor through which `call` changes what a file holds.
+pub(crate) fn rewritten_by(call: Syscall) -> Option<RawFd> {
+    let is_attribute = matches!(call.number, SYS_fchmod | SYS_fchown | SYS_fsetxattr | SYS_fremovexattr);
+    changed_through_descriptor(call).filter(|_| !is_attribute).map(|(fd, _)| fd)
 }
 
 /// Those in the last bytes of a computer's list.
@@ -472,7 +502,13 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
 pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
     let is_look =
         crate::route::place_of(call).is_some() || matches!(call.number, SYS_getdents64 | SYS_execve);
+    // A server that a rank has left running may outlive the job directory.
+    let is_listed = !is_look && board.has_real_address() && !board.is_dismissed();
+    let rewritten = is_listed.then(|| rewritten_by(call)).flatten();
     let attempt = |_| {
+        if let Some(fd) = rewritten {
+            return list_changed(board, board.cut(), crate::script::is_watched(), fd).map(|()| None);
+        }
         let refusal =
             if board.has_moved() { unless_absent(why_missed(board, call))?.flatten() } else { None };
         refusal.map_or_else(
@@ -480,7 +516,9 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
             |it| Ok(Some(it)),
         )
     };
-    match (is_look && board.has_real_address()).then(|| crate::outage::patiently(attempt)) {
+    match (rewritten.is_some() || is_look && board.has_real_address())
+        .then(|| crate::outage::patiently(attempt))
+    {
         Some(Ok(Some(refusal))) => crate::script::halt_by(board, &refusal),
         Some(Err(errno)) => {
             crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}"))
@@ -632,11 +670,26 @@ impl Session<'_> {
     }
 
     /// Live, before a change that has been announced.
-    pub(super) fn list_in_inventory(&mut self, call: Syscall) {
+    pub(crate) fn list_in_inventory(&mut self, call: Syscall) {
         if !self.outside.files.inventory.stays.is_empty() {
             let cut = self.recorder.cut();
             self.in_job_directory(|_| list(&own_board(), cut, false, call));
         }
+    }
+
+    /// Live, before a change through `fd`.
+    pub(crate) fn list_before_change(&mut self, fd: RawFd) {
+        let super::Files { inventory, table, .. } = &mut self.outside.files;
+        if inventory.stays.is_empty()
+            || table.contains(fd) && (table[fd].found.at.host.is_none() || table[fd].is_in_inventory)
+        {
+            return;
+        }
+        if table.contains(fd) {
+            table[fd].is_in_inventory = true;
+        }
+        let cut = self.recorder.cut();
+        self.in_job_directory(|_| list_changed(&own_board(), cut, false, fd));
     }
 
     fn prove(&mut self, path: &[u8], needs_digest: bool) -> Option<Proof> {

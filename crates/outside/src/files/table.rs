@@ -123,6 +123,8 @@ pub struct File {
     /// A script opened it before the program started, and has just done so again.
     pub is_reopened_by_script: bool,
     pub sharing: Sharing,
+    /// This incarnation has told the inventory that it changes the file, if that was needed.
+    pub is_in_inventory: bool,
     /// Of a directory that the program is listing.
     pub listing: Option<super::listing::Listing>,
 }
@@ -140,6 +142,7 @@ impl File {
             is_lost: false,
             remains: None,
             is_copy: false,
+            is_in_inventory: false,
             captured_offset: None,
             is_reopened_by_script: false,
             sharing: Sharing::None,

@@ -61,15 +61,22 @@ pub fn complaint(errno: Errno) -> String {
 impl Session<'_> {
     /// Waits for a lease, with the archives safe from `call`.
     pub(crate) fn await_lease_for(&mut self, call: Syscall) {
+        match crate::files::inventory::rewritten_by(call) {
+            Some(fd) => self.list_before_change(fd),
+            None if call.number == libc::SYS_truncate => self.list_in_inventory(call),
+            None => {}
+        }
         self.await_lease_keeping(|keeper| calls::keep_for(keeper, call));
     }
 
     /// The same for writing `range` of a file.
     pub(crate) fn await_lease_to_write(&mut self, fd: RawFd, range: Range<u64>) {
+        self.list_before_change(fd);
         self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
     }
 
     pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, len: u64) {
+        self.list_before_change(fd);
         self.await_lease_keeping(|keeper| keeper.before_appending(borrow(fd), len));
     }
 
