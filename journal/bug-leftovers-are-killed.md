@@ -113,3 +113,5 @@ An independent tester removed the directory of a finished job that had left a se
 A process that is no longer waited for now goes on if the place for its claims is missing. `nor_is_it_killed_for_a_change_once_the_job_directory_has_gone` failed without that.
 
 Another independent tester had a server write, lock, rename and run commands after the job directory had gone, which worked, but it stood still if a new job had taken that directory's name.
+The check of the directory reported an outage, which is waited out for five minutes. To a process that is no longer waited for, it now reports that the directory has gone. That costs nothing.
+`nor_does_it_stand_still_once_another_job_has_taken_that_name` failed without that, and also checks that nothing is made in the new job's directory.

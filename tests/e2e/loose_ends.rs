@@ -119,6 +119,24 @@ fn nor_is_it_killed_for_a_change_once_the_job_directory_has_gone() {
 }
 
 #[test]
+fn nor_does_it_stand_still_once_another_job_has_taken_that_name() {
+    let mut job = leaving("-n 1 --wait-for-machines 1h", SERVER);
+    std::fs::rename(job.path("job"), job.path("moved")).unwrap();
+    job.regrow("init job --store other -n 1 -- /bin/true");
+    let listing = |job: &Job| Command::new("find").arg(job.path("job")).output().unwrap().stdout;
+    let before = listing(&job);
+    job.tell("more");
+    let goes_on =
+        job.comes_within(30, |job| std::fs::read(job.path("packed")).unwrap() == b"first\nsecond\n");
+    let after = listing(&job);
+    std::fs::remove_dir_all(job.path("job")).unwrap();
+    std::fs::rename(job.path("moved"), job.path("job")).unwrap();
+    assert!(goes_on, "the server stands still");
+    assert!(before == after, "it has written in the other job's directory");
+    job.finish();
+}
+
+#[test]
 fn what_it_changes_after_a_later_archive_refuses_a_resume_and_is_left_as_it_is() {
     let mut job = Job::init("-n 2 --wait-for-machines 1h", &Program::new("after_archive.c", "leave"));
     std::fs::write(job.path("command"), SERVER).unwrap();

@@ -42,6 +42,8 @@ pub fn check_of_directory(
     let (claims, undo, user) = (board.claims(), board.undo(), rustix::fs::fstat(board.0)?.st_uid);
     let leg = super::parent(&claims).strip_prefix(super::parent(&undo)).unwrap_or_default().to_vec();
     let (key_digest, id) = (board.key_digest(), format!("\"id\": {},", board.job_id()));
+    // To a process that may outlive the job, its directory has then gone for good.
+    let errno = if board.is_dismissed() { rustix::io::Errno::NOENT } else { rustix::io::Errno::NOTCONN };
     Ok(move |job: &[u8]| {
         let is_foreign = rustix::fs::stat(job).is_ok_and(|it| it.st_uid != user);
         let head = |leg: &[u8], name: &[u8]| {
@@ -62,7 +64,7 @@ pub fn check_of_directory(
                 head(b"", b"job.json").is_some_and(|text| text.contains("\"id\": ") && !text.contains(&id))
             }
         };
-        if is_foreign || is_another() { Err(rustix::io::Errno::NOTCONN) } else { Ok(()) }
+        if is_foreign || is_another() { Err(errno) } else { Ok(()) }
     })
 }
 
