@@ -59,4 +59,16 @@ A second independent tester found that the loader's mark also stayed if `exec` f
 have words of the loader's. The test is `so_it_is_after_a_command_that_was_not_found`.
 
 A third reran those cases, and each resume was refused with the other job's lines intact. The loader's complaints, `ldd` and a missing command caused no needless refusal.
-But a resume leaves the loader's complaint in a log if that was the first thing appended after the archive. That is older, and its cause has not been traced.
+But a resume leaves the loader's complaint in a log if that was the first thing appended after the archive. That is older.
+
+## The loader's complaint stayed
+
+A file's old length is recorded before the first write that Regrow sees. The loader's write is not seen, so the file had no record, or one that included the complaint.
+
+Now a program that starts, and finds that only the loader's lines have been added since its mark, records the length that the mark gives, and counts those lines as an append (`keep_complaints`).
+So another job's lines after them refuse a resume, as after any other append. This costs a read of up to 64 KiB, and a wait for the lease, for a program whose `stderr` is a file that has grown while it was loaded.
+The file goes back with the time of the complaint. The test is `so_it_is_if_it_was_the_first_thing_to_be_appended`.
+
+**Still open:** nothing of Regrow's runs in a program that cannot be loaded (`so_it_is_if_the_program_could_not_be_loaded`), and a line that another process appends just then hides the complaint.
+To record the file before every `exec` would mend both. But it would make every `stderr` a file that the job has changed, and a resume would then refuse, or cut off others' lines, in a log to which the job has written nothing.
+`a_log_to_which_the_job_has_written_nothing_is_left_to_others` guards against that.

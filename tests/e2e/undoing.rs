@@ -320,6 +320,43 @@ fn what_the_dynamic_loader_has_appended_for_a_child_is_the_jobs_own() {
     assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
 }
 
+const COMPLAINING: &str = "LD_PRELOAD=$LD_PRELOAD:/missing.so /bin/true 2>>data";
+
+#[test]
+fn so_it_is_if_it_was_the_first_thing_to_be_appended() {
+    for command in [COMPLAINING.into(), format!("{COMPLAINING}; {COMPLAINING}; echo own >>data")] {
+        let mut job = cut_after_command(&command);
+        let own = fs::read_to_string(job.path("data")).unwrap();
+        assert!(own.contains("missing.so"));
+        job.resume("").wait_for_line("changed").cut_all_power();
+        assert_eq!(fs::read_to_string(job.path("data")).unwrap(), own);
+        fs::write(job.path("data"), format!("{own}B\n")).unwrap();
+        job.assert_refuses("resume job --check", "seems to have appended to");
+        fs::write(job.path("data"), own).unwrap();
+        job.regrow("resume job --no-start");
+        assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
+    }
+}
+
+/// A known issue. Nothing of Regrow's runs in a program that cannot be loaded.
+#[test]
+#[should_panic(expected = "the complaint has stayed")]
+fn so_it_is_if_the_program_could_not_be_loaded() {
+    let job =
+        cut_after_command("mkdir bad; echo >bad/libc.so.6; LD_LIBRARY_PATH=bad /bin/true 2>>data; true");
+    assert!(fs::read_to_string(job.path("data")).unwrap().contains("while loading shared"));
+    job.regrow("resume job --no-start");
+    assert!(fs::read_to_string(job.path("data")).unwrap() == "old\n", "the complaint has stayed");
+}
+
+#[test]
+fn a_log_to_which_the_job_has_written_nothing_is_left_to_others() {
+    let job = cut_after_command("/bin/true 2>>data");
+    fs::write(job.path("data"), "old\nB\n").unwrap();
+    job.regrow("resume job --no-start");
+    assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\nB\n");
+}
+
 #[test]
 fn another_jobs_line_is_still_noticed_where_the_loader_had_nothing_to_say() {
     let mut job = cut_after_command("/bin/echo own >>data 2>&1");
