@@ -54,27 +54,39 @@ It also read the program's buffer directly, so a write from unmapped memory kill
 
 Two other rules were considered. To drop such writes in replay would lose those that a lost machine had not synced. To go by the time of the file needs a note after each write, and a failure just before that note would halt the job.
 
+## A name that has gone
+
+A file that has been removed cannot be its own witness, so replay made it again, whether a user or the program had removed it. An independent tester found the second. A mode was set again in the same way.
+
+Now each own call that makes a name, or opens one with `O_CREAT`, leaves a mark in the directory of claims, at most once between two captures (`outside/src/files/own_marks.rs`). An own removal takes the mark away.
+The mark holds the number of captures so far, which the rank also remembers. A successor that finds a higher number there than it remembers, and no such name, halts the job before it makes that.
+So a tracer may still make a new file in each incarnation, and a rank may make a name again that had gone before its checkpoint, or that its own call has removed. This holds for files, directories, links and the targets of renames.
+Changes of a mode are counted in the same way, and a successor halts before it repeats one, unless the file has that mode already.
+
+Once a descriptor that an own call has opened is copied, every descriptor of a regular file that is not recorded is watched as if it were that copy.
+
 ## Still open
 
-- A call that makes a name or changes an attribute by path is made again, and so is a write to a file that somebody has removed, emptied, or put back with its attribute, or changes once replay has begun to write it.
-  Nothing is left then to tell replay from a first run, and a tracer makes a new file in each incarnation.
-- A file is also made again if the program itself has removed or renamed it, or its directory, through the C library. An independent tester found that. The claims on a name are not read before an `open` that creates it.
-  No fix was tried: to read them there would also halt a restarted rank that removes an old file and then makes it for the first time.
+- A write is made again to a file that somebody has emptied, or put back with its attribute, or changes once replay has begun to write it. To read the file before every write would take time that grows with the square of its length.
+- A change of a time, an owner or an extended attribute is made again. To halt for those would halt every program that shows by a file's time that it is alive.
+- A name or a mode has no mark, and comes back, if a signal handler made the call while its thread was inside Regrow, if the rank failed just after the call, or if the successor cannot read what its predecessor wrote in the job directory. No test shows these.
 - On a file system without extended attributes, such as NFS before 4.2, any write over a file that the rank has not read is made again.
-- Whatever reads such a file meanwhile sees its old contents again, and a resume does not take such changes back.
-- Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted. Nor is a copy of such a descriptor followed.
+- Whatever reads such a file meanwhile sees its old contents again, and a resume does not take such changes back. To take them back would also cut the records of tracers, which must outlast a resume.
+- Generated code, assembly without unwinding rules, a case of a `switch` that is reached through a table, and a library whose code is relocated are not diverted.
 - These calls are made without a lease, and are not synced. So a paused machine can make one late, and a lost one can lose it.
 - The job halts where it could survive. Since the attribute, it also does so if threads have written the file at once, or own calls have changed it by `sendfile`, `fallocate` or a mapping, or in its middle while it was locked.
   So it does when a restarted rank first writes over a file that somebody else has written since a minute before its checkpoint.
+  So it does before it makes a name that has gone, or sets the first of two modes, even if a later own call would have put that right.
 
 ## Cost
 
 A file that another rank or a user has changed may be taken to be ahead too, which halts the job. A rank reads all of its code once as it starts. Each own call on a file takes four to eight more system calls. In a restarted rank, each own write over a file that is ahead reads the claims, and the first reads the file. None of that was measured.
 The attribute takes several more calls and a checksum for each own write, and stays on the file. On a busy machine with ext4, a write of 16 bytes took 11 µs before all these fixes, 23 µs with the CRC, and 29 µs with the sum.
+The marks take about ten more calls for each own call that may make or remove a name, and a small file in the job directory for each such name, which stays until an own call removes the name. Such a call waits while the job directory hangs. That was not measured.
 
 ## Test
 
-`own_calls::`, of which fourteen are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which twelve are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. `an_own_call_does_not_make_a_file_again_that_a_user_has_removed`, the three after it, `an_own_call_does_not_change_a_mode_again` and `so_does_a_write_to_a_copy_of_an_own_descriptor` failed without the marks and the watch on copies. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).
 
 An independent tester killed a rank twice under six ways of writing a trace by its own instructions, and got the same file each time; a byte that a user had changed halted the job in all six.

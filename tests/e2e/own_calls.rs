@@ -21,7 +21,7 @@ fn changed_once(way: &str) -> Job {
     if way == "replaced" {
         std::fs::write(job.path("other"), "y").unwrap();
     }
-    if matches!(way, "protected" | "result") {
+    if matches!(way, "protected" | "dated" | "result") {
         std::fs::write(job.path("log"), "y").unwrap();
     }
     job.tell("go");
@@ -171,9 +171,7 @@ fn a_restarted_rank_may_write_over_a_users_recent_file_for_the_first_time() {
     assert!(status.state == "finished", "it has halted");
 }
 
-/// A known issue. Nothing is left to show that the file had been made.
 #[test]
-#[should_panic(expected = "it was made twice")]
 fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
     let mut job = changed_once("overtaken");
     let log = job.path("log");
@@ -183,14 +181,54 @@ fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
     assert!(!log.exists(), "it was made twice");
 }
 
-/// A known issue. The claims on a name are not read before an `open` that creates it.
 #[test]
-#[should_panic(expected = "it was made twice")]
 fn nor_one_that_the_program_has_removed_through_the_library() {
     let mut job = changed_once("removed");
     job.kill_rank(0).tell("stop");
     job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
     assert!(!job.path("log").exists(), "it was made twice");
+}
+
+#[test]
+fn nor_any_other_name_that_has_gone_since() {
+    for way in ["renamed", "moved", "directory", "link"] {
+        let mut job = changed_once(way);
+        let log = job.path("log");
+        job.kill_rank(0).tell("stop");
+        job.assert_halts(HALT);
+        assert!(log.symlink_metadata().is_err(), "{way}");
+    }
+}
+
+#[test]
+fn nor_a_file_that_is_older_than_the_checkpoint() {
+    let mut job = changed_once("overtaken");
+    job.stop_with_archive();
+    job.resume("").tell("again").wait_for_line("second");
+    std::fs::remove_file(job.path("log")).unwrap();
+    job.kill_rank(0).tell("stop");
+    job.assert_halts(HALT);
+}
+
+#[test]
+fn a_restarted_rank_makes_a_name_that_had_gone_before_its_checkpoint() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1s", &Program::new("own_calls.c", "directory"));
+    let count = job.tell("go").wait_for_line("first").status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 3).kill_rank(0).wait_for_recovery();
+    job.tell("again").wait_for_line("second");
+    job.stop();
+}
+
+#[test]
+fn names_that_own_calls_have_removed_are_made_again_and_a_mode_is_set_as_it_is() {
+    for (way, log) in [("passing", "x"), ("protected", "y")] {
+        let mut job = changed_once(way);
+        job.kill_rank(0).wait_for_recovery();
+        job.kill_rank(0).wait_for_recovery();
+        job.tell("again").wait_for_line("second");
+        assert_eq!(job.path("log").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(job.stop().read("log"), log);
+    }
 }
 
 /// A known issue. Nothing proves that such bytes are code.
@@ -214,11 +252,16 @@ fn so_does_one_in_relocated_code() {
     assert_halts_or_leaves("relocated", "x");
 }
 
-/// A known issue. Only the descriptor that the own call has opened is watched.
 #[test]
-#[should_panic(expected = "it was written twice")]
 fn so_does_a_write_to_a_copy_of_an_own_descriptor() {
     assert_halts_or_leaves("copied", "x");
+}
+
+/// A known issue. An empty file is not taken to be ahead.
+#[test]
+#[should_panic(expected = "it was written twice")]
+fn an_own_write_is_not_made_again_to_a_file_that_a_user_has_emptied() {
+    assert_halts_or_leaves("twice", "");
 }
 
 /// A known issue. It looks as if the second of two writes had not yet been made.
@@ -232,9 +275,7 @@ fn await_end(job: &mut Job) {
     job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
 }
 
-/// A known issue. Such a call is not diverted.
 #[test]
-#[should_panic(expected = "the mode was changed twice")]
 fn an_own_call_does_not_change_a_mode_again() {
     let mut job = changed_once("protected");
     let mode = |job: &Job| job.path("log").metadata().unwrap().permissions().mode() & 0o777;
@@ -242,6 +283,18 @@ fn an_own_call_does_not_change_a_mode_again() {
     std::fs::set_permissions(job.path("log"), PermissionsExt::from_mode(0o640)).unwrap();
     await_end(job.kill_rank(0));
     assert!(mode(&job) == 0o640, "the mode was changed twice");
+}
+
+/// A known issue. Such a call is not diverted.
+#[test]
+#[should_panic(expected = "the time was changed twice")]
+fn nor_a_time() {
+    let mut job = changed_once("dated");
+    let time = |job: &Job| job.path("log").metadata().unwrap().modified().unwrap();
+    std::fs::write(job.path("log"), "z").unwrap();
+    let users = time(&job);
+    await_end(job.kill_rank(0));
+    assert!(time(&job) == users, "the time was changed twice");
 }
 
 /// Replay is between its two writes, or the job has ended.

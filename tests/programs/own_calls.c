@@ -37,7 +37,7 @@ __asm__(".text; own_write: .cfi_startproc; mov $1, %eax; 1: mov %rcx, %r10; sysc
 long behind_a_table(long, long, long, long number);
 __asm__(".text; behind_a_table: .cfi_startproc; lea 1f(%rip), %rax; jmp *%rax; 1: mov %rcx, %rax; syscall; ret; .cfi_endproc");
 
-/* Makes the directory `held` and waits, for as long as there is a file `hold`. None of these calls is diverted. */
+/* Makes the directory `held` and waits, for as long as there is a file `hold`. None of these calls is recorded. */
 static void hold(void) {
     while (raw(SYS_access, (long)"hold", F_OK, 0) == 0) raw(SYS_mkdir, (long)"held", 0777, 0), raw(SYS_poll, 0, 0, 10);
 }
@@ -97,6 +97,16 @@ static void change(void) {
     if (is("marked")) raw(SYS_unlink, (long)"log", 0, 0), close(open("log", O_CREAT, 0644));
     if (is("replaced")) put("log", 0, 'x'), rename("other", "log");
     if (is("removed")) put("log", 0, 'x'), unlink("log");
+    if (is("renamed")) put("log", O_APPEND, 'x'), rename("log", "old");
+    if (is("moved")) put("draft", O_TRUNC, 'x'), raw(SYS_rename, (long)"draft", (long)"log", 0), unlink("log");
+    if (is("directory")) raw(SYS_mkdir, (long)"log", 0777, 0), rmdir("log");
+    if (is("link")) raw(SYS_symlink, (long)"other", (long)"log", 0), unlink("log");
+    if (is("passing")) {
+        put("draft", O_APPEND, 'x'), raw(SYS_chmod, (long)"draft", 0600, 0), raw(SYS_unlink, (long)"draft", 0, 0);
+        raw(SYS_mkdir, (long)"draft", 0777, 0), raw(SYS_rmdir, (long)"draft", 0, 0);
+        put("draft", O_TRUNC, 'x'), raw(SYS_chmod, (long)"draft", 0600, 0), raw(SYS_rename, (long)"draft", (long)"log", 0);
+    }
+    if (is("dated")) raw(SYS_utime, (long)"log", (long)(long[]){1000, 1000}, 0);
     if (is("overtaken")) put("log", 0, 'x');
     if (is("pieces")) {
         file = raw(SYS_open, (long)"log", O_CREAT | O_WRONLY | O_TRUNC, 0644);

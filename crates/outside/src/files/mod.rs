@@ -42,6 +42,7 @@ mod open;
 pub mod own_calls;
 mod own_contents;
 mod own_disk;
+mod own_marks;
 mod paths;
 pub mod pinned;
 mod read;

@@ -4,14 +4,16 @@
 //! incarnation. So a successor makes them again. To write over a file again, without looking at it, gives the same file,
 //! unless a recorded call has changed it too, or it holds anything but what such calls have left (`own_contents`).
 //! Any other change halts the job if the file may be *ahead*, which is to have been changed since the checkpoint.
+//! So does a call that would bring back a name or a mode which a predecessor's call had left (`own_marks`).
 //!
 //! Nothing here enters a session, so that no checkpoint comes between two such calls that did not before.
 
 use super::claims::{Action, Claim, Log, Tick};
 use super::location::{Location, path_of};
+use super::own_marks::{self, Marks, Repeated};
 use super::{Name, flags_of, own_contents, second_place, show};
 use crate::outage::patiently;
-use crate::script::is_a_file;
+use crate::script::{is_a_file, named_file};
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use crate::{route, threads};
@@ -49,13 +51,21 @@ struct Files {
     captured: Option<(Vec<u8>, Tick)>,
     /// Until it has, its captures do without the job directory.
     has_overwritten: bool,
+    marks: Marks,
 }
 
-static FILES: Mutex<Files> =
-    Mutex::new(Files { by_path: BTreeMap::new(), lost: None, captured: None, has_overwritten: false });
+static FILES: Mutex<Files> = Mutex::new(Files {
+    by_path: BTreeMap::new(),
+    lost: None,
+    captured: None,
+    has_overwritten: false,
+    marks: Marks::NONE,
+});
 static IS_RESTARTED: AtomicBool = AtomicBool::new(false);
 /// One bit for each descriptor that such a call has opened. The C library's calls on it are not recorded either.
 static OPENED: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+/// Once one of those has been copied, any descriptor that is not recorded may be such a copy.
+static HAS_COPIED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Use {
@@ -74,6 +84,8 @@ pub fn concerns(number: i64) -> bool {
         || route::changes_memory(call)
         || matches!(number, SYS_open | SYS_openat | SYS_creat | SYS_truncate | SYS_unlink | SYS_unlinkat)
         || matches!(number, SYS_rename | SYS_renameat | SYS_renameat2)
+        || own_marks::is_for_a_name(number)
+        || own_marks::sets_mode(number)
 }
 
 /// The call's result, if it has been made.
@@ -82,6 +94,18 @@ pub fn make(call: Syscall) -> Option<Returned> {
         before_descriptor(call, |_| true);
         return None;
     };
+    // A signal handler may have interrupted the allocator, and could then neither keep a block nor free an older one.
+    let deed = (!threads::is_inside()).then(|| with_files(|files| files.marks.before(call, place)));
+    let deed = deed.and_then(|it| it.unwrap_or_else(|Repeated(path)| refuse_change(&path)));
+    let is_for_a_file = !own_marks::is_for_a_name(call.number) && !own_marks::sets_mode(call.number);
+    let result = is_for_a_file.then(|| make_by_path(call, place)).flatten().unwrap_or_else(|| call.execute());
+    if let Some(deed) = deed.filter(|_| result >= 0) {
+        with_files(|files| files.marks.after(deed));
+    }
+    Some(result)
+}
+
+fn make_by_path(call: Syscall, place: super::Place) -> Option<Returned> {
     let at = |place: super::Place, follows: bool, how: Use| {
         let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
         let flags = OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
@@ -119,12 +143,15 @@ pub fn make(call: Syscall) -> Option<Returned> {
 
 /// Comes before each of the C library's calls that take a descriptor.
 pub fn before_library_call(call: Syscall) {
-    let is_opened = |fd| bit_of(fd).is_some_and(|(word, bit)| word.load(Relaxed) & bit != 0);
     let is_own =
         |fd| is_opened(fd) && super::is_unrecorded(fd) && threads::is_rank() && !threads::is_inside();
     if [0, 1, 2, 4].into_iter().any(|index| is_opened(call.int(index))) {
         before_descriptor(call, is_own);
     }
+}
+
+fn is_opened(fd: RawFd) -> bool {
+    bit_of(fd).is_some_and(|(word, bit)| word.load(Relaxed) & bit != 0 || HAS_COPIED.load(Relaxed))
 }
 
 fn bit_of(fd: RawFd) -> Option<(&'static AtomicU64, u64)> {
@@ -146,6 +173,11 @@ fn before_descriptor(call: Syscall, is_own: impl Fn(RawFd) -> bool) {
     }
     if let Some((fd, range)) = changed_through_descriptor(call).filter(|&(fd, _)| is_own(fd)) {
         note(fd, if range.is_empty() { Use::Other } else { Use::Overwrite }, call);
+    }
+    let copies = matches!(call.number, SYS_dup | SYS_dup2 | SYS_dup3)
+        || call.number == SYS_fcntl && matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC);
+    if copies && is_opened(call.int(0)) && is_own(call.int(0)) && named_file(call.int(0)).is_some() {
+        HAS_COPIED.store(true, Relaxed);
     }
     if call.number == SYS_close
         && let Some((word, bit)) = bit_of(call.int(0)).filter(|_| is_own(call.int(0)))
@@ -190,16 +222,20 @@ fn note(fd: RawFd, how: Use, call: Syscall) {
     if !is_a_file(&path) {
         return;
     } else if !with_files(allows) {
-        let reason = format!(
-            "it was about to change {} by a `syscall` instruction of its own, which is not recorded, and may have \
-             made that change before it was restarted. Use the C library",
-            show(&path)
-        );
-        crate::script::halt_by(&Board(borrow(fd::BOARD)), &reason);
+        refuse_change(&path);
     }
     if how != Use::Look {
         own_contents::before_change(fd, status.stx_size, call);
     }
+}
+
+fn refuse_change(path: &[u8]) -> ! {
+    let reason = format!(
+        "it was about to change {} by a `syscall` instruction of its own, which is not recorded, and may have \
+             made that change before it was restarted. Use the C library",
+        show(path)
+    );
+    crate::script::halt_by(&Board(borrow(fd::BOARD)), &reason)
 }
 
 impl Files {
@@ -251,6 +287,7 @@ impl Files {
 /// Call before a capture. A change that another thread makes after this can only make the file seem ahead.
 pub fn note_versions() {
     with_files(|files| {
+        files.marks.note_capture();
         if files.lost.is_none() && files.has_overwritten {
             let mut log = Log::of_rank(&Board(borrow(fd::BOARD)));
             files.captured = log.tick(false).ok().map(|tick| (log.directory, tick));
@@ -269,6 +306,7 @@ pub fn note_restart(since: i64) {
     let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse).tv_sec;
     IS_RESTARTED.store(true, Relaxed);
     with_files(|files| {
+        files.marks.note_restart();
         files.lost = Some((files.lost.map_or(since, |lost| lost.0.min(since)), now));
         files.by_path.values_mut().for_each(|file| (file.is_level, file.is_vouched_for) = (false, false));
     });
