@@ -26,6 +26,9 @@ Nothing is refused, and the other's bytes are only in `JOB/set-aside`, in these 
 - The resume prints to that file, or the dynamic loader seems to have written to it for a program of the job.
 - The job directory is on a computer's own disk, and the file on another file system. A power cut could then lose the marks and keep the bytes, which would refuse ordinary resumes.
 
+For the second case, to take a new file with no mark for an empty one was tried. That keeps the other job's lines, but refuses a job's own output once it has been replaced by a copy, as when it is moved to another disk, since marks go by the inode.
+For the first, every write could be counted like an append. That was not built. It would cost the round trip, and would refuse each resume of a job whose log, opened with `>`, has a writer that is not seen.
+
 ## Cost
 
 After an archive, one rename for each append, and one symbolic link for each file that is lengthened otherwise and for each name in a new directory. A roll-back lists the new directories, and copies the ends of large files into the job directory.
