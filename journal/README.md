@@ -270,3 +270,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A failure while a rank waited for a child of `popen` halted the job](bug-child-of-popen-cut-short.md) | only `system` kept a trail |
 | [A rehearsal killed what a rank had left running, and the job exited with 0](bug-rehearsal-after-an-exit.md) | the rank's exit counted all the same |
 | [Two Pythons that ran at once halted a job, or doubled a line](bug-two-pythons-at-once.md) | both took the rank's place, or another took it in replay; partly open |
+| [A recovery flooded a slow link with copies of its own receipts](bug-recovery-floods-a-slow-link.md) | reads were repeated however late their answers came |

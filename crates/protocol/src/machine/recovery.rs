@@ -52,6 +52,7 @@ struct Reading {
     log: ReceiptLog,
     from: MachineId,
     bytes: Vec<u8>,
+    asked: Time,
     heard: Time,
 }
 
@@ -73,6 +74,9 @@ pub struct Recovery {
     reading: Option<Reading>,
     /// One whose logger fell silent. On a bad link, a long log would never be read in one go.
     interrupted: Option<Reading>,
+    /// How much longer a read is waited for. An excerpt that comes twice or too late shows that the link is slow, and
+    /// that asking again only fills it.
+    slack: Duration,
     standstill: Option<Standstill>,
 }
 
@@ -90,6 +94,7 @@ impl Recovery {
             checkpoint: None,
             reading: None,
             interrupted: None,
+            slack: Duration::ZERO,
             standstill: None,
         }
     }
@@ -144,12 +149,13 @@ impl Recovery {
             reading.bytes.extend_from_slice(body);
             (reading.heard, self.troubled) = (cx.now, None);
             reading.ask(self.incarnation_id, cx);
+        } else {
+            self.slack += RETRY;
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context<impl World>) -> Progress {
-        let retry = self.asked.is_none_or(|asked| cx.now >= asked + RETRY);
-        if retry {
+        if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {
             self.asked = Some(cx.now);
             self.seal(cx);
         }
@@ -157,7 +163,7 @@ impl Recovery {
             self.fetch(cx);
         }
         if self.checkpoint.is_some()
-            && let Some((base, receipts)) = self.read(retry, cx)
+            && let Some((base, receipts)) = self.read(cx)
         {
             return self.finish(base, receipts);
         }
@@ -250,13 +256,16 @@ impl Recovery {
     }
 
     /// The receipts and their base, once they are all here.
-    fn read(&mut self, retry: bool, cx: &mut Context<impl World>) -> Option<(u64, Vec<u8>)> {
-        if let Some(silent) = self.reading.take_if(|reading| cx.now >= reading.heard + READ_PATIENCE) {
+    fn read(&mut self, cx: &mut Context<impl World>) -> Option<(u64, Vec<u8>)> {
+        let patience = READ_PATIENCE + self.slack;
+        if let Some(silent) = self.reading.take_if(|reading| cx.now >= reading.heard + patience) {
             self.fail(silent.from, "it does not answer", cx.now);
             self.interrupted = Some(silent);
         }
-        match &self.reading {
-            Some(reading) if retry => reading.ask(self.incarnation_id, cx),
+        match &mut self.reading {
+            Some(reading) if cx.now >= reading.asked + RETRY + self.slack => {
+                reading.ask(self.incarnation_id, cx)
+            }
             Some(_) => {}
             None => {
                 let (best, holders) =
@@ -280,6 +289,7 @@ impl Recovery {
                         log: ReceiptLog { base, ..log },
                         from: holders[0],
                         bytes,
+                        asked: cx.now,
                         heard: cx.now,
                     })
                     .ask(self.incarnation_id, cx);
@@ -357,7 +367,8 @@ impl Reading {
         self.log.base + self.bytes.len() as u64
     }
 
-    fn ask(&self, by: IncarnationId, cx: &mut Context<impl World>) {
+    fn ask(&mut self, by: IncarnationId, cx: &mut Context<impl World>) {
+        self.asked = cx.now;
         if self.position() < self.log.end {
             let read = Message::Read { by, writer: self.log.writer, at: self.position() };
             cx.world.send(Peer::Machine(self.from), &read, &[]);

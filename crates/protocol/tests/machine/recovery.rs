@@ -1,7 +1,7 @@
 //! Rank 0 is restarted here. Its predecessors wrote to B, C and D, of which any two acknowledged.
 
 use crate::lone::*;
-use regrow_protocol::machine::{Manifest, Task, VaultEvent};
+use regrow_protocol::machine::{Manifest, Peer, Task, VaultEvent};
 use regrow_protocol::message::{Message, ReceiptLog};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
@@ -173,6 +173,29 @@ fn a_reading_goes_on_at_a_logger_that_has_trimmed_more() {
     lone.wait(SECOND);
     let acts = excerpt(&mut lone, C, 1, ORIGIN + 8, &deliveries(&[3]));
     assert_eq!(replays(&acts), Some(&deliveries(&[2, 3])[..]));
+}
+
+#[test]
+fn a_reading_over_a_slow_link_does_not_fill_it_with_copies() {
+    const BATCHES: u64 = 100;
+    let log = Some(ReceiptLog { writer: 1, base: ORIGIN, end: ORIGIN + 4 * BATCHES });
+    let mut lone = restarted();
+    let mut acts = [B, C, D].map(|from| answer(&mut lone, from, log, None)).concat();
+    // The link carries one excerpt in two seconds, in the order of the reads.
+    let mut link = std::collections::VecDeque::new();
+    for _ in 0..2 * BATCHES {
+        acts.extend(lone.wait(2 * SECOND));
+        link.extend(acts.iter().filter_map(|act| match *act {
+            Act::Send(Peer::Machine(to), Message::Read { at, .. }, _) => Some((to, at)),
+            _ => None,
+        }));
+        let (from, at) = link.pop_front().expect("a read is open");
+        acts = excerpt(&mut lone, from, 1, at, &deliveries(&[1]));
+        if let Some(receipts) = replays(&acts) {
+            return assert_eq!(receipts, deliveries(&[1; BATCHES as usize]));
+        }
+    }
+    panic!("the link has carried twice what was needed, and {} excerpts wait for it", link.len());
 }
 
 #[test]
