@@ -267,6 +267,31 @@ fn a_job_that_was_only_paused_cannot_harm_the_one_that_was_resumed() {
 }
 
 #[test]
+fn nor_can_the_launcher_of_one_that_had_finished_unseen() {
+    let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
+    job.wait_for_file("out/shared").wait_for_archive();
+    let records = |job: &Job| fs::read_dir(job.path("job/undo")).unwrap().count();
+    let mut before = 0;
+    job.with_console_paused(|job| {
+        job.tell("stop").wait_until_only_the_console_is_left();
+        // To whoever resumes it, the job has fallen silent.
+        fs::rename(job.path("job/farewells"), job.path("unseen")).unwrap();
+        let (code, stderr) = job.command("resume job --no-start --store elsewhere");
+        assert_eq!(code, 0, "{stderr}");
+        fs::rename(job.path("unseen"), job.path("job/farewells")).unwrap();
+        // As the new leg makes it, with its first change to a file.
+        let latest = job.archives().pop().unwrap();
+        fs::create_dir_all(job.path("job/undo").join(latest.file_stem().unwrap())).unwrap();
+        before = records(job);
+    });
+    job.wait("the old launcher to leave", |job| job.has_ended().then_some(()));
+    assert!(records(&job) == before, "the old launcher has deleted undo records of the new leg");
+    let [_, stderr] = job.end_leg(1);
+    assert!(stderr.contains("a resume has since taken its files back"), "{stderr}");
+    job.resume("--machines 5").end_leg(0);
+}
+
+#[test]
 fn a_damaged_archive_is_passed_over_and_never_used() {
     let mut job = orphans(ARCHIVED);
     job.wait_for_archive();

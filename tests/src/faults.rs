@@ -94,12 +94,23 @@ impl Job {
 
     /// Lets a held job end while its console is paused.
     pub fn stop_with_console_paused_for(&mut self, pause: Duration) -> &mut Job {
+        self.with_console_paused(|job| {
+            job.tell("stop");
+            std::thread::sleep(pause);
+        })
+    }
+
+    pub fn with_console_paused(&mut self, meanwhile: impl FnOnce(&mut Job)) -> &mut Job {
         let pid = self.console.as_ref().expect("a console is attached").id();
         let console = Process::find(pid).expect("it has not been waited for");
         console.signal(Signal::STOP);
-        self.tell("stop");
-        std::thread::sleep(pause);
+        meanwhile(self);
         console.signal(Signal::CONT);
+        self
+    }
+
+    pub fn wait_until_only_the_console_is_left(&mut self) -> &mut Job {
+        self.wait("the daemons to leave", |job| (job.workspace.processes().len() == 1).then_some(()));
         self
     }
 

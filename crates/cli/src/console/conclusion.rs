@@ -70,7 +70,17 @@ impl Console {
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
-            let _ = regrow_undo::Undo::in_job(self.job.path()).forget_all();
+            match self.job.is_superseded() {
+                Ok(false) => _ = regrow_undo::Undo::in_job(self.job.path()).forget_all(),
+                Ok(true) => {
+                    let path = self.job.path().display();
+                    say(format_args!(
+                        "this run has ended with code 0, but a resume has since taken its files back. Watch that with: regrow attach {path}"
+                    ));
+                    return INCOMPLETE;
+                }
+                Err(_) => {}
+            }
         }
         if is_in_doubt { INCOMPLETE } else { code }
     }

@@ -1,0 +1,22 @@
+# The launcher of an earlier leg deleted the new leg's undo records
+
+## How it showed
+
+An independent tester found it. A job and its launcher were cut off from the file server just before the end, and the operator resumed the job elsewhere.
+When the old launcher had the server again, it deleted every undo record, so that no archive could be used any more. It exited with 0, though the resume had taken its results back.
+
+## Cause
+
+A console frees the undo records of a job that has finished. It asked only whether another job had taken the directory, and not whether this one had been resumed.
+
+## Fix
+
+It frees them only if it can see that there is no later leg. If there is one, it says so and exits with 1.
+
+## Cost
+
+If the job directory cannot be read at that moment, the records stay and take up room.
+
+## Test
+
+`archives::nor_can_the_launcher_of_one_that_had_finished_unseen`.
