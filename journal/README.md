@@ -272,3 +272,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Two Pythons that ran at once halted a job, or doubled a line](bug-two-pythons-at-once.md) | both took the rank's place, or another took it in replay; partly open |
 | [A recovery flooded a slow link with copies of its own receipts](bug-recovery-floods-a-slow-link.md) | reads were repeated however late their answers came |
 | [The launcher of an earlier leg deleted the new leg's undo records](bug-old-launcher-deletes-undo-records.md) | it did not ask whether the job had been resumed |
+| [What a rank had printed was lost when the job aborted](bug-stdout-was-buffered.md) | stdout was buffered, unlike under MPICH |

@@ -165,3 +165,15 @@ fn a_rank_goes_on_without_a_console_with_a_copy_of_the_job_directory_too() {
     let has_printed = torrent_from_a_copy().path("printed").exists();
     assert!(has_printed, "the rank waits for a console");
 }
+
+#[test]
+fn what_a_rank_has_printed_and_not_flushed_outlives_the_abort_of_another() {
+    let outcome = Job::run("-n 5 --machines 5", &Program::new("unflushed.c", "")).finish_with(3);
+    assert_eq!(outcome.read("log"), "the model has blown up\n");
+}
+
+#[test]
+fn so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own() {
+    let program = Program::new("unflushed.f90", "").through("to_log.sh");
+    assert_eq!(Job::run("-n 1", &program).finish_with(3).read("log"), "the model has blown up\n");
+}

@@ -53,6 +53,9 @@ pub fn this_thread() -> u64 {
 fn start(thread_level: i32) -> Result<()> {
     ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
     let (rank, size, may_have_scripts) = regrow_rank::init();
+    // As under MPICH, so that no line is lost if another rank ends the job.
+    // SAFETY: the C library's own stream, which is given no buffer of ours.
+    unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0) };
     WORLD_RANK.store(rank, Relaxed);
     WORLD_SIZE.store(size, Relaxed);
     THREAD_LEVEL.store(thread_level, Relaxed);

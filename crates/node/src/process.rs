@@ -230,7 +230,8 @@ impl Launcher {
     /// Runs `program` in a rank's directory and environment.
     pub fn command(&self, job: &Description, program: &Path) -> Command {
         let mut command = Command::new(program);
-        command.current_dir(&job.cwd).env_clear();
+        // MPICH's launcher sets this too. Without it, `MPI_Abort` loses what a Fortran program has printed to a file.
+        command.current_dir(&job.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
         command.envs(&job.environment).env("PMI_PORT", ANOTHER_MPI);
         for (variable, ours) in [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.library())] {
