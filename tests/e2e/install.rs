@@ -64,3 +64,13 @@ int main(int argc, char **argv) {
     return MPI_Finalize();
 }
 "#;
+
+#[test]
+fn a_script_goes_up_from_a_linked_directory_as_the_users_shell_does() {
+    let scratch = tempfile::tempdir().unwrap();
+    let script = "mkdir -p home/input disk/input disk/run; echo home > home/input/name; echo disk > disk/input/name
+        ln -s ../disk/run home/run; cd home/run; export PWD; \"$0\" run -n 1 -- sh -c 'cd ../input && cat name'";
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).arg(regrow_tests::staged_build().join("bin/regrow"));
+    assert_eq!(succeed(shell.current_dir(&scratch).stdin(std::process::Stdio::null())).trim(), "home");
+}

@@ -158,7 +158,11 @@ fn environment(options: &JobOptions, cwd: &Path) -> BTreeMap<String, String> {
             )),
         }
     }
-    environment.insert("PWD".to_owned(), cwd.display().to_string());
+    // A shell takes `cd ..` from this name, so one that leads through a symbolic link is kept.
+    let is_cwd = |name: &Path| name.is_absolute() && name.canonicalize().is_ok_and(|it| it == cwd);
+    if !environment.get("PWD").is_some_and(|name| is_cwd(Path::new(name))) {
+        environment.insert("PWD".to_owned(), cwd.display().to_string());
+    }
     environment.extend(options.variables.iter().cloned());
     environment
 }
