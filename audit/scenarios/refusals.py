@@ -195,7 +195,8 @@ def set_aside(job):
     for name in "theirs", "folder/theirs":
         (errand.side / name).write_text(name + "\n")
     errand.archived["theirs"] = described(errand.side)["theirs"]
-    errand.legs.resume()
+    refuses(job, "folder/theirs")
+    accept(errand.legs, "folder/theirs")
     errand.finish()
     kept = [path.read_bytes() for path in job.directory.glob("set-aside/**/*") if path.is_file()]
     lost = [text for text in (b"made\n", b"rewritten\n", b"folder/theirs\n") if text not in kept]
