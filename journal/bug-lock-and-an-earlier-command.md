@@ -24,6 +24,8 @@ A command that ran after the recovery did the same, with or without that rule. S
 The job halts if such a command runs during the recovery, since it may have taken the lock. So it does after one that has ended, if the rank has neither changed a file nor been captured since, and no roll call counts:
 for a lock of `F_SETLK`, for another file system, if over 256 other ranks hold locks, or in a successor that has not been captured yet.
 If a file server's calendar is ahead, an outsider's change in the last moments of a recovery can still pass for that of a later command.
+An independent tester found a new halt: such a command copies a recent file with its time after the recovery, and the rank writes over the copy. `unrecorded::so_it_may_if_it_keeps_the_files_time` is expected to fail.
+The time of change would not help, since a later command can move that on for an outsider's file too. The lost update was worse, so the fix stays. In 80 kills beside such commands that tester lost no update.
 
 ## Cost
 

@@ -19,19 +19,25 @@ as they once were [after a parallel region](bug-readings-in-a-region.md).
 Once a rank has made a thread, a receipt says from which place a reading was taken, by the caller's address and its stack pointer, and whether a timed wait came just before (`outside/src/time/places.rs`). The two `now` functions of libstdc++ are replaced so that their callers are known.
 Where replay is at another place than the record, it passes over readings that lie next to a wait, or it keeps the recorded reading for its own place. If no wait explains the difference, readings are given out in their order as before.
 If the record ends in a wait that replay does not need, the next reading is live. The first version lacked that, and repeated kills showed it.
-An added wait that keeps running out is shown its deadline, since it might otherwise wait for ever for a clock that stands still.
+An added wait that runs out twice in a row is shown its deadline, since it would otherwise wait for ever for a clock that stands still.
 
 Python reads a clock from the same place for all its code. So what it reads without its global lock, or in the modules `threading`, `queue` and `concurrent.futures._base`, is not recorded at all (`python.rs`). The program never sees those readings.
 
-## One function for both, and a clock that ran backwards
+## A fix that was undone
 
-Three wrong answers were left, of which the README listed two.
+Three wrong answers are left.
 
-- One function of the program's read the clock both for the wait and for a timing, at the same depth of the stack, so both had one place. A place now takes in four frames (`callers.rs`).
-  The stack is unwound when a frame is first met, and later readings follow the extents that were found then. That is not done in Python, on a coroutine's stack, or more than 120 MiB down the first thread's.
-- `gettimeofday` and `time` had no place at all, though they give most waits in C their limits. They now have one.
-- An added wait was shown its deadline as soon as it had run out twice, and the next reading was the earlier one from the record. Most such loops wait for a thread, and need no later time.
-  So the clock now stands still for 5 s or 10,000 waits. Only then is the deadline shown, and from then on at once for that place, until the next restore.
+- One function of the program's may read the clock both for the wait and for a timing, at the same depth of the stack, so that both have one place.
+- `gettimeofday` and `time` have no place at all, though they give most waits in C their limits.
+- An added wait is shown its deadline as soon as it has run out twice, and the next reading is the earlier one from the record.
+
+Commit 92466033 made a place of the four innermost frames, gave those two calls a place, and kept the clock still for 5 s before it showed a deadline. Its tests passed.
+An independent tester then found two programs that had been right, and now got wrong timings with exit code 0 after one failure.
+
+- A stamp from `gettimeofday` that also set a watchdog's limit was taken for a part of that wait, and passed over. That happened in 6 runs of 6.
+- One helper with `future::wait_for` that 200 functions called had 200 places, of which nothing had been learnt yet, and timings were passed over in 5 runs of 10. Without the fix that happens only if the helper is inlined in each.
+
+Those programs are as ordinary as the ones that it mended, and more places only move the guess, so the fix was undone.
 
 ## Still open
 
@@ -40,7 +46,6 @@ A loop of Python code that works out its own limits has one place for everything
 
 A loop that only replay makes may wait for the clock itself. It must then be shown a time beyond the record's next reading, so either that reading changes, or the clock runs backwards.
 To change it would halt every program that sends it, and that includes any whose `wait_for` with a predicate runs out, though it never sees the wait's readings. The two make the same calls, so the reading is kept.
-A wait for a thread that is over 5 s slower in replay cannot be told from such a loop.
 Such a loop is never shown its deadline if it reads the clock from two places in turn, as one around `future::wait_for` does, so replay hangs. It did before, too. No fix has been tried.
 
 Nor does replay stay in step beyond 65,535 readings between two other calls, which a wait of a millisecond reaches in about a minute. The count overflows into the number of the next call, and the job halts.
@@ -58,13 +63,12 @@ That tester killed ranks and machines under OpenMP with timers, Fortran's clocks
 ## Cost
 
 In a rank with threads, a reading from another place than the last has a receipt that is about 8 bytes longer, and has one even if the clock has not moved. Python with threads looks up the name of the running module at each reading. Neither was measured. There is a new kind of receipt.
-A reading that replay adds shows the time of the next recorded one. A wait for the clock itself that only replay makes costs up to 5 s for each place in the program.
-In a rank with threads, a reading follows four frames, and the first from each place unwinds the stack, which takes the loader's lock before glibc 2.35. The extents take up to 96 KiB. The time was not measured.
+A reading that replay adds shows the time of the next recorded one, or the deadline of its wait, which the next may be earlier than.
 
 ## Test
 
 In `clocks`: `replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread`, `so_it_may_in_the_timed_waits_of_cpp`, `a_timing_that_is_never_sent_is_right_after_such_a_replay`,
 `a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again` and `so_it_may_while_python_waits_for_its_global_lock`.
 For the tester's finds: `python_with_a_second_thread_may_trace_its_allocations`, `a_wait_that_only_replay_makes_changes_no_recorded_reading`, `and_if_only_one_reading_lies_between_two_waits` and `replay_may_leave_out_sixty_thousand_timed_waits`.
-For the last three: `so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing`, `so_it_may_if_the_wait_reads_the_time_of_day`, `so_it_may_if_the_wait_reads_whole_seconds` and `nor_does_it_make_the_clock_run_backwards`.
+The three wrong answers have tests that are expected to fail: `so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing`, `so_it_may_if_the_wait_reads_the_time_of_day`, `so_it_may_if_the_wait_reads_whole_seconds` and `nor_does_it_make_the_clock_run_backwards`.
 `so_it_may_if_the_last_reading_of_the_wait_is_the_timing`, `nor_does_one_that_waits_for_the_clock_itself`, `such_a_wait_ends_though_it_reads_the_clock_twice_each_time` and `so_it_may_seventy_thousand` are expected to fail.

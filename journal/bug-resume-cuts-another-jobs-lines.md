@@ -68,10 +68,10 @@ But a resume leaves the loader's complaint in a log if that was the first thing 
 
 A file's old length is recorded before the first write that Regrow sees. The loader's write is not seen, so the file had no record, or one that included the complaint.
 
-Now a program that starts, and finds that only the loader's lines have been added since its mark, records the length that the mark gives, and counts those lines as an append (`keep_complaints`).
-So another job's lines after them refuse a resume, as after any other append. This costs a read of up to 64 KiB, and a wait for the lease, for a program whose `stderr` is a file that has grown while it was loaded.
-The file goes back with the time of the complaint. The test is `so_it_is_if_it_was_the_first_thing_to_be_appended`.
+In commit c58a7688 a program that started, and found that only the loader's lines had been added since its mark, counted those as an append of its own.
+An independent tester showed that several programs which started together each counted their neighbours' lines too. A resume then took as much of another job's text for this job's, and cut it off, in 6 runs of 8.
+That is worse than a line too many, so the fix was undone.
 
-**Still open:** nothing of Regrow's runs in a program that cannot be loaded (`so_it_is_if_the_program_could_not_be_loaded`), and a line that another process appends just then hides the complaint.
+**Still open:** `so_it_is_if_it_was_the_first_thing_to_be_appended` and `so_it_is_if_the_program_could_not_be_loaded` are expected to fail. Nothing of Regrow's runs in a program that cannot be loaded.
 To record the file before every `exec` would mend both. But it would make every `stderr` a file that the job has changed, and a resume would then refuse, or cut off others' lines, in a log to which the job has written nothing.
 `a_log_to_which_the_job_has_written_nothing_is_left_to_others` guards against that.

@@ -549,6 +549,19 @@ fn but_such_a_command_may_change_a_file_just_after_a_recovery() {
     assert_eq!(job.stop().read("count"), "r");
 }
 
+/// A known issue. The copy has the time of its source, as if an outsider had written it while the lock was free.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_it_may_if_it_keeps_the_files_time() {
+    let mut job = loose_end("counter-by-a-copy");
+    job.wait_for_file("ready");
+    // A file's time is coarse.
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    std::fs::write(job.path("input"), "c").unwrap();
+    job.kill_rank(0);
+    assert_eq!(job.stop().read("count"), "r");
+}
+
 /// A known issue. A successor does not know when its lock became free, and scripts claim nothing, any more than users.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 70")]

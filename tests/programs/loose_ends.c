@@ -361,6 +361,7 @@ int main(int argc, char **argv) {
         if (is("counter-before-a-command")) system("env -i /bin/true");
         /* A file's time is coarse. */
         if (is("counter-by-a-command")) system("env -i /bin/sh -c 'sleep 0.05; echo c >count'");
+        if (is("counter-by-a-copy")) system("env -i /bin/cp -p input count");
         if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");

@@ -3,7 +3,6 @@
 //! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
 //! runs backwards, on whichever machine the rank finds itself.
 
-mod callers;
 mod children;
 mod clock;
 mod deadlines;
@@ -119,8 +118,8 @@ fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
         .flatten()
 }
 
-fn calendar(place: Place, grain: Duration) -> Duration {
-    read_from(place, libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
+fn calendar(grain: Duration) -> Duration {
+    read(libc::CLOCK_REALTIME, grain).unwrap_or_else(|| machine_clock(ClockId::Realtime))
 }
 
 #[cfg(test)]
@@ -270,22 +269,12 @@ unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_
     }
 }
 
-#[unsafe(naked)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -> c_int {
-    naked_asm!(".cfi_startproc", "mov rdx, [rsp]", "mov rcx, rsp", "jmp {}", ".cfi_endproc", sym time_of_day_for)
-}
-
-unsafe extern "C" fn time_of_day_for(
-    time: *mut libc::timeval,
-    zone: *mut c_void,
-    caller: usize,
-    stack: usize,
-) -> c_int {
     // SAFETY: each is null, or has room for its answer. A time zone is two integers, always zero.
     unsafe {
         if let Some(time) = time.as_mut() {
-            *time = timeval(calendar(Place::new(caller, stack), Duration::from_micros(1)));
+            *time = timeval(calendar(Duration::from_micros(1)));
         }
         if let Some(zone) = zone.cast::<[c_int; 2]>().as_mut() {
             *zone = [0; 2];
@@ -294,14 +283,9 @@ unsafe extern "C" fn time_of_day_for(
     0
 }
 
-#[unsafe(naked)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
-    naked_asm!(".cfi_startproc", "mov rsi, [rsp]", "mov rdx, rsp", "jmp {}", ".cfi_endproc", sym seconds_for)
-}
-
-unsafe extern "C" fn seconds_for(copy: *mut libc::time_t, caller: usize, stack: usize) -> libc::time_t {
-    let now = calendar(Place::new(caller, stack), Duration::from_secs(1)).as_secs() as libc::time_t;
+    let now = calendar(Duration::from_secs(1)).as_secs() as libc::time_t;
     // SAFETY: it is null, or has room for the answer.
     if let Some(copy) = unsafe { copy.as_mut() } {
         *copy = now;

@@ -5,32 +5,28 @@
 //! came just before. Where replay is at another place than the record, it passes over readings that belong to waits, or keeps
 //! the recorded one for its own place. Where no wait explains the difference, readings are given in their order.
 
-use super::callers;
 use super::readings::{Change, Glance};
 use crate::Session;
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 /// A wait takes fewer readings than this in a row from one place.
 const LONGEST_RUN: usize = 16;
-/// For how many waits in a row, and how long, the clock stands still before they are taken to be for it and not for a thread.
-const PATIENCE: (u32, Duration) = (10_000, Duration::from_secs(5));
 
 static HAS_THREADS: AtomicBool = AtomicBool::new(false);
 /// Whether the recorded thread has made a timed wait for another since its last recorded reading.
 static HAS_WAITED: AtomicBool = AtomicBool::new(false);
 
-/// A digest of the [`callers`]. The default is that of every function which no wait calls.
+/// A digest of the caller's address and its stack pointer. The default is that of every function which no wait calls.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Place([u8; 4]);
 
 impl Place {
     pub fn new(caller: usize, stack: usize) -> Place {
-        let digest = if has_threads() { callers::digest(caller, stack) } else { 0 };
-        Place(((digest >> 32) as u32).to_le_bytes())
+        let mixed = ((caller ^ stack.rotate_left(32)) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if has_threads() { Place(((mixed >> 32) as u32).to_le_bytes()) } else { Place::default() }
     }
 }
 
@@ -63,10 +59,6 @@ pub(super) struct Places {
     pub found: Call,
     /// A glance that replay has taken for a reading from another place.
     held: Option<Call>,
-    /// How many readings replay has added to the present run of waits, and when the first.
-    stall: Option<(u32, Duration)>,
-    /// The places at which this replay has run out of patience.
-    pub impatient: BTreeSet<Place>,
 }
 
 impl Places {
@@ -131,7 +123,6 @@ impl Session<'_> {
         places.is_repeated =
             note.is_after_wait && places.latest.is_after_wait && places.latest.place == place;
         places.latest = note;
-        places.stall = places.stall.filter(|_| places.is_repeated);
         if places.held.take() == Some(latest) {
             if let Some(glance) = self.pass_on_to(place) {
                 return glance;
@@ -158,18 +149,11 @@ impl Session<'_> {
         self.added()
     }
 
-    /// For a reading that has none of its own in the record. Any later time than the record's next would make the clock
-    /// run backwards, so it is shown only to a program that will not go on without it.
-    fn added(&mut self) -> Glance {
-        let (places, now) = (&mut self.outside.clocks.places, regrow_snapshot::running_time());
-        let (place, (readings, began)) = (places.latest.place, places.stall.get_or_insert((0, now)));
-        *readings = readings.saturating_add(1);
-        if !places.is_repeated || place == Place::default() {
-            return Glance::Replayed;
-        } else if *readings > PATIENCE.0 || now.saturating_sub(*began) > PATIENCE.1 {
-            places.impatient.insert(place);
-        }
-        if places.impatient.contains(&place) { Glance::WaitingAgain } else { Glance::Replayed }
+    /// For a reading that has none of its own in the record.
+    fn added(&self) -> Glance {
+        let places = &self.outside.clocks.places;
+        let is_stuck = places.is_repeated && places.latest.place != Place::default();
+        if is_stuck { Glance::WaitingAgain } else { Glance::Replayed }
     }
 
     /// Goes on to the record's reading from `place`, or to a live one if the predecessor failed in a wait. `None` if something

@@ -51,10 +51,6 @@ pub fn find() {
     crate::is_interpreter().then(python).flatten().map(|python| PYTHON.set(python));
 }
 
-pub fn is_there() -> bool {
-    PYTHON.get().is_some()
-}
-
 /// Python reads a clock without its global lock only to wait for that or another lock.
 pub fn is_for_a_wait(caller: usize) -> bool {
     PYTHON.get().is_some_and(|python| {

@@ -73,7 +73,7 @@ impl Change {
 pub(super) enum Glance {
     Live,
     Replayed,
-    /// Replay has added it, and keeps waiting for a time that the clock does not reach.
+    /// Replay has added it, and has waited twice in a row for a time that the clock does not reach.
     WaitingAgain,
 }
 
@@ -106,7 +106,6 @@ impl Clocks {
     }
 
     pub fn note_restore(&mut self) {
-        self.places.impatient.clear();
         unrecorded::after_restore();
     }
 

@@ -119,13 +119,8 @@ pub fn watch() {
     }
     if let Some(board) = Board::lent().or_else(Board::inherited)
         && let cut @ 1.. = board.cut()
-        && !Keeper::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO))
-        && !board.is_dismissed()
     {
-        await_any_lease(&board);
-        // If this fails, a resume only leaves those lines in the file.
-        let _lifted = crate::lift_limits();
-        let _ = with_keeper(&mut None, &board, cut, &|keeper| keeper.keep_complaints(borrow(STDERR_FILENO)));
+        Keeper::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO));
     }
 }
 

@@ -113,7 +113,7 @@ impl Keeper {
         }
         let id = volume.identify(seen.file.as_fd())?;
         if !self.files.contains_key(&id) {
-            let len = self.keep_original(seen, id, volume.reach, u64::MAX)?;
+            let len = self.keep_original(seen, id, volume.reach)?;
             self.files.insert(id, len);
         }
         let Some(len) = self.files[&id] else { return Ok(None) };
@@ -160,14 +160,8 @@ impl Keeper {
     }
 
     /// Returns the length that it had at the cut, if it was there. Whoever gives an old file a new name records it
-    /// first. So the path is read before the file's record is looked for. What lies beyond `most` has come since.
-    pub(super) fn keep_original(
-        &mut self,
-        seen: &Seen,
-        id: Id,
-        reach: Reach,
-        most: u64,
-    ) -> Result<Option<u64>> {
+    /// first. So the path is read before the file's record is looked for.
+    fn keep_original(&mut self, seen: &Seen, id: Id, reach: Reach) -> Result<Option<u64>> {
         let path = seen.path();
         let is_path_true = seen.is_at(&path)?;
         let is_under_new_name = is_path_true && self.was_at(&path)?.is_some_and(|was| was != Was::File(id));
@@ -184,7 +178,7 @@ impl Keeper {
                     return self.note_on_own_disk(&path, true, Fate::Changed).map(|()| None);
                 }
                 let attributes = Attributes::of(seen.file.as_fd(), &status)?;
-                let (names, len) = (status.stx_nlink, status.stx_size.min(most));
+                let (names, len) = (status.stx_nlink, status.stx_size);
                 self.propose(Record::File(Original { id, path, is_path_true, names, len, attributes }))?
             }
         };

@@ -11,12 +11,10 @@
 //! Each comes before its change, so they may say too much. They are not synced. One that is lost can only cause a refusal.
 
 use super::Keeper;
-use super::looking::{Reach, Seen, follow, glance, through};
+use super::looking::{Reach, Seen, follow, glance};
 use crate::At;
-use crate::directory::open_unnoticed;
 use crate::identity::FileId;
 use crate::record::{Id, Key, digest, key_of_name};
-use crate::shelf::read_at;
 use rustix::fs::{self, FileType};
 use rustix::io::Result;
 use std::ops::Range;
@@ -27,7 +25,6 @@ pub const GROWN: &str = "grown";
 pub const LOADING: &str = "loading";
 pub const MADE: &str = "made";
 pub const BROUGHT: &str = "brought";
-pub const LONGEST_COMPLAINT: u64 = 1 << 16;
 
 /// How much one process has said of a file.
 #[derive(Clone, Copy)]
@@ -45,65 +42,23 @@ pub fn appended(token: Key, len: u64) -> String {
     format!("{token:032x}.{len}.{APPENDED}")
 }
 
-/// The key of a regular file, and its length.
-fn key_and_len(file: BorrowedFd) -> Option<(Key, u64)> {
+/// The mark of this process for a regular file as it is now.
+fn loading(file: BorrowedFd) -> Option<(Key, String)> {
     glance(file).ok().filter(|(kind, ..)| kind.is_file())?;
-    Some((key_of_share(FileId::of(file).ok()?), fs::fstat(file).ok()?.st_size as u64))
-}
-
-/// The mark of this process.
-fn loading(len: u64) -> String {
-    format!("{}.{len}.{LOADING}", rustix::process::getpid().as_raw_pid())
-}
-
-pub fn has_words_of_loader(bytes: &[u8]) -> bool {
-    let words = [
-        "ld.so",
-        "no version information",
-        "(required by",
-        "while loading shared",
-        "symbol lookup",
-        "re-linking",
-    ];
-    let text = String::from_utf8_lossy(bytes).to_lowercase();
-    words.iter().any(|word| text.contains(word))
+    let (process, len) = (rustix::process::getpid().as_raw_pid(), fs::fstat(file).ok()?.st_size);
+    Some((key_of_share(FileId::of(file).ok()?), format!("{process}.{len}.{LOADING}")))
 }
 
 impl Keeper {
     /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
     pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
-        let Some((key, len)) = key_and_len(errors) else { return Ok(()) };
-        self.durably(|keeper| keeper.mark(key, &loading(len), b"-").map(drop))
+        let Some((key, kind)) = loading(errors) else { return Ok(()) };
+        self.durably(|keeper| keeper.mark(key, &kind, b"-").map(drop))
     }
 
-    /// It has started. Says whether the file has the length that it had. Otherwise the mark stays.
-    pub fn after_loading(&self, errors: BorrowedFd) -> bool {
-        key_and_len(errors).is_none_or(|(key, len)| fs::unlink(self.path_of_mark(key, &loading(len))).is_ok())
-    }
-
-    /// If the loader's lines are all that has been added since that mark, they are kept as an append of the job's.
-    pub fn keep_complaints(&mut self, errors: BorrowedFd) -> Result<()> {
-        let Some((key, end @ 1..)) = key_and_len(errors) else { return Ok(()) };
-        self.durably(|keeper| {
-            let Some(seen) = follow(&At(errors, b"").path())? else { return Ok(()) };
-            let (file, len) = (open_unnoticed(&through(seen.file.as_fd()))?, end.min(LONGEST_COMPLAINT));
-            let tail = read_at(&file, end - len, len)?;
-            let lines =
-                tail.split_inclusive(|&byte| byte == b'\n').rev().take_while(|it| has_words_of_loader(it));
-            let mut starts = lines.scan(end, |start, line| {
-                *start -= line.len() as u64;
-                Some(*start)
-            });
-            let start = starts.find(|&start| fs::lstat(keeper.path_of_mark(key, &loading(start))).is_ok());
-            let Some(start) = start else { return Ok(()) };
-            let volume = keeper.volume(&seen)?;
-            if volume.reach != Reach::Within {
-                return Ok(());
-            }
-            keeper.mark(key, &appended(crate::shelf::random_key()?, end - start), b"-")?;
-            keeper.keep_original(&seen, volume.identify(seen.file.as_fd())?, volume.reach, start)?;
-            fs::unlink(keeper.path_of_mark(key, &loading(start)))
-        })
+    /// It has started. The mark stays if the file's length has changed.
+    pub fn after_loading(&self, errors: BorrowedFd) {
+        let _ = loading(errors).map(|(key, kind)| fs::unlink(self.path_of_mark(key, &kind)));
     }
 
     /// Up to `len` bytes are about to be appended.

@@ -2,9 +2,7 @@
 
 use super::past::{Past, identify};
 use crate::identity::FileId;
-use crate::keeping::shares::{
-    APPENDED, BROUGHT, GROWN, LOADING, LONGEST_COMPLAINT, MADE, appended, has_words_of_loader, key_of_share,
-};
+use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, LOADING, MADE, appended, key_of_share};
 use crate::record::{Key, Was, key_of_name};
 use crate::{Error, Undo, as_path, directory};
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,10 +39,19 @@ impl Shares {
 
     /// Its mark also stays if `exec` fails, or if somebody else appends just then.
     fn has_loader_written(&self, id: FileId, path: &[u8]) -> bool {
+        let words = [
+            "ld.so",
+            "no version information",
+            "(required by",
+            "while loading shared",
+            "symbol lookup",
+            "re-linking",
+        ];
         let has_words = |&at: &u64| {
-            let mut bytes = vec![0; LONGEST_COMPLAINT as usize];
+            let mut bytes = vec![0; 1 << 16];
             let len = std::fs::File::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
-            has_words_of_loader(&bytes[..len.unwrap_or(0)])
+            let text = String::from_utf8_lossy(&bytes[..len.unwrap_or(0)]).to_lowercase();
+            words.iter().any(|word| text.contains(word))
         };
         self.loading.get(&key_of_share(id)).is_some_and(|starts| starts.iter().any(has_words))
     }
