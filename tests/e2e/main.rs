@@ -31,6 +31,7 @@ mod locks;
 mod loose_ends;
 mod models;
 mod mpi;
+mod other_ways;
 mod output;
 mod own_calls;
 mod own_disks;

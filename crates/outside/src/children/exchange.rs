@@ -31,7 +31,7 @@ pub fn kind(call: Syscall) -> Option<Kind> {
         SYS_poll | SYS_ppoll => Kind::Poll,
         SYS_select | SYS_pselect6 => Kind::Select,
         SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 => Kind::Epoll,
-        // Where one side is a file these become reads and writes, which come back here.
+        // Where one side is a file, or the work of `tee` has been taken over, these become reads and writes, which come back here.
         SYS_splice | SYS_sendfile if files::concerns_us(call) => return None,
         SYS_splice | SYS_sendfile | SYS_tee | SYS_vmsplice | SYS_preadv2 | SYS_pwritev2 => Kind::Transfer,
         _ => return None,

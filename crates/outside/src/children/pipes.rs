@@ -9,7 +9,7 @@ use crate::files;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use libc::*;
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 const UNLISTED: u8 = 0;
@@ -154,6 +154,12 @@ pub fn note_opened(fd: RawFd) {
     }
 }
 
+/// Whether the call is a `writev` by another name, to what was the pipe to `tee`.
+pub fn is_vector_for_logs(call: Syscall) -> bool {
+    (call.number == SYS_vmsplice || call.number == SYS_pwritev2 && call.args[3] as i64 == -1)
+        && is_copied_to_logs(call.int(0))
+}
+
 pub fn concerns_us(call: Syscall) -> bool {
     match call.number {
         SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd2 => true,
@@ -163,6 +169,8 @@ pub fn concerns_us(call: Syscall) -> bool {
         SYS_fcntl if matches!(call.int(1), F_DUPFD | F_DUPFD_CLOEXEC) => is_listed(call.int(0)),
         SYS_close | SYS_dup => is_listed(call.int(0)),
         SYS_epoll_ctl => is_listed(call.int(2)),
+        _ if is_vector_for_logs(call) => true,
+        SYS_tee if is_copied_to_logs(call.int(1)) => true,
         _ => match exchange::kind(call) {
             Some(Kind::Read | Kind::Write) => is_listed(call.int(0)),
             Some(kind) => exchange::descriptors(call, kind).into_iter().any(is_recorded),
@@ -230,8 +238,24 @@ pub fn route(call: Syscall) -> Option<Returned> {
             }
             Some(result)
         }
+        SYS_tee if is_copied_to_logs(call.int(1)) => peek_for_logs(call),
         _ => use_ends(call, exchange::kind(call)?),
     }
+}
+
+/// The system call `tee`, to what was the pipe to the program of that name. The bytes are learnt through a pipe of our own.
+fn peek_for_logs(call: Syscall) -> Option<Returned> {
+    let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC).ok()?;
+    let peek = call.with(1, writer.as_raw_fd() as usize);
+    let result = is_recorded(call.int(0))
+        .then(|| use_ends(peek, Kind::Transfer))
+        .flatten()
+        .unwrap_or_else(|| peek.execute());
+    let mut bytes = vec![0; result.max(0) as usize];
+    rustix::io::read(reader, &mut bytes).ok()?;
+    drop(writer);
+    threads::enter(Patience::Endless, |session| session.write_for_program(call.int(1), &bytes))?;
+    Some(result)
 }
 
 fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
@@ -256,7 +280,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
             all(OWN).filter(|&end| inode(end) == own).for_each(|end| set(end, UNRECORDED));
             None
         }
-        COPIED if kind == Kind::Write => {
+        COPIED if kind == Kind::Write || is_vector_for_logs(call) => {
             let bytes = files::bytes_written_by(call);
             threads::enter(Patience::Endless, |session| session.write_for_program(fd, &bytes))?;
             Some(bytes.len() as i64)

@@ -57,6 +57,12 @@ pub fn copy(call: Syscall) -> Option<Returned> {
     if refusal < 0 || len == 0 {
         return Some(refusal);
     }
+    if call.number == SYS_splice && call.args[5] as u32 & SPLICE_F_NONBLOCK != 0 && !is_listed(from.fd) {
+        let mut source = pollfd { fd: from.fd, events: POLLIN, revents: 0 };
+        if as_program(Syscall { number: SYS_poll, args: [&raw mut source as usize, 1, 0, 0, 0, 0] }) == 0 {
+            return Some(failure(EAGAIN));
+        }
+    }
     let (mut piece, mut done) = (vec![0; len.min(PIECE)], 0);
     let last = loop {
         let wanted = piece.len().min(len - done);

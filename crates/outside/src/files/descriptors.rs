@@ -5,6 +5,7 @@ use super::table::{Sharing, State, is_listed};
 use super::turns::{self, Ask};
 use super::{MOST_RECORDED, copy, in_pieces, locks, refuse};
 use crate::Session;
+use crate::children::pipes::is_copied_to_logs;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
 use crate::threads::{self, Patience};
@@ -39,6 +40,8 @@ pub fn concerns_us(call: Syscall) -> bool {
         SYS_close => listed(0) || is_reserved(call.int(0)),
         SYS_mmap => call.int(3) & MAP_ANONYMOUS == 0 && listed(4),
         SYS_dup2 | SYS_dup3 if is_reserved(call.int(1)) => true,
+        SYS_sendfile if is_copied_to_logs(call.int(0)) => true,
+        SYS_splice if is_copied_to_logs(call.int(2)) => true,
         SYS_dup2 | SYS_dup3 | SYS_sendfile => listed(0) || listed(1),
         SYS_copy_file_range | SYS_splice => listed(0) || listed(2),
         _ => listed(0),
@@ -252,7 +255,7 @@ impl Session<'_> {
     }
 
     /// Placeholders are duplicated like anything else, so this needs no receipt.
-    fn duplicate(&mut self, call: Syscall) -> Returned {
+    pub(super) fn duplicate(&mut self, call: Syscall) -> Returned {
         let original = call.int(0);
         let is_valid = original >= 0 && rustix::io::fcntl_getfd(borrow(original)).is_ok();
         if matches!(call.number, SYS_dup2 | SYS_dup3) && is_valid && call.int(1) != original {

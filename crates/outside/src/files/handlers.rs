@@ -108,6 +108,7 @@ fn is_transient(call: Syscall) -> Option<bool> {
         (_, Some(place)) => paths::is_recorded_change(call, place).then_some(call.number != SYS_chdir),
         (SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork, _) => children::is_unannounced(call).then_some(false),
         (SYS_write | SYS_writev, _) if children::pipes::is_copied_to_logs(call.int(0)) => Some(false),
+        _ if children::pipes::is_vector_for_logs(call) => Some(false),
         _ if !route::takes_descriptor(call) || !concerns_us(call) => None,
         (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_ioctl | SYS_pread64 | SYS_preadv, _) => None,
         (SYS_fsync | SYS_fdatasync, _) => None,
