@@ -275,3 +275,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [What a rank had printed was lost when the job aborted](bug-stdout-was-buffered.md) | stdout was buffered, unlike under MPICH |
 | [A script went up from a linked directory to other input](bug-linked-working-directory.md) | `PWD` was replaced by the path without links |
 | [What the kernel copied to stdout was missing from the log of `tee`](bug-copies-missed-the-log-of-tee.md) | only `write` and `writev` were copied to the log |
+| [A stdin that was opened again began again](bug-stdin-began-again.md) | it is a stored file, where MPICH has a pipe; partly open |

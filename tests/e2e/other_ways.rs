@@ -20,3 +20,32 @@ fn what_the_kernel_copies_to_stdout_reaches_the_log_of_tee_once() {
     assert_eq!(outcome.stdout, format!("{start} piped piped lent last\nunder way\n"));
     assert_eq!(outcome.read("log"), outcome.stdout);
 }
+
+#[test]
+fn a_stdin_that_is_opened_again_goes_on_where_it_was() {
+    for (options, checkpoints) in [(FROM_THE_START, 0), (RESTORED, 2)] {
+        let program = program("stdin").through("first_line.sh");
+        let mut job = Job::run_with_input(options, &program, &format!("a\nb\n{LINES}"));
+        job.wait_for_line("under way").wait_for_checkpoints(checkpoints).kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().stdout, ECHOED);
+    }
+}
+
+#[test]
+fn so_does_a_late_one_after_a_resume() {
+    let (mut job, mut pipe) = Job::run_with_pipe(FROM_THE_START, &program("stdin"));
+    job.status();
+    std::io::Write::write_all(&mut pipe, LINES.as_bytes()).unwrap();
+    drop(pipe);
+    let printed = job.wait_for_line("under way").stop_with_archive();
+    job.resume("");
+    assert_eq!(printed + &job.stop().stdout, ECHOED);
+}
+
+/// A known issue. No call is diverted, and the kernel opens the stored file anew.
+#[test]
+#[should_panic(expected = "stdin began again")]
+fn a_stdin_that_is_opened_again_goes_on_with_protection_off_too() {
+    let job = Job::run_with_input("-n 1 --protection off", &program("stdin"), LINES);
+    assert_eq!(job.stop().stdout, ECHOED, "stdin began again");
+}

@@ -274,6 +274,12 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(file_call) = file_call {
         result = Some(file_call.finish(result));
     }
+    if let Some(place) = kind.place(call)
+        && !threads::is_rank()
+        && (script::is_watched() || undoing::others::is_child())
+    {
+        result = files::stdin::after_call(call, place, result);
+    }
     children::note_result(call, &mut result);
     if call.number == SYS_exit_group {
         crate::signals::wake_group();

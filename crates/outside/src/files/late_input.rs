@@ -50,7 +50,7 @@ fn execute(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
     Syscall { number, args: [a, b, c, d, 0, 0] }.execute_for_regrow()
 }
 
-fn job() -> PathBuf {
+pub(super) fn job() -> PathBuf {
     Path::new(OsStr::from_bytes(&board().undo())).parent().expect("it is in the job directory").into()
 }
 

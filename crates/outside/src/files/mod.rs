@@ -49,6 +49,7 @@ mod read;
 mod scratch;
 mod script_locks;
 pub mod semaphores;
+pub mod stdin;
 mod sync;
 mod table;
 pub mod threshold;
