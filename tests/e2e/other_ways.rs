@@ -49,3 +49,19 @@ fn a_stdin_that_is_opened_again_goes_on_with_protection_off_too() {
     let job = Job::run_with_input("-n 1 --protection off", &program("stdin"), LINES);
     assert_eq!(job.stop().stdout, ECHOED, "stdin began again");
 }
+
+#[test]
+fn a_view_that_cannot_be_set_for_its_longs_ends_the_job_before_a_write_goes_astray() {
+    let mut job = Job::run(FROM_THE_START, &program("long"));
+    job.tell("stop");
+    let outcome = job.finish_with(23);
+    assert!(outcome.stderr.contains("cannot shorten MPI_LONG"), "{}", outcome.stderr);
+    assert_eq!(outcome.read("long"), "");
+}
+
+/// A known issue. A view's offsets are worked out from sizes in memory.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 23")]
+fn a_long_is_written_in_external32() {
+    assert_eq!(Job::run(FROM_THE_START, &program("long")).stop().read("long"), "\0\0\0\0\0\0\0L");
+}

@@ -8,7 +8,7 @@ use super::{File, together};
 use crate::abi::{Out, OutText, Slot};
 use crate::constants::*;
 use crate::datatype::{Data, Datatype, Shape, external};
-use crate::error::{Error, Result, ensure, natural};
+use crate::error::{Error, Result, end_job, ensure, natural};
 use crate::handle::Handle;
 use crate::info::Info;
 
@@ -45,7 +45,7 @@ impl View {
         })?;
         let tiling = Tiling::new(displacement, &filetype.shape);
         let view = Self { tiling, displacement, elementary, filetype, representation };
-        view.check_size_is_kept(&view.filetype.shape)?;
+        view.require_size_is_kept(&view.filetype.shape);
         Ok(view)
     }
 
@@ -76,18 +76,18 @@ impl View {
             ERR_TYPE,
             "{len} bytes are not a whole number of the view's elementary types, which have {unit}."
         );
-        self.check_size_is_kept(&data.datatype().shape)?;
+        self.require_size_is_kept(&data.datatype().shape);
         Ok(len / unit)
     }
 
-    /// Offsets are worked out from sizes in memory.
-    fn check_size_is_kept(&self, shape: &Shape) -> Result<()> {
-        ensure!(
-            !self.is_external() || external::size(&shape.signature) == shape.size,
-            ERR_CONVERSION,
-            "Regrow cannot shorten MPI_LONG for a file in `external32`. Use MPI_INT32_T or MPI_INT64_T."
-        );
-        Ok(())
+    /// Offsets are worked out from sizes in memory. MPICH gives no error here, and programs seldom look at those of files.
+    /// One that went on would read and write through its former view, so no handler is asked.
+    fn require_size_is_kept(&self, shape: &Shape) {
+        if self.is_external() && external::size(&shape.signature) != shape.size {
+            let why =
+                "Regrow cannot shorten MPI_LONG for a file in `external32`. Use MPI_INT32_T or MPI_INT64_T.";
+            end_job(ERR_CONVERSION, why);
+        }
     }
 
     pub(super) fn byte_offset(&self, offset: u64) -> Result<u64> {
@@ -154,7 +154,7 @@ pub fn file_get_view(
 
 pub fn file_get_type_extent(file: Handle<File>, datatype: Type, extent: Out) -> Result<()> {
     let shape = &datatype.get()?.shape;
-    file.get()?.view.borrow().check_size_is_kept(shape)?;
+    file.get()?.view.borrow().require_size_is_kept(shape);
     extent.set(shape.extent())
 }
 
