@@ -96,6 +96,31 @@ fn a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_lin
 }
 
 #[test]
+fn nor_is_that_line_repeated_after_a_leg_that_was_never_started() {
+    let mut job = Job::run("-n 2 --machines 5", &Program::new("flushing.c", ""));
+    job.wait_for_warning("ready").terminate_rank(0).wait_for_line("buffered");
+    let mut printed = job.kill_rank(0).stop_with_archive();
+    job.regrow("resume job --no-start");
+    printed += &job.resume("").tell("stop").end_leg(0)[0];
+    assert_eq!(printed, "buffered\nPASS flushing on 2 ranks\n");
+}
+
+#[test]
+fn what_no_console_has_printed_is_not_lost_in_a_leg_that_was_never_started() {
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &Program::new("counting.c", ""));
+    let printed = job.wait_for_line("100").kill_launcher().matches('\n').count();
+    let logged = |job: &Job| fs::read_to_string(job.path("log")).unwrap().lines().count();
+    // The launcher may have collected a few lines that it had yet to print.
+    let unseen = logged(&job) + 10;
+    job.wait("more lines", |job| (logged(job) > unseen + 10).then_some(()));
+    assert_eq!(job.command("stop job").0, 75);
+    job.wait_until_nothing_is_left().regrow("resume job --no-start");
+    let later = job.resume("").wait_for_line("").stop_with_archive();
+    let first: usize = later.lines().next().unwrap().parse().unwrap();
+    assert!((printed..=unseen).contains(&first), "it went on from {first}, not by {unseen}");
+}
+
+#[test]
 fn a_stop_after_a_recovery_leaves_no_write_out_of_a_shared_file() {
     let program = Program::new("counting_in_a_shared_file.c", "");
     let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &program);

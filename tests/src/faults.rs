@@ -114,6 +114,11 @@ impl Job {
         self
     }
 
+    pub fn wait_until_nothing_is_left(&mut self) -> &mut Job {
+        self.wait("the daemons to leave", |job| job.workspace.processes().is_empty().then_some(()));
+        self
+    }
+
     pub fn resume_machines(&mut self) -> &mut Job {
         for process in std::mem::take(&mut self.paused) {
             process.signal(Signal::CONT);

@@ -15,6 +15,7 @@
 //!   output.journal     output that a console has collected
 //!   console.lock       held by the console that collects
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
+//!   legs/N/unseen      no console has collected since that resume
 //!   legs/N/unready     that resume has not yet put the program's files back
 //!   history.jsonl      the events that consoles have seen, of all legs
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started

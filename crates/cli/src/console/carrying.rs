@@ -5,10 +5,13 @@
 //!
 //! Nothing passes the cut of a stop. But a restarted rank may be stopped behind what its predecessor printed. So all
 //! is carried over then, as if the job had run on.
+//!
+//! A leg may have had no console, as after `--no-start`. What it was left to print passes on to the next, and its journal
+//! is not cut again for the same archive.
 
 use super::journal::{self, Item, Reader, Writer};
 use super::streams::{Entry, StreamId, Streams};
-use regrow_job::{JobDir, Label};
+use regrow_job::{ArchiveName, JobDir, Label};
 use regrow_protocol::Destination;
 use std::io;
 use std::path::Path;
@@ -18,10 +21,18 @@ use std::time::{Duration, Instant};
 const COLLECTOR_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Output that the old journal lacks is in the archive, or was left in the job directory.
-pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label], is_from_stop: bool) -> io::Result<()> {
-    let id = from.description().id;
+pub fn carry_over(
+    from: &JobDir,
+    to: &Path,
+    archive: ArchiveName,
+    labels: &[Label],
+    is_from_stop: bool,
+) -> io::Result<()> {
+    let (id, is_unseen) = (from.description().id, journal::is_unseen(from.leg_path())?);
+    let origin = from.description().resumed.as_ref().and_then(|resumed| resumed.archives.last());
+    let is_cut_already = is_unseen && origin == Some(&archive);
     let mut writer = Writer::open(to, id, |_, _| {})?.ok_or(io::ErrorKind::ResourceBusy)?;
-    writer.is_carrying = true;
+    journal::mark_unseen(to)?;
     let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
     let cut_of = |stream: StreamId| {
         let printed =
@@ -35,8 +46,13 @@ pub fn carry_over(from: &JobDir, to: &Path, labels: &[Label], is_from_stop: bool
         (Entry::Gap(mark), Some(cut)) if mark.position <= cut => writer.append(stream, entry),
         _ => Ok(()),
     };
-    while let Some(Item { stream, entry, .. }) = reader.next()? {
-        carry(&mut writer, stream, streams.received(stream), entry)?;
+    while let Some(Item { stream, entry, is_carried }) = reader.next()? {
+        writer.is_carrying = is_carried || !is_unseen;
+        if is_cut_already {
+            writer.append(stream, entry)?;
+        } else {
+            carry(&mut writer, stream, streams.received(stream), entry)?;
+        }
         streams.apply(stream, entry);
     }
     // After a stop or a crash, no console has printed these.

@@ -21,6 +21,8 @@ use std::time::{Duration, Instant};
 
 const JOURNAL: &str = "output.journal";
 const LOCK: &str = "console.lock";
+/// There from a resume until a console begins to collect.
+const UNSEEN: &str = "unseen";
 
 /// The most output in one record. It bounds what a damaged length can make a reader allocate.
 const MOST_BYTES: usize = 1 << 20;
@@ -204,6 +206,8 @@ impl Writer {
             *end = entry.end_after(*end);
             recall(stream, entry);
         }
+        // If it stays, some lines may be printed twice, and none is lost.
+        let _ = std::fs::remove_file(job.join(UNSEEN));
         // Not every file system can sync a directory, and those that cannot have no need to.
         let _ = File::open(job).and_then(|directory| directory.sync_all());
         Ok(Some(Writer { file, _lock: lock, tag: reader.tag, ends, is_carrying: false }))
@@ -235,6 +239,15 @@ impl Writer {
         // In one piece, so that a second writer cannot come between its parts.
         self.file.write_all(&[words.as_flattened(), header, bytes].concat())
     }
+}
+
+pub fn mark_unseen(job: &Path) -> io::Result<()> {
+    OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(UNSEEN)).map(drop)
+}
+
+/// Whether the journal is as a resume left it, and no console has printed it.
+pub fn is_unseen(job: &Path) -> io::Result<bool> {
+    job.join(UNSEEN).try_exists()
 }
 
 pub fn has_writer(job: &Path) -> bool {

@@ -188,7 +188,7 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     let draft = last.draft_next_leg()?;
     let is_from_stop = survey.view.state == JobState::Stopped
         && survey.view.roster.archives.kept.last() == Some(&choice.index.archived);
-    console::carry_over(last, draft.path(), &choice.labels, is_from_stop).map_err(|cause| {
+    console::carry_over(last, draft.path(), choice.archive.name, &choice.labels, is_from_stop).map_err(|cause| {
         refusal!(
             "cannot copy the job's output so far within {}: {cause}. Nothing was changed. Make room there, and resume again.",
             last.path().display()
