@@ -137,6 +137,17 @@ fn an_eventfd_that_a_child_had_halts_a_replay() {
     assert_not_replayed("counter", "with a child process");
 }
 
+/// A known issue. Nothing tells whether the command has used the `eventfd`, whose calls are not recorded.
+#[test]
+#[should_panic(expected = "with a child process")]
+fn a_rank_survives_a_failure_after_a_command_that_has_only_inherited_an_eventfd() {
+    let mut job = learning("idle", "1h");
+    job.kill_rank(1).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let stderr = std::fs::read_to_string(job.path("console.err")).unwrap();
+    assert!(job.stdout().contains("PASS"), "{stderr}");
+}
+
 #[test]
 fn a_pipe_that_the_rank_had_read_before_a_child_had_it_is_replayed() {
     assert_replayed("reused");

@@ -101,6 +101,12 @@ static char counter(void) {
     return next_byte(counter);
 }
 
+/* The command inherits an eventfd, and leaves it alone. */
+static char idle(void) {
+    DO(eventfd(0, 0));
+    return '1' + system("true");
+}
+
 /* The rank has used the pipe by itself. */
 static char reused(void) {
     int ends[2];
@@ -152,7 +158,7 @@ int main(int argc, char **argv) {
         char (*learn)(void);
     } ways[] = {{"memfd", memfd}, {"posix", posix}, {"stored", stored}, {"appended", appended}, {"early", early},
                 {"command", command}, {"counter", counter}, {"reused", reused}, {"anonymous", anonymous},
-                {"spawned", spawned}, {"deleted", deleted}, {"segment", segment}};
+                {"spawned", spawned}, {"deleted", deleted}, {"segment", segment}, {"idle", idle}};
     start(&argc, &argv, 1, "WAY");
     int way = 0;
     while (strcmp(ways[way].name, argv[1])) way++;
