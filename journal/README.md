@@ -279,3 +279,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A view of `MPI_LONG` in `external32` failed unnoticed, and writes went astray](bug-long-in-external32.md) | the error was returned to a program that did not look; partly open |
 | [A second resume dropped or repeated lines after a leg that had no console](bug-output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
 | [A failure halts the job after a command that has only inherited an `eventfd`](bug-inherited-eventfd.md) | nothing tells whether the command has used it; open |
+| [A program or a Python that was killed behind a wrapper was no failure](bug-killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |

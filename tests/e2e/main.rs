@@ -51,3 +51,4 @@ mod tuning;
 mod undoing;
 mod unrecorded;
 mod watching;
+mod wrappers;

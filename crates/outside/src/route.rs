@@ -215,6 +215,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind, Kind::Leave) || call.number == SYS_chdir {
         children::note_leaving(call);
     }
+    script::note_target(call);
     if let Some(result) = crate::signals::watch_termination(call) {
         return Routed::Answered(result);
     }

@@ -73,7 +73,11 @@ const ORIGIN: u64 = IS_OWN_DISK_IN_USE - 4;
 const HAS_MOVED: u64 = ORIGIN - 4;
 /// A bit of that word.
 const HAS_STAYED: u32 = 1 << 31;
-const LEFT_BEHIND: u64 = WORDS + FAMILIES * 1024;
+const LEFT_BEHIND: u64 = SIGNALLED + 4 * PROCESSES;
+/// Two tables of processes, in which the id decides the slot.
+const CANDIDATES: u64 = WORDS + FAMILIES * 1024;
+const SIGNALLED: u64 = CANDIDATES + 8 * PROCESSES;
+const PROCESSES: u64 = 1024;
 const COMMAND: u64 = HAS_LATE_INPUT + 512;
 const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
 /// One byte for each class of device numbers.
@@ -318,6 +322,31 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_ending_signal(&self, signal: i32) {
         self.set_word(ENDING_SIGNALS, self.word(ENDING_SIGNALS) | 1 << signal);
+    }
+
+    /// This process could be the rank, or has started one that could. The kernel kills it after so many seconds of work.
+    pub fn note_candidate(&self, pid: u32, most_work: u32) {
+        let entry = u64::from(most_work) << 32 | u64::from(pid);
+        self.write_despite_limit(&entry.to_ne_bytes(), CANDIDATES + u64::from(pid) % PROCESSES * 8);
+    }
+
+    /// The seconds of work that this process is allowed, if it has been noted.
+    pub fn candidate(&self, pid: u32) -> Option<u32> {
+        let entry = self.long_word(CANDIDATES + u64::from(pid) % PROCESSES * 8);
+        (entry as u32 == pid).then_some((entry >> 32) as u32)
+    }
+
+    pub fn candidates(&self) -> impl Iterator<Item = u32> {
+        (0..PROCESSES).map(|slot| self.long_word(CANDIDATES + slot * 8) as u32).filter(|&pid| pid != 0)
+    }
+
+    /// A process of a job is about to send this one a signal that is meant to end it.
+    pub fn note_signalled(&self, pid: u32) {
+        self.set_word(SIGNALLED + u64::from(pid) % PROCESSES * 4, pid);
+    }
+
+    pub fn is_signalled(&self, pid: u32) -> bool {
+        self.word(SIGNALLED + u64::from(pid) % PROCESSES * 4) == pid
     }
 
     /// When the job was made, if an earlier run of the script may have noted its changes in another job directory.

@@ -17,6 +17,7 @@ mod history;
 pub mod ids;
 mod input;
 mod keeping;
+mod kills;
 mod last_lines;
 pub mod lengths;
 mod nameless;
@@ -29,6 +30,7 @@ pub use changes::{cannot_be_watched, is_a_file, may_change, named_file, program_
 pub use family::{link, read};
 pub use history::{has_read_beside_rank, is_command, require_same_changes};
 pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
+pub use kills::{note_candidate, note_target};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 pub use waiting::{die_with_parent, drops_interrupt};

@@ -1,0 +1,91 @@
+//! A process behind a wrapper is killed by itself, while the rank is not between `MPI_Init` and `exit`.
+
+use regrow_tests::{Job, Process, Program};
+use rustix::process::Signal;
+
+fn run(options: &str, how: &str) -> Job {
+    Job::run(options, &Program::new("struck.c", how).through("struck.sh"))
+}
+
+/// Signals the command whose last argument is `victim`, once that is under way, and lets its successor go on.
+fn strike(mut job: Job, signal: Signal) -> Job {
+    let directory = job.wait_for_line("under way").path(".").canonicalize().unwrap();
+    let is_named = |process: Process| {
+        std::fs::read_link(format!("/proc/{}/cwd", process.pid)).is_ok_and(|it| it == directory)
+            && process.read("cmdline").ends_with("\0victim\0")
+    };
+    // A shell's child has the same arguments until it runs its command.
+    let is_original =
+        |process: Process| process.parent().and_then(Process::find).is_some_and(|it| !is_named(it));
+    let victim = job.wait("the victim", |_| Process::all().find(|&it| is_named(it) && is_original(it)));
+    let script = victim.parent().and_then(Process::find).unwrap();
+    assert!(victim.signal(signal));
+    job.wait("its script to end", |_| (!script.is_alive()).then_some(()));
+    job.tell("go");
+    job
+}
+
+#[test]
+fn a_program_that_is_killed_before_mpi_init_is_restarted() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let outcome = strike(run("-n 1", "early"), signal).finish_with(0);
+        assert_eq!(outcome.read("log"), "ended with 0\n");
+        assert_eq!(outcome.read("result"), "whole\n");
+    }
+}
+
+#[test]
+fn so_is_one_whose_inner_wrapper_is_killed() {
+    assert_eq!(strike(run("-n 1", "early-inner"), Signal::KILL).finish_with(0).read("log"), "ended with 0\n");
+}
+
+#[test]
+fn a_python_that_is_killed_before_the_program_runs_again() {
+    let outcome = strike(run("-n 1", "preparing"), Signal::KILL).finish_with(0);
+    assert_eq!(outcome.stdout, "under way\nended with 0\n");
+    assert_eq!(outcome.read("made"), "whole\n");
+}
+
+/// A halt is right too, since the lines after the program may have changed files.
+fn assert_last_lines_are_not_cut_short(job: Job) {
+    let mut job = strike(job, Signal::KILL);
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    if job.has_warned_of("halted") {
+        assert!(!job.assert_halts(&["the lines after the program"]).file("log").exists());
+    } else {
+        let outcome = job.finish_with(0);
+        assert_eq!(outcome.read("log"), "ended with 0\n");
+        assert_eq!(outcome.read("made"), "whole\n");
+    }
+}
+
+#[test]
+fn a_script_does_not_go_on_without_a_python_that_is_killed_after_the_program() {
+    assert_last_lines_are_not_cut_short(run("-n 1", "finishing"));
+}
+
+#[test]
+fn nor_does_a_restored_script_go_on_without_it() {
+    let mut job = run("-n 1", "finishing-later");
+    job.wait_for_line("joined").kill_rank(0).wait_for_recovery();
+    job.tell("stop");
+    assert_last_lines_are_not_cut_short(job);
+}
+
+/// A known issue. Nothing tells such a command from a helper that a user has ended on purpose.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn nor_does_a_script_go_on_without_any_other_command_that_is_killed() {
+    let outcome = strike(run("-n 1", "command"), Signal::KILL).finish_with(0);
+    assert!(outcome.file("made").exists(), "the script went on without its command");
+}
+
+#[test]
+fn a_script_may_kill_its_own_pythons() {
+    assert_eq!(run("-n 1", "helpers").finish().read("log"), "done\n");
+}
+
+#[test]
+fn and_it_may_kill_those_of_another_rank() {
+    assert_eq!(run("-n 2", "neighbours").finish().read("result"), "whole\n");
+}

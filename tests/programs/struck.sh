@@ -1,0 +1,40 @@
+#!/bin/bash
+# Runs commands around the program in the way that its argument says. The test kills the one that is named `victim`.
+PYTHON=/usr/bin/python3
+# Prints, waits for a file, and then makes another.
+STEP='import os, sys, time
+print("under way", flush=True)
+while not os.path.exists(sys.argv[1]) and os.path.exists("job"): time.sleep(0.05)
+open("made", "w").write("whole\n")'
+IDLE='import time; print("idle", flush=True); time.sleep(100)'
+# Each of these is killed by the script, in another way, once it is under way.
+kill_helpers() {
+    for how in 'kill -9' kill '/bin/kill -9' 'env -i /bin/kill -9' "$PYTHON -c 'import os, sys; os.kill(int(sys.argv[1]), 9)'"; do
+        { read -r; (eval "$how $!"); wait $!; } < <(exec $PYTHON -c "$IDLE")
+    done
+    timeout -s KILL 1 $PYTHON -c "$IDLE" >/dev/null
+    timeout -s KILL 1 sh -c '"$@"; true' - $PYTHON -c "$IDLE" >/dev/null
+    timeout 1 sh -c 'trap : TERM; "$@"; true' - $PYTHON -c "$IDLE" >/dev/null
+    $PYTHON -c 'import os; os.kill(os.getpid(), 9)'
+    (ulimit -t 1; $PYTHON -c 'while True: pass'; true)
+} 2>/dev/null
+case $2 in
+early) "$1" early victim; echo "ended with $?" >>log ;;
+early-inner) sh -c '"$1" early; true' - "$1" victim; echo "ended with $?" >>log ;;
+preparing) $PYTHON -c "$STEP" go victim; echo "ended with $?"; "$1" plain ;;
+finishing) "$1" plain; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
+finishing-later) "$1" held; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
+command) sh -c 'echo under way; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo whole >made' victim; "$1" plain ;;
+helpers) kill_helpers; "$1" plain; kill_helpers; echo done >>log ;;
+neighbours)
+    if mkdir first 2>/dev/null; then
+        $PYTHON -c "$IDLE" >idle & echo $! >pid; wait
+    else
+        until [ -s idle ] && [ -s pid ] || [ ! -e job ]; do sleep 0.1; done; kill -9 "$(<pid)"
+    fi 2>/dev/null
+    "$1" plain ;;
+unwatched) exec env LD_PRELOAD=libm.so.6 sh -c '"$1" closing victim; true' - "$1" ;;
+peeking) exec $PYTHON -c 'import os, sys
+os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "closing", "victim"), os.WEXITED)' "$1" ;;
+twice) "$1" plain; mkdir first 2>/dev/null && "$1" plain; true ;;
+esac
