@@ -280,3 +280,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A second resume dropped or repeated lines after a leg that had no console](bug-output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
 | [A failure halts the job after a command that has only inherited an `eventfd`](bug-inherited-eventfd.md) | nothing tells whether the command has used it; open |
 | [A program or a Python that was killed behind a wrapper was no failure](bug-killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
+| [A rank that was killed in its exit handlers lost its files](bug-killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on |

@@ -89,3 +89,20 @@ fn a_script_may_kill_its_own_pythons() {
 fn and_it_may_kill_those_of_another_rank() {
     assert_eq!(run("-n 2", "neighbours").finish().read("result"), "whole\n");
 }
+
+#[test]
+fn a_kill_in_an_exit_handler_is_a_failure_whatever_waits_for_the_rank() {
+    for how in ["unwatched", "peeking"] {
+        strike(run("-n 1", how), Signal::KILL)
+            .assert_halts(&["the script that started it cannot be brought back"]);
+    }
+}
+
+#[test]
+fn an_exit_behind_such_a_wrapper_is_no_failure() {
+    for how in ["unwatched", "peeking"] {
+        let mut job = run("-n 1", how);
+        job.tell("go");
+        assert_eq!(job.finish().read("result"), "whole\n");
+    }
+}

@@ -205,7 +205,8 @@ impl Runtime {
     pub fn init(&mut self) -> (u32, u32) {
         extern "C" fn note_exit() {
             try_with(Patience::Brief, |runtime| {
-                if runtime.pid == own_pid() {
+                // Other handlers have yet to write what is left. If its calls are seen, the rank leaves only by the last.
+                if runtime.pid == own_pid() && !regrow_outside::is_rank() {
                     runtime.reach(Record::Exiting);
                 }
             });
