@@ -106,3 +106,10 @@ fn an_exit_behind_such_a_wrapper_is_no_failure() {
         assert_eq!(job.finish().read("result"), "whole\n");
     }
 }
+
+#[test]
+fn a_second_mpi_program_halts_a_job_that_has_had_no_failure() {
+    for options in ["-n 1", "-n 3", "-n 1 --protection off", "-n 3 --protection off"] {
+        run(options, "twice").assert_halts(&["a second MPI program"]);
+    }
+}

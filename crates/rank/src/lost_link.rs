@@ -11,11 +11,20 @@ const ADVICE: &str = "an MPI program has been started without the descriptors th
 
 const SECOND: &str = "its script has started a second MPI program. Give each program a job of its own";
 
+/// Call in `MPI_Init`. A script that has never been restored still has the link, and hands it to any program.
+pub fn refuse_second() {
+    if let Some(board) = Board::inherited()
+        && board.rank_process().is_some_and(|rank| rank != crate::runtime::own_pid())
+    {
+        regrow_outside::halt_by(&board, SECOND);
+    }
+}
+
 /// Ends this process if it is such a program. Call it only in one that has no link.
 pub fn refuse() {
     if let Some(board) = Board::inherited() {
         // The script may not look at the exit code.
-        regrow_outside::halt_by(&board, if board.rank_process().is_some() { SECOND } else { ADVICE });
+        regrow_outside::halt_by(&board, ADVICE);
     } else if Board::lent().is_none() && was_to_be_a_rank() {
         crate::link::die(ADVICE);
     }

@@ -218,6 +218,7 @@ impl Runtime {
             libc::pthread_atfork(None, None, Some(after_fork));
         }
         regrow_outside::note_recorded_thread();
+        crate::lost_link::refuse_second();
         self.join();
         self.link.place()
     }

@@ -232,6 +232,14 @@ impl RankProcess {
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),
+            // With protection off the program has no board, on which it would have seen the first.
+            Record::Initialized { pid }
+                if pid != self.pid && matches!(self.phase, Phase::Initialized | Phase::Finalized) =>
+            {
+                news.events.push(RankEvent::Halt(
+                    "its script has started a second MPI program. Give each program a job of its own".into(),
+                ));
+            }
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
                 self.pid = pid;
