@@ -173,6 +173,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rank loaded two copies of Regrow's library](bug-library-loaded-twice.md) | a job directory that was slow for a second halted the start of a job |
 | [Daemons joined a leg before its files were put back](bug-daemons-before-roll-back.md) | ranks read files from their future, and the job exited with 0 |
 | [New files stayed in a directory that was moved before a resume](bug-run-directory-moved.md) | a line was appended twice, with exit code 0 |
+| [A copied job went on with the original's files](bug-copy-goes-on-with-the-original.md) | output was split between the two, with exit code 0, and a backup could not be resumed |
 | [A listing skipped the files that a resume had put back](bug-listing-across-a-resume.md) | an offset in a directory was trusted across a roll-back |
 | [A damaged description, or an absurd size, hung the job or crashed its daemons](bug-impossible-descriptions.md) | `job.json`, `--log-memory` and a hosts file's slots had no bounds |
 | [A flood of garbage got a machine replaced](bug-datagram-flood.md) | strangers' datagrams shared one queue with gossip |

@@ -10,6 +10,7 @@ mod clocks;
 mod coast;
 mod commands;
 mod confined;
+mod copied_jobs;
 mod cut_short;
 mod descriptors;
 mod doctor;

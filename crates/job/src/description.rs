@@ -73,6 +73,9 @@ pub struct Description {
     /// Where each daemon serves its metrics, on its own address.
     #[serde(default)]
     pub metrics_port: Option<u16>,
+    /// Where the job directory was as this leg began, without symbolic links.
+    #[serde(default)]
+    pub home: Option<PathBuf>,
 }
 
 impl Description {

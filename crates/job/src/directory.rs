@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const DESCRIPTION: &str = "job.json";
-const KEY: &str = "key";
+pub(crate) const KEY: &str = "key";
 const INPUT: &str = "stdin";
 const CLAIMS: &str = "claims";
 const CODE: &str = "code";

@@ -37,6 +37,7 @@ fn description() -> Description {
         failure_timeout: Duration::from_secs(3),
         protection: true,
         metrics_port: None,
+        home: None,
         encrypt: false,
     }
 }

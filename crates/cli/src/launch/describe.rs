@@ -102,7 +102,14 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         encrypt: options.encrypt,
         resumed: None,
         metrics_port: options.metrics_port,
+        home: home_of(&absolute(job)?),
     })
+}
+
+/// The absolute path `job` without symbolic links. Its last parts need not exist yet.
+pub fn home_of(job: &Path) -> Option<PathBuf> {
+    let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(job.strip_prefix(above).ok()?));
+    job.ancestors().find_map(resolve).filter(|it| it.to_str().is_some()).map(|it| it.components().collect())
 }
 
 /// Other launchers take `a : -n 2 b` for two programs. Running only the first would look like success.

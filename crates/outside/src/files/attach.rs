@@ -64,7 +64,7 @@ impl Session<'_> {
                 let at = &mut file.found.at;
                 let last = std::mem::replace(&mut at.path, path_of(fd));
                 // Every rank has a working directory, and one that uses no files must not wait for its server.
-                if fd == AT_FDCWD && at.path == last && file.captured_size.is_some() {
+                if fd == AT_FDCWD && at.path == last && file.captured_version.is_some() {
                     continue;
                 }
                 // The name by which it was opened may have gone, while it has another.
@@ -74,7 +74,8 @@ impl Session<'_> {
                     (!is_deleted).then(|| at.follow(if file.is_lost { Duration::ZERO } else { BRIEF }))?
                 });
                 let status = found.and_then(|found| rustix::fs::fstat(found).ok());
-                file.captured_size = status.map(|status| status.st_size as u64);
+                file.captured_version =
+                    status.map(|it| (it.st_size as u64, it.st_mtime, it.st_mtime_nsec as u32));
                 // A directory that the rank has removed itself gets a stand-in.
                 file.is_lost = file.attributes.is_none()
                     && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
@@ -131,6 +132,7 @@ impl Session<'_> {
     fn attach_all(&mut self) {
         let _lifted = crate::lift_limits();
         self.require_children();
+        self.await_ranks_in_copy();
         self.await_servers();
         self.require_unchanged_system();
         self.arrive();
@@ -274,6 +276,9 @@ impl Session<'_> {
             Kind::Generated => {
                 return rustix::fs::open(&found.at.path[..], flags | OFlags::CLOEXEC, Mode::empty())
                     .map_err(|errno| errno.to_string());
+            }
+            _ if found.at.is_given_up() => {
+                return Err("the job has been copied, and that path did not lead to a copy of it".into());
             }
             _ if !is_copy => found.at.find(patience).ok_or("another process has deleted or replaced it")?,
             // Each machine has its own, and what the rank had written there is missed when it is needed.

@@ -1,14 +1,17 @@
 //! A rank that is restored from an archive is in another leg of the job, perhaps on other computers, or on the same
 //! one after it has been started again.
 
-use super::location::open_path;
+use super::claims::Log;
+use super::copied_job::Fates;
+use super::location::{Location, open_path, path_of};
 use super::own_disk::own_host;
-use super::table::{Kind, State, examine, inode_of};
+use super::table::{State, examine, inode_of};
 use crate::Session;
 use regrow_shm::Board;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Duration;
 
 /// Where the rank last was.
 #[derive(Default)]
@@ -18,6 +21,14 @@ pub struct Leg {
     /// The name of the one that the rank was on.
     computer: Vec<u8>,
     job_directory: Option<FileId>,
+    /// Without symbolic links.
+    job_path: Vec<u8>,
+    /// How much of the path of the claims is that of the job directory.
+    job_len: usize,
+    /// Of the first leg's key, which is never rewritten. A backup that is restored in place keeps only the directory's.
+    first_key: Option<FileId>,
+    /// In a copy of the job, how long to wait for the other ranks before the first change (`copied_job`).
+    pub patience_in_copy: Option<Duration>,
     pub is_resumed: bool,
     /// This incarnation was restored from the last leg's archive.
     pub is_new: bool,
@@ -74,9 +85,11 @@ impl Session<'_> {
         let Some(board) = Board::inherited() else { return };
         regrow_shm::fd::RESERVED.into_iter().for_each(crate::undoing::others::reserve_number);
         let last = std::mem::replace(&mut self.outside.files.claims.directory, board.claims());
+        let (mut last, mut fates) = (Log::of_children(last), Fates::new());
+        last.rank = self.outside.files.claims.rank;
         self.outside.files.leg.is_new = false;
-        if last != board.claims() {
-            self.enter_leg(&board, !last.is_empty());
+        if last.directory != board.claims() {
+            fates = self.enter_leg(&board, &mut last);
         } else {
             self.forget_deleted();
         }
@@ -88,7 +101,7 @@ impl Session<'_> {
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());
         if self.outside.files.leg.is_new {
-            self.carry_mappings_over(last);
+            self.carry_mappings_over(&last, &fates);
         }
         if board.incarnation() > 0 {
             super::lock_holders::end_predecessors(&board);
@@ -103,21 +116,31 @@ impl Session<'_> {
         self.outside.files.leg.is_new && self.outside.files.claims.incarnation == 1
     }
 
-    fn enter_leg(&mut self, board: &Board<impl AsFd>, is_resumed: bool) {
+    fn enter_leg(&mut self, board: &Board<impl AsFd>, last_claims: &mut Log) -> Fates {
+        let is_resumed = !last_claims.directory.is_empty();
         let (files, spans_hosts) = (&mut self.outside.files, board.spans_hosts());
         let job = open_path(CWD, super::parent(&board.undo())).ok();
         let job_directory = job.as_ref().and_then(|job| FileId::of(job.as_fd()).ok());
+        let job_path = job.as_ref().map_or(Vec::new(), |job| path_of(job.as_raw_fd()));
+        let first_key =
+            job.as_ref().and_then(|job| FileId::of(open_path(job.as_fd(), b"key").ok()?.as_fd()).ok());
         let leg = Leg {
             only_computer: (!spans_hosts).then(computer),
             computer: computer(),
             job_directory,
+            job_path: job_path.clone(),
+            job_len: super::parent(&board.undo()).len(),
+            first_key,
+            patience_in_copy: None,
             is_resumed,
             is_new: is_resumed,
             has_unknown_locks: is_resumed,
         };
         let last = std::mem::replace(&mut files.leg, leg);
-        let (is_same_computer, is_copied) =
-            (last.only_computer == Some(computer()), last.job_directory != job_directory);
+        let is_same_computer = last.only_computer == Some(computer());
+        let is_copied = is_resumed
+            && (last.job_directory != job_directory
+                || last.first_key.zip(first_key).is_some_and(|it| it.0 != it.1));
 
         // What was on a computer's own disk was synced for the archive. It is here if that disk is, and has been put
         // back. Otherwise a new boot id would make it look lost.
@@ -127,23 +150,26 @@ impl Session<'_> {
             let file = open_path(CWD, path).ok()?;
             (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
         };
-        for file in files.table.files().filter(|file| file.state != State::Scratch) {
-            let at = &mut file.found.at;
+        let renew_host = |at: &mut Location| {
             let is_same_file =
                 || open_path(CWD, &at.path).and_then(|file| FileId::of(file.as_fd())) == Ok(at.id);
             at.host = match at.host {
                 Some(_) if last.computer == computer() && is_same_file() => Some(super::this_host()),
                 host => host.and_then(|host| host_now(&at.path).unwrap_or(Some(host))),
             };
-            // Whoever resumes a copy of the job directory vouches that the files were copied with it.
-            if is_copied
-                && let (Some(size), Ok(copy)) = (file.captured_size, open_path(CWD, &at.path))
-                && examine(copy.as_fd(), b"")
-                    .is_ok_and(|it| it.stx_size == size || file.found.kind == Kind::Directory)
-            {
-                at.id = FileId::of(copy.as_fd()).unwrap_or(at.id);
+        };
+        let open = files.table.files().filter(|file| file.state != State::Scratch);
+        open.for_each(|file| renew_host(&mut file.found.at));
+        let mut fates = Fates::new();
+        if is_copied {
+            self.files_besides_table().for_each(|found| renew_host(&mut found.at));
+            // Those claims were copied too.
+            if let Some(within) = last_claims.directory.get(last.job_len..) {
+                last_claims.directory = [super::parent(&board.undo()), within].concat();
             }
+            fates = self.take_copied_files(last_claims, [&last.job_path, &job_path]);
         }
+        let files = &mut self.outside.files;
         files.own_disk.resume(spans_hosts, host_now);
         files.own_disk.may_move = board.has_real_address();
         files.inventory.enter_leg(board.first_cut());
@@ -155,5 +181,6 @@ impl Session<'_> {
             self.take_up_copies();
             self.carry_locks_over();
         }
+        fates
     }
 }

@@ -48,13 +48,22 @@ impl Location {
         self.host.is_some_and(|host| host != this_host())
     }
 
+    /// The job was copied without it. No file has this inode number, so the original is not found in its place.
+    pub fn give_up(&mut self) {
+        self.id.inode = 0;
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.id.inode == 0
+    }
+
     /// Opens it with `O_PATH`. Another rank's rename can hide it from one search, so each is followed by a longer one.
     pub fn find(&self, patience: Duration) -> Option<OwnedFd> {
         let (deadline, mut allowed) = (clock() + patience, Duration::from_millis(50));
         loop {
             if let found @ Some(_) = self.at(&self.path) {
                 return found;
-            } else if clock() >= deadline {
+            } else if clock() >= deadline || self.is_given_up() {
                 return None;
             }
             let until = deadline.min(clock() + allowed);

@@ -9,6 +9,7 @@
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
 
 use super::claims::{Action, Claim, Log, Tick};
+use super::copied_job::{Fate, Fates, Sought};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::semaphores;
@@ -105,6 +106,10 @@ impl Mapping {
     /// Its file, if that has yet to be found again.
     pub(super) fn detached(&self) -> Option<&Found> {
         (self.is_replayed && !self.is_orphaned).then_some(&self.file)
+    }
+
+    pub(super) fn sought(&self) -> Sought {
+        Sought::new(&self.file, self.seen, Some(self.since), self.is_orphaned || self.is_scratch)
     }
 
     /// Live. `None` if the file has been deleted.
@@ -782,12 +787,29 @@ impl Session<'_> {
     ///
     /// Other ranks may have written to a file between this one's capture and theirs, or since they were resumed. If this
     /// is the first incarnation, the program has read nothing meanwhile, and the restore has left it to us to check the file.
-    pub(super) fn carry_mappings_over(&mut self, last: Vec<u8>) {
+    pub(super) fn carry_mappings_over(&mut self, last: &Log, fates: &Fates) {
         let (mut mappings, is_first) =
             (std::mem::take(&mut self.outside.files.mappings), self.is_first_of_resumed_leg());
-        let last = Log::of_children(last);
         for mapping in mappings.values_mut() {
             let (since, key) = (std::mem::take(&mut mapping.since), mapping.file.at.key());
+            let is_changed_by_job = |log: &Log, key, since| {
+                Ok(log.is_claimed(&[Claim::whole(key, Action::Write)], since)?
+                    || log.is_claimed_for_good(key)?)
+            };
+            let copy = fates.iter().find_map(|(old, fate)| match fate {
+                Fate::Copied { id, version, .. } if *id == mapping.file.at.id => {
+                    Some((super::claims::key(old), *version))
+                }
+                _ => None,
+            });
+            let last_key = copy.map_or(key, |it| it.0);
+            // A copy need not have the time of the original, and `tar` rounds it.
+            if let Some((_, version)) = copy.filter(|it| Some(it.1) != mapping.seen)
+                && mapping.seen.is_some_and(|seen| seen.0 == version.0)
+                && !self.in_job_directory(|_| is_changed_by_job(last, last_key, since))
+            {
+                mapping.seen = Some(version);
+            }
             let Some((path, _)) =
                 shared_file_at(mapping.addresses().start).filter(|_| is_first && mapping.is_watched)
             else {
@@ -795,14 +817,10 @@ impl Session<'_> {
             };
             let file = mapping.file.at.find(Duration::ZERO).filter(|it| path_of(it.as_raw_fd()) == path);
             let now = file.and_then(|file| version(file.as_fd()));
-            let is_changed_by_job = |log: &Log, since| {
-                Ok(log.is_claimed(&[Claim::whole(key, Action::Write)], since)?
-                    || log.is_claimed_for_good(key)?)
-            };
             if now.is_some()
                 && (now == mapping.seen
                     || self.in_job_directory(|log| {
-                        Ok(is_changed_by_job(log, 0)? || is_changed_by_job(&last, since)?)
+                        Ok(is_changed_by_job(log, key, 0)? || is_changed_by_job(last, last_key, since)?)
                     }))
             {
                 (mapping.seen, mapping.is_replayed) = (now, false);

@@ -21,6 +21,7 @@ mod attach;
 mod change;
 mod child_claims;
 mod claims;
+mod copied_job;
 mod copy;
 mod deleted;
 mod descriptors;

@@ -14,7 +14,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 /// An open file description of the script's.
 pub struct ScriptFile {
-    found: Found,
+    pub(super) found: Found,
     /// The rank's number for it, if it has it too.
     own: Option<u64>,
     /// Each after the name of its record's holder.

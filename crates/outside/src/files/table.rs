@@ -109,8 +109,8 @@ pub struct File {
     pub written: Option<Written>,
     /// Of a file or directory that has no name, when it lost that or at the latest capture.
     pub attributes: Option<Attributes>,
-    /// Its size at the latest capture, if it was then still at its path.
-    pub captured_size: Option<u64>,
+    /// At the latest capture, if it was then still at its path.
+    pub captured_version: Option<Version>,
     /// The latest capture did not find it under any name.
     pub is_lost: bool,
     /// What it held then, if a copy can stand in for it (`deleted`).
@@ -138,7 +138,7 @@ impl File {
             locks: Held::default(),
             written: None,
             attributes: None,
-            captured_size: None,
+            captured_version: None,
             is_lost: false,
             remains: None,
             is_copy: false,

@@ -88,6 +88,10 @@ impl Script {
         named.iter().map(|it| &it.found)
     }
 
+    pub(crate) fn named(&mut self) -> &mut [Named] {
+        if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &mut images.named } else { &mut [] }
+    }
+
     /// It continues a sentence that starts with the rank's name.
     pub fn flaw(&self) -> Option<String> {
         let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };

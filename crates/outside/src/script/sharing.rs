@@ -20,7 +20,7 @@ pub struct Named {
     /// As it was when the script was captured.
     pub found: Found,
     /// The rank's number for the description, if it has it too.
-    own: Option<u64>,
+    pub own: Option<u64>,
     /// Places in the line of ancestors, each with a descriptor or `AT_FDCWD`.
     pub holders: Vec<(usize, RawFd)>,
     /// Where `/proc` shows it, while the script lives.
@@ -40,6 +40,10 @@ impl Named {
     /// Call at each capture while the script lives.
     pub(super) fn keep_if_deleted(&mut self) {
         self.remains = keep_for_script(&self.link, &self.found);
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.remains.is_some()
     }
 
     /// Only an archive shows that no rank has gone on to change it.

@@ -22,6 +22,7 @@ use regrow_protocol::machine::LEASE;
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::HashSet;
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -51,6 +52,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     let last = JobDir::open_own(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
+    refuse_copy_beside_original(&last)?;
     let description = describe(options, &last)?;
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
     choice.check_files(&last, &description.hosts, on_doubt)?;
@@ -93,6 +95,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     };
     match judge(&job, &Survey::take_among_other_jobs(&job)?)? {
         Ok(choice) => {
+            refuse_copy_beside_original(&job)?;
             choice.check_build(&job, false)?;
             choice.check_files(&job, &[], on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
@@ -137,6 +140,21 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
     }
 }
 
+/// Ranks know their files by absolute paths, so those of a copy that lies elsewhere would write to the original's.
+fn refuse_copy_beside_original(job: &JobDir) -> Result<()> {
+    let Description { home: Some(home), id, cwd, .. } = job.description() else { return Ok(()) };
+    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    if inode(home) == inode(job.path())
+        || !JobDir::open(home).is_ok_and(|there| there.description().id == *id)
+    {
+        return Ok(());
+    }
+    let (copy, home, cwd) = (job.path().display(), home.display(), cwd.display());
+    Err(refusal!(
+        "{copy} is a copy of the job in {home}, and its ranks would write to that job's files, in {cwd}. Nothing was changed. Resume that job, or move it and its files away, and put the copies in their place."
+    ))
+}
+
 /// The next leg, but for where it goes on from.
 fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     let (old, random) = (last.description(), random::new_id()?);
@@ -166,6 +184,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         archive_every: options.archive_every.or(old.archive_every),
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
+        home: describe::home_of(last.path()),
         ..old.clone()
     })
 }

@@ -1,0 +1,44 @@
+# A copied job went on with the original's files
+
+## How it showed
+
+An independent tester stopped a job, copied it with its files or restored it from a backup, and resumed it. With the original nearby, the job exited with 0 after each of these. With the original gone, it halted.
+
+- Some ranks went on writing a shared MPI-IO file in the original, and the others in the copy.
+- A rank that failed before the leg's first checkpoint went back to the original's log.
+- A script ran its last lines in the original's directory.
+- A mapping was taken for one of the original, and showed stale bytes.
+
+A backup that was unpacked over the existing directories could not be resumed. A copy at another path was resumed, and wrote to the original's files.
+
+## Cause
+
+A rank knows a file by its id, and searches for one that has left its path. In a copy it took the id of the file at the path, but only for its open files, and only if the size was that of its own capture.
+Another rank may lengthen a file between that capture and the cut, and a predecessor has lengthened it by the time that a successor looks. The old id then led the search to the original.
+
+A copy was known only by the id of the job directory, which unpacking in place keeps. Nothing compared the place of the job directory with where it had been.
+
+## Fix
+
+`files/copied_job.rs` has one rule for open files, mappings, and the files and working directories of scripts. Each is the file at its path, or it is missing, and an old id is never searched for.
+The first incarnation of each rank writes down what it has found, and its successors go by that. No rank changes a file until all have done so. If one has gone on without the others, a later one accepts only paths in which no name has been changed.
+
+A file may be longer than at the capture if the last leg's claims show that another rank has written to it. If its size or time differs, and those claims show that another rank may have taken its name from it since, it is missing.
+Claims say which name was removed, but not in a way that a copied directory can be matched with, so the same name in another directory counts too.
+
+A copy is also known by the id of the first leg's `key`. Each resume sets that file's time, so that a restore which skips unchanged files replaces it.
+Each leg records where the job directory was. `regrow resume` refuses if another directory in that place holds the same job.
+
+## Cost
+
+In a copy, the first change to a file waits until every rank has been restored, for ten minutes at most, or for five seconds in a rank that has met no copied file. Each rank syncs one small file.
+A rank with a file whose size or time differs from its capture reads the claims of all ranks, so copying without the times makes the resume of a large job slower. None of that was measured.
+
+If only the job directory was copied, an open file that has been moved since is no longer searched for, and the job halts when it is used. So it does if another rank shortened the file between the capture and the cut.
+Whoever copies a job directory to go on from there must move or delete the original.
+
+`job.json` has the field `home`, and `claims/copies` is new.
+
+## Test
+
+The module `copied_jobs` of the end-to-end tests. Each of its tests failed without the fix.

@@ -1,0 +1,147 @@
+//! A stopped job is copied with its files, or restored from a backup, and resumed.
+
+use regrow_tests::{Job, Outcome, Program, succeed};
+use std::fs;
+use std::process::Command;
+
+/// No checkpoint comes between the archive and a failure.
+const OPTIONS: &str = "-n 3 --machines 5 --checkpoint-every 1h";
+const COPY: &str = "mkdir original && mv job out original && cp -a original/job original/out .";
+const RESTORE: &str = "tar cf backup job out && rm -r job out && tar xf backup";
+
+fn shell(job: &Job, line: &str) {
+    succeed(Command::new("sh").args(["-c", line]).current_dir(job.path(".")));
+}
+
+fn stopped(program: &Program) -> Job {
+    let mut job = Job::run(OPTIONS, program);
+    job.wait_for_file("out/log2").wait_for_growth("out/log2").stop_with_archive();
+    job
+}
+
+fn resumed_after(line: &str, program: &Program) -> Job {
+    let mut job = stopped(program);
+    shell(&job, line);
+    job.resume("").wait_for_growth("out/log0");
+    job
+}
+
+fn doing(what: &str) -> Program {
+    Program::new("copied.c", what)
+}
+
+#[track_caller]
+fn assert_whole(outcome: &Outcome, log: &str) {
+    let lines = String::from_iter((0..outcome.rounds()).map(|round| format!("{round}\n")));
+    assert!(outcome.read(log) == lines, "{log} lacks lines");
+}
+
+#[track_caller]
+fn end(job: Job) -> Outcome {
+    let outcome = job.stop();
+    (0..3).for_each(|rank| assert_whole(&outcome, &format!("out/log{rank}")));
+    outcome
+}
+
+#[test]
+fn a_rank_that_fails_before_its_first_checkpoint_in_a_copy_stays_with_the_copy() {
+    for line in [COPY, RESTORE] {
+        let mut job = resumed_after(line, &doing("own"));
+        for _ in 0..2 {
+            job.wait_for_growth("out/log0").kill_rank(2).wait_for_recovery();
+        }
+        end(job);
+    }
+}
+
+#[test]
+fn a_file_that_was_lengthened_between_a_capture_and_the_cut_is_still_taken_for_the_copy() {
+    let outcome = end(resumed_after(COPY, &doing("shared")));
+    let written = outcome.read("out/table").matches('x').count();
+    assert_eq!(written, 3 * outcome.rounds());
+}
+
+#[test]
+fn one_that_was_replaced_then_is_not() {
+    let mut job = stopped(&doing("replaced"));
+    shell(&job, COPY);
+    // The program aborts if it reads the new file. It goes on if its capture came late enough to keep the old one.
+    let (code, stderr) = job.tell("stop").command("resume job");
+    assert!(code == 0 || code == 70 && stderr.contains("the job has been copied"), "{code}: {stderr}");
+}
+
+#[test]
+fn mappings_are_of_the_copies() {
+    for line in [COPY, RESTORE, &COPY.replace("cp -a", "cp -r")] {
+        end(resumed_after(line, &doing("mapped")));
+    }
+}
+
+#[test]
+fn a_script_goes_on_in_the_copy() {
+    for line in [COPY, RESTORE] {
+        let outcome = end(resumed_after(line, &doing("own").through("summing_up.sh")));
+        assert_eq!(outcome.read("out/script/notes"), "before\n".repeat(3) + &"after\n".repeat(3));
+        assert_eq!(outcome.read("out/script/lines"), format!("{}\n", outcome.rounds()).repeat(3));
+    }
+}
+
+#[test]
+fn a_rank_that_starts_late_in_a_copy_does_not_take_a_new_file_for_its_own() {
+    let mut job = stopped(&doing("rotated"));
+    shell(&job, COPY);
+    job.tell("rotate").resume("").wait_for_file("out/rotated2").wait_for_growth("out/rotated2");
+    job.kill_rank(2).wait_for_recovery();
+    let outcome = job.stop();
+    (1..3).for_each(|rank| assert_whole(&outcome, &format!("out/rotated{rank}")));
+}
+
+#[test]
+fn a_file_that_the_copy_lacks_is_not_looked_for_in_the_original() {
+    let mut job = stopped(&doing("own"));
+    shell(&job, &format!("{COPY} && rm out/log1"));
+    let original = fs::read(job.path("original/out/log1")).unwrap();
+    job.resume("").tell("stop");
+    let outcome = job.assert_halts(&["out/log1", "the job has been copied"]);
+    assert_eq!(fs::read(outcome.file("original/out/log1")).unwrap(), original);
+}
+
+#[test]
+fn a_backup_is_restored_over_the_directories_that_are_there() {
+    let mut job = stopped(&doing("own"));
+    shell(&job, "tar cf backup job out && tar xf backup");
+    job.resume("");
+    end(job);
+}
+
+#[test]
+fn so_is_one_that_replaces_only_the_files_that_have_changed() {
+    let mut job = resumed_after("mkdir backup && cp -a job out backup", &doing("own"));
+    job.wait_for_growth("out/log1").wait_for_growth("out/log2").stop_with_archive();
+    // What `rsync -a --delete` does.
+    shell(
+        &job,
+        "find job out -depth | while read it; do [ -e backup/$it ] || rm -r $it; done; \
+         cd backup && find job out | while read it; do \
+         if [ ! -e ../$it ] || [ -f $it -a ../$it -nt $it ]; then cp -a --remove-destination $it ../$it; fi; done",
+    );
+    job.resume("");
+    end(job);
+}
+
+#[test]
+fn a_copy_that_lies_beside_the_original_is_refused_and_a_job_that_was_moved_is_not() {
+    let mut job = stopped(&doing("own"));
+    shell(&job, "mkdir backup && cp -a job out backup && ln -s job link");
+    for command in ["resume backup/job --check", "resume backup/job --no-start"] {
+        job.assert_refuses(command, "would write to that job's files");
+    }
+    assert_eq!(job.command("resume link --check").0, 0);
+    shell(&job, "mv job moved");
+    assert_eq!(job.command("resume moved --no-start").0, 0);
+    shell(&job, "cp -a moved job");
+    job.assert_refuses("resume job --check", "would write to that job's files");
+    shell(&job, "rm -r moved");
+    job.resume("");
+    end(job);
+}
