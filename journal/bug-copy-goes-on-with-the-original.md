@@ -39,6 +39,11 @@ Whoever copies a job directory to go on from there must move or delete the origi
 
 `job.json` has the field `home`, and `claims/copies` is new.
 
+## A script's files after a reboot
+
+Testing the fix showed that a script lost the files that it had open for writing on the computer's own disk, with no copy at all, if the computer had been started again before the resume.
+The job halted at its very end. Only the rank's own files were given the new boot id. Now a script's are too, if the computer has the same name and the path leads to the same file. That costs nothing.
+
 ## Test
 
 The module `copied_jobs` of the end-to-end tests. Each of its tests failed without the fix.

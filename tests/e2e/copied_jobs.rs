@@ -145,3 +145,13 @@ fn a_copy_that_lies_beside_the_original_is_refused_and_a_job_that_was_moved_is_n
     job.resume("");
     end(job);
 }
+
+#[test]
+fn a_script_finds_its_files_after_a_reboot_too() {
+    for line in [RESTORE, "true"] {
+        let mut job = stopped(&doing("own").through("summing_up.sh"));
+        shell(&job, line);
+        job.resume_after_reboot().wait_for_growth("out/log0");
+        assert_eq!(end(job).read("out/script/notes"), "before\n".repeat(3) + &"after\n".repeat(3), "{line}");
+    }
+}

@@ -150,16 +150,22 @@ impl Session<'_> {
             let file = open_path(CWD, path).ok()?;
             (is_same_computer || job_device == device(&file)).then(|| own_host(file.as_fd()))
         };
+        let is_still_here = |at: &Location| {
+            last.computer == computer()
+                && open_path(CWD, &at.path).and_then(|file| FileId::of(file.as_fd())) == Ok(at.id)
+        };
         let renew_host = |at: &mut Location| {
-            let is_same_file =
-                || open_path(CWD, &at.path).and_then(|file| FileId::of(file.as_fd())) == Ok(at.id);
             at.host = match at.host {
-                Some(_) if last.computer == computer() && is_same_file() => Some(super::this_host()),
+                Some(_) if is_still_here(at) => Some(super::this_host()),
                 host => host.and_then(|host| host_now(&at.path).unwrap_or(Some(host))),
             };
         };
         let open = files.table.files().filter(|file| file.state != State::Scratch);
         open.for_each(|file| renew_host(&mut file.found.at));
+        let of_script = self.outside.script.named().iter_mut().map(|it| &mut it.found.at);
+        for at in of_script.filter(|at| at.is_on_another_host() && is_still_here(at)) {
+            at.host = Some(super::this_host());
+        }
         let mut fates = Fates::new();
         if is_copied {
             self.files_besides_table().for_each(|found| renew_host(&mut found.at));
