@@ -17,6 +17,7 @@ Which bytes are accepted has not changed. The tester's first job now ends after 
 ## Cost
 
 If a logger falls silent after late answers, that recovery turns to the next one later, by 200 ms for each of them.
+A second independent tester saw a recovery over 10 Mbit/s end after 121 s, where it had not after 900 s. That link still carried 134 MB for 30 MB of receipts.
 
 ## Test
 

@@ -16,7 +16,15 @@ Regrow does both. A value of that variable in the job's environment is kept, and
 ## Cost
 
 Each print is a write, as under MPICH. If stdout is a file, that write waits for the rank's receipts, like any other change to a file.
+A second independent tester found jobs that print heavily to a file 2 to 8 times slower, on a busy computer. Lines that C++ prints in pieces to a shared log can now be torn, as they are under MPICH.
+
+## Still open
+
+That tester also found two halts. Replay compares what has been printed, so it halts if threads print their lines in another order, or if a handler had printed a line about the signal that ended the rank.
+Before, such lines were compared only once they had been flushed. A buffer would bring the lost lines back, since a rank that another's abort ends cannot flush it. An honest halt is better than lost output, so the fix stays.
+`output::a_rank_survives_a_failure_after_its_threads_have_raced_to_print` and `output::so_does_one_whose_handler_prints_a_line_about_the_signal_that_ends_it` are expected to fail.
 
 ## Test
 
 `output::what_a_rank_has_printed_and_not_flushed_outlives_the_abort_of_another` and `output::so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own`.
+`watchdogs.c` now gives stdout a buffer itself, so that the tests of `endings` still show that an abort flushes one.

@@ -196,7 +196,12 @@ def set_aside(job):
         (errand.side / name).write_text(name + "\n")
     errand.archived["theirs"] = described(errand.side)["theirs"]
     refuses(job, "folder/theirs")
-    accept(errand.legs, "folder/theirs")
+    (errand.side / "folder/theirs").rename(job.folder / "away")
+    code, said = job.ask("resume", "--check")
+    require(code == 0, f"a file beside the job's own makes a resume refuse: {said}", SPARES_THE_REST)
+    (job.folder / "away").rename(errand.side / "folder/theirs")
+    warned = accept(errand.legs, r"\w+/theirs")
+    require(warned == {"folder/theirs"}, f"the warnings name {warned}", SPARES_THE_REST)
     errand.finish()
     kept = [path.read_bytes() for path in job.directory.glob("set-aside/**/*") if path.is_file()]
     lost = [text for text in (b"made\n", b"rewritten\n", b"folder/theirs\n") if text not in kept]

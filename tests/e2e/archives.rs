@@ -316,6 +316,22 @@ fn nor_can_the_launcher_of_one_that_had_finished_unseen() {
     job.resume("--machines 5").end_leg(0);
 }
 
+/// A known issue. The launcher does not ask for that lock.
+#[test]
+#[should_panic(expected = "the records that the resume needs are gone")]
+fn nor_can_it_harm_a_resume_that_has_yet_to_begin_its_leg() {
+    let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
+    job.wait_for_file("out/shared").wait_for_archive();
+    // Records that outlive every archive of this test.
+    fs::create_dir_all(job.path("job/undo/1000000")).unwrap();
+    let lock = File::create(job.path("job/resume.lock")).unwrap();
+    lock.lock().unwrap();
+    job.tell("stop").comes_within(60, |job| job.has_ended());
+    assert!(job.has_ended() || job.path("job/farewells").exists(), "the job has not finished");
+    let oldest = fs::read_to_string(job.path("job/undo/oldest")).unwrap_or_default();
+    assert!(oldest != u64::MAX.to_string(), "the records that the resume needs are gone");
+}
+
 #[test]
 fn a_damaged_archive_is_passed_over_and_never_used() {
     let mut job = orphans(ARCHIVED);

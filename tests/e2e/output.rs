@@ -177,3 +177,30 @@ fn so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own() {
     let program = Program::new("unflushed.f90", "").through("to_log.sh");
     assert_eq!(Job::run("-n 1", &program).finish_with(3).read("log"), "the model has blown up\n");
 }
+
+fn replay_unrepeated_lines(args: &str) {
+    let program = Program::new("unrepeated_lines.c", args);
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
+    job.wait_for_file("ready").terminate_rank(0).tell("stop");
+    job.finish();
+}
+
+/// A known issue. Replay compares all that has been printed.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
+    replay_unrepeated_lines("threads");
+}
+
+/// A known issue. Its successor gets no signal.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn so_does_one_whose_handler_prints_a_line_about_the_signal_that_ends_it() {
+    replay_unrepeated_lines("handler");
+}
+
+#[test]
+fn both_do_while_those_lines_are_in_a_buffer_of_the_programs() {
+    replay_unrepeated_lines("threads buffered");
+    replay_unrepeated_lines("handler buffered");
+}

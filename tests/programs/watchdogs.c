@@ -55,6 +55,8 @@ int main(int argc, char **argv) {
         return MPI_Finalize();
     }
     /* This stays in the stream's buffer. */
+    static char buffer[BUFSIZ];
+    setvbuf(stdout, buffer, _IOFBF, sizeof buffer);
     printf("last words");
     latest = MPI_Wtime();
     signal(SIGALRM, IS("time") ? note_time : give_up);
