@@ -283,3 +283,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A program or a Python that was killed behind a wrapper was no failure](bug-killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
 | [A rank that was killed in its exit handlers lost its files](bug-killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on |
 | [A second MPI program in a script hung the job](bug-second-program.md) | it still had the link, and joined as the same rank |
+| [A resume took an empty or old `JOB/undo` for there having been no change](bug-undo-out-of-date.md) | the tally was lost with the records; partly open |

@@ -349,6 +349,47 @@ fn a_damaged_archive_is_passed_over_and_never_used() {
     end_orphans(job);
 }
 
+/// `paused.c` appends a line after its newest archive, and loses its power. `backup` has `names` from before that line.
+fn with_a_backup_from_before_a_change(names: &str) -> Job {
+    let mut job = Job::run("-n 1 --archive-every 1s", &Program::new("paused.c", "write"));
+    job.wait_for_file("ready").wait_for_archive();
+    job.stop_with_archive();
+    shell(
+        &job,
+        &format!("mkdir backup && cd job && for it in {names}; do [ ! -e $it ] || cp -a $it ../backup; done"),
+    );
+    job.resume("--archive-every 1h").tell("go");
+    job.wait("its line", |job| fs::read(job.path("log")).is_ok_and(|it| !it.is_empty()).then_some(()));
+    job.cut_all_power();
+    job
+}
+
+fn shell(job: &Job, script: &str) {
+    regrow_tests::succeed(std::process::Command::new("sh").args(["-c", script]).current_dir(job.path("")));
+}
+
+#[test]
+fn records_that_are_gone_or_out_of_date_are_not_taken_for_there_having_been_no_change() {
+    let mut job = with_a_backup_from_before_a_change("undo");
+    for harm in ["mv job/undo sound && mkdir job/undo", "rmdir job/undo && cp -a backup/undo job"] {
+        shell(&job, harm);
+        job.assert_refuses("resume job --check", "damaged or missing");
+        job.assert_refuses("resume job", "damaged or missing");
+    }
+    shell(&job, "rm -r job/undo && mv sound job/undo");
+    job.resume("").wait_for_warning("going on from");
+    assert_eq!(job.stop().read("log"), "line\n");
+}
+
+/// A known issue. Nothing outside the job directory says how far the job had come.
+#[test]
+#[should_panic(expected = "the job can go on")]
+fn nor_are_they_if_their_tallies_are_as_old() {
+    let mut job = with_a_backup_from_before_a_change("undo tallies");
+    shell(&job, "rm -rf job/undo job/tallies && cp -a backup/* job");
+    job.assert_refuses("resume job --check", "damaged or missing");
+}
+
 #[test]
 fn an_archive_that_cannot_be_looked_at_is_not_passed_over() {
     let mut job = orphans(ARCHIVED);

@@ -22,6 +22,7 @@
 //!   code/              the programs and libraries that ranks run, and the `regrow` that daemons do
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
+//!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
 //!   resume.lock        held by the `regrow resume` that is at work
 //! ```

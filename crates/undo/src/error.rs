@@ -8,7 +8,8 @@ use std::path::PathBuf;
 pub enum Error {
     #[error(
         "{} cannot be put back as at the archive, because {record} is damaged or missing. A resumed job would \
-         give wrong results. Copy the job directory's `undo` from a backup, or start the job afresh.",
+         give wrong results. Copy the job directory's `undo` from a backup that was made after the job ended, \
+         or start the job afresh.",
         file.as_ref().map_or("the job's files".into(), |file| file.display().to_string())
     )]
     Damaged { record: PathBuf, file: Option<PathBuf> },
@@ -25,7 +26,8 @@ pub enum Error {
     Ambiguous(PathBuf),
     #[error(
         "{0} is missing, so what the job did to its files after the archive cannot be taken back. Bring it back \
-         from a backup. If the job was stopped at that archive, or writes no files, an empty directory will do."
+         from a backup that was made after the job ended. If the job was stopped at that archive, or writes no \
+         files, an empty directory will do."
     )]
     Missing(PathBuf),
     #[error(

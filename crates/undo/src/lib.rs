@@ -59,6 +59,7 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/remade/   for each file that came back as a copy, which it was
 /// JOB/undo/changed/  for each time of change that a roll-back has left, the one that it stands for
 /// JOB/undo/touched   the paths that roll-backs have changed, which machines may have cached
+/// JOB/tallies/7      the names once more, so that an `undo` which is empty or out of date shows
 /// JOB/set-aside/     what was in the way
 /// ```
 pub struct Undo {
@@ -73,6 +74,7 @@ const OLDEST: &str = "oldest";
 const NEWEST: &str = "newest";
 const HELD: &str = "held";
 const REMADE: &str = "remade";
+const TALLIES: &str = "tallies";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
@@ -128,7 +130,8 @@ impl Undo {
 
     /// Those after which something was changed, in order.
     fn cuts(&self) -> Result<BTreeSet<u64>, Error> {
-        let names = directory::list(&self.directory).map_err(Error::io("read", &self.directory))?;
+        let list = |path: &Path| directory::list(path).map_err(Error::io("read", path));
+        let names = [list(&self.directory)?, list(&self.job.join(TALLIES))?].concat();
         Ok(names.iter().filter_map(|name| as_path(name).file_stem()?.to_str()?.parse().ok()).collect())
     }
 

@@ -9,7 +9,7 @@
 
 use crate::directory::{self, list};
 use crate::record::{BLOCK, Key, Record};
-use crate::{Error, step};
+use crate::{Error, TALLIES, step};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result, retry_on_intr};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -100,8 +100,10 @@ impl Shelf {
         self.path.join("marks")
     }
 
-    fn tally(&self) -> PathBuf {
-        self.path.with_extension("tally")
+    /// One is beside the shelf. The other stays when the directory of shelves is emptied, or an older one takes its place.
+    fn tallies(&self) -> [PathBuf; 2] {
+        let job = self.path.ancestors().nth(2).unwrap_or(&self.path);
+        [self.path.with_extension("tally"), job.join(TALLIES).join(self.cut.to_string())]
     }
 
     /// Makes the shelf, unless another has, and makes sure that it lasts.
@@ -172,7 +174,7 @@ impl Shelf {
     }
 
     /// Makes every record on the shelf last, whoever put it there, and then tallies those that the caller did.
-    /// A tally is not synced, and appends to it may collide. It only ever says too little.
+    /// Only the beginning of a tally is synced, and appends to it may collide. It only ever says too little.
     pub fn sync(&self, put: &[Key]) -> Result<()> {
         step()?;
         directory::sync(&self.path)?;
@@ -181,8 +183,22 @@ impl Shelf {
         }
         let entry = |key: &Key| [&key.to_le_bytes()[..], &xxh3_64(&key.to_le_bytes()).to_le_bytes()].concat();
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::CLOEXEC;
-        let tally = fs::open(self.tally(), flags, Mode::RUSR | Mode::WUSR)?;
-        rustix::io::write(tally, &put.iter().flat_map(entry).collect::<Vec<u8>>()).map(drop)
+        let entries = Vec::from_iter(put.iter().flat_map(entry));
+        let open = |path: &Path| fs::open(path, flags, Mode::RUSR | Mode::WUSR);
+        let [beside, apart] = self.tallies();
+        rustix::io::write(open(&beside)?, &entries)?;
+        let tallies = apart.parent().unwrap_or(&apart);
+        let tally = match open(&apart) {
+            Err(Errno::NOENT) => directory::make(tallies).and_then(|_| open(&apart)),
+            tally => tally,
+        }?;
+        let is_first = fs::fstat(&tally)?.st_size == 0;
+        rustix::io::write(&tally, &entries)?;
+        if is_first {
+            fs::fdatasync(tally)?;
+            tallies.ancestors().take(2).try_for_each(directory::sync)?;
+        }
+        Ok(())
     }
 
     /// The keys of the records that are there, and of those that should be.
@@ -190,14 +206,16 @@ impl Shelf {
         let names = list(&self.path).map_err(Error::io("read", &self.path))?;
         let key = |name: Vec<u8>| Key::from_str_radix(str::from_utf8(&name).ok()?, 16).ok();
         let mut keys: BTreeSet<Key> = names.into_iter().filter_map(key).collect();
-        let tally = match std::fs::read(self.tally()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            tally => tally.map_err(Error::io("read", self.tally()))?,
-        };
-        keys.extend(tally.windows(24).filter_map(|entry| {
-            let (key, digest) = entry.split_first_chunk::<16>()?;
-            (xxh3_64(key).to_le_bytes() == digest).then_some(Key::from_le_bytes(*key))
-        }));
+        for path in self.tallies() {
+            let tally = match std::fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+                tally => tally.map_err(Error::io("read", &path))?,
+            };
+            keys.extend(tally.windows(24).filter_map(|entry| {
+                let (key, digest) = entry.split_first_chunk::<16>()?;
+                (xxh3_64(key).to_le_bytes() == digest).then_some(Key::from_le_bytes(*key))
+            }));
+        }
         Ok(keys)
     }
 
@@ -206,8 +224,13 @@ impl Shelf {
         let (directory, bin) = (self.path.parent().unwrap_or(&self.path), self.path.with_file_name("bin"));
         let remove = || {
             crate::unless_gone(std::fs::remove_dir_all(&bin))?;
-            crate::unless_gone(std::fs::remove_file(self.tally()))?;
-            directory::sync(directory)?;
+            for tally in self.tallies() {
+                crate::unless_gone(std::fs::remove_file(&tally))?;
+                match directory::sync(tally.parent().unwrap_or(&tally)) {
+                    Err(Errno::NOENT) => {}
+                    synced => synced?,
+                }
+            }
             crate::unless_gone(std::fs::rename(&self.path, &bin))?;
             directory::sync(directory)?;
             crate::unless_gone(std::fs::remove_dir_all(&bin))
