@@ -391,6 +391,14 @@ fn nor_are_they_if_their_tallies_are_as_old() {
 }
 
 #[test]
+fn archives_that_are_gone_after_a_power_cut_are_not_taken_for_none() {
+    let mut job = orphans("-n 1 --archive-every 500ms");
+    job.wait_for_archive();
+    shell(job.cut_all_power(), "rm -r job/archives");
+    job.assert_refuses("resume job --check", "damaged or gone");
+}
+
+#[test]
 fn an_archive_that_cannot_be_looked_at_is_not_passed_over() {
     let mut job = orphans(ARCHIVED);
     job.wait_for_archive();

@@ -21,6 +21,7 @@
 //!   logs/NAME.log      the stderr of each daemon that `regrow run` started
 //!   code/              the programs and libraries that ranks run, and the `regrow` that daemons do
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
+//!   was-archived       there has been one
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
 //!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives

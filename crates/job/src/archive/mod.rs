@@ -22,6 +22,8 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 const ARCHIVES: &str = "archives";
+/// Beside them, so that the loss of all is not taken for there having been none.
+const WAS_ARCHIVED: &str = "was-archived";
 const INDEX: &str = "index";
 const DAMAGED: &str = "damaged";
 
@@ -90,6 +92,11 @@ impl JobDir {
             }
         }
         Ok(archives)
+    }
+
+    /// Whether an archive has ever been made valid.
+    pub fn was_archived(&self) -> bool {
+        fs::File::open(self.path().join(WAS_ARCHIVED)).is_ok()
     }
 
     /// Fails if [`JobDir::newest_archive`] may have missed one.
@@ -198,6 +205,9 @@ impl Archive {
             return Err(io::Error::other("the job has been resumed elsewhere"));
         }
         files::publish(&self.path(), INDEX, &checked::encode(&index))?;
+        if !self.job.was_archived() {
+            files::publish(self.job.path(), WAS_ARCHIVED, b"")?;
+        }
         Ok(index.archived.bytes)
     }
 

@@ -41,7 +41,8 @@ pub fn choose(job: &JobDir, confirmed: &[Archived]) -> Result<Option<Choice>> {
             job.kept_archive(gone.number).path().display()
         ));
     }
-    let has_any = job.origin().is_some() || !archives.is_empty() || !confirmed.is_empty();
+    let has_any =
+        job.origin().is_some() || !archives.is_empty() || !confirmed.is_empty() || job.was_archived();
     let mut archives = archives.into_iter();
     while let Some(archive) = archives.next() {
         match unless_damaged(&archive, examine(&archive))? {
