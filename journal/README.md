@@ -285,3 +285,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A second MPI program in a script hung the job](bug-second-program.md) | it still had the link, and joined as the same rank |
 | [A resume took an empty or old `JOB/undo` for there having been no change](bug-undo-out-of-date.md) | the tally was lost with the records; partly open |
 | [Lost archives were taken for none](bug-lost-archives-taken-for-none.md) | after a power cut nothing else said that there had been one |
+| [The stored stdin had no checksum](bug-stdin-had-no-checksum.md) | a resumed rank read whatever was there; partly open |

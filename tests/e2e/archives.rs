@@ -398,6 +398,64 @@ fn archives_that_are_gone_after_a_power_cut_are_not_taken_for_none() {
     job.assert_refuses("resume job --check", "damaged or gone");
 }
 
+fn reading_slowly() -> Job {
+    let mut job = Job::run_with_input("-n 1", &Program::new("reading_slowly.c", ""), "one\ntwo\n");
+    job.wait_for_line("read one");
+    job
+}
+
+fn assert_damaged_stdin_is_refused(mut job: Job, stored: &str) {
+    job.stop_with_archive();
+    for damaged in ["one\ntoo\n", "one\n", ""] {
+        fs::write(job.path(stored), damaged).unwrap();
+        job.assert_refuses("resume job --check", "stdin").assert_refuses("resume job", "stdin");
+    }
+    fs::write(job.path(stored), "one\ntwo\n").unwrap();
+    assert_eq!(job.resume("").tell("go").end_leg(0)[0], "read two\n");
+}
+
+#[test]
+fn a_damaged_stdin_refuses_a_resume_until_it_is_mended() {
+    assert_damaged_stdin_is_refused(reading_slowly(), "job/stdin");
+}
+
+#[test]
+fn so_does_a_damaged_stdin_that_came_late() {
+    let (mut job, mut pipe) = Job::run_with_pipe("-n 1", &Program::new("reading_slowly.c", ""));
+    job.wait_for_file("job/stdin.regrow-late");
+    std::io::Write::write_all(&mut pipe, b"one\ntwo\n").unwrap();
+    drop(pipe);
+    job.wait_for_line("read one");
+    assert_damaged_stdin_is_refused(job, "job/stdin.regrow-late");
+}
+
+#[test]
+fn a_damaged_stdin_can_be_accepted() {
+    let mut job = reading_slowly();
+    job.stop_with_archive();
+    fs::write(job.path("job/stdin"), "eno\ntwo\n").unwrap();
+    let [stdout, stderr] = job.resume("--accept-wrong-files").tell("go").end_leg(0);
+    assert!(stdout == "read two\n" && stderr.contains("cannot be trusted"), "{stdout}{stderr}");
+}
+
+#[test]
+fn a_restarted_rank_is_not_given_a_damaged_stdin() {
+    let mut job = reading_slowly();
+    fs::write(job.path("job/stdin"), "one\ntoo\n").unwrap();
+    job.kill_rank(0).tell("go");
+    job.assert_halts(&["its stdin", "checksum"]);
+}
+
+/// A known issue. The rank reads the file itself, which is checked only as it starts.
+#[test]
+#[should_panic(expected = "it has read the damage")]
+fn nor_does_a_running_rank_read_a_damaged_stdin() {
+    let mut job = reading_slowly();
+    fs::write(job.path("job/stdin"), "one\ntoo\n").unwrap();
+    job.tell("go").wait("its end", |job| job.has_ended().then_some(()));
+    assert!(!job.stdout().contains("too"), "it has read the damage");
+}
+
 #[test]
 fn an_archive_that_cannot_be_looked_at_is_not_passed_over() {
     let mut job = orphans(ARCHIVED);

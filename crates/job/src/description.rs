@@ -1,7 +1,7 @@
 //! What a job is. `regrow init` writes it once, and each `regrow resume` writes another for its leg.
 
-use crate::Resumed;
 use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
+use crate::{InputCheck, Resumed};
 use regrow_control::{Config, Founder};
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{FirstPlacement, MachineId};
@@ -76,6 +76,8 @@ pub struct Description {
     /// Where the job directory was as this leg began, without symbolic links.
     #[serde(default)]
     pub home: Option<PathBuf>,
+    #[serde(default)]
+    pub input: InputCheck,
 }
 
 impl Description {

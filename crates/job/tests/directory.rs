@@ -38,6 +38,7 @@ fn description() -> Description {
         protection: true,
         metrics_port: None,
         home: None,
+        input: Default::default(),
         encrypt: false,
     }
 }

@@ -1,7 +1,7 @@
 //! A stdin that had not begun to come when the job started. The launcher stores it later, and its readers wait until then.
 //!
 //! Two files in the job directory take the place of the usual one. [`DATA`] is empty until all has come. So is [`END`], whose
-//! time the launcher renews meanwhile. In the end that holds the length of the input, or the reason why there is none.
+//! time the launcher renews meanwhile. In the end that holds the length and checksum of the input, or the reason why there is none.
 
 use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use std::path::Path;
@@ -63,7 +63,8 @@ impl Wait {
             }
             Ok((len @ 1.., _)) => {
                 let text = String::from_utf8_lossy(&text[..len]);
-                let len: i64 = text.parse().map_err(|_| text.to_string())?;
+                let len: i64 =
+                    text.split(' ').next().unwrap_or_default().parse().map_err(|_| text.to_string())?;
                 if open(DATA).and_then(fstat).is_ok_and(|data| data.st_size == len) {
                     return Ok(true);
                 }

@@ -17,7 +17,7 @@ use std::time::SystemTime;
 const DEFAULT_K: u32 = 3;
 
 pub fn create(path: &Path, description: Description, input: &Input) -> Result<JobDir> {
-    let job = JobDir::create(path, description)?;
+    let job = JobDir::create(path, Description { input: input.check(), ..description })?;
     input.keep(&job)?;
     if job.description().protection {
         regrow_node::keep_build(&job).map_err(|cause| {
@@ -103,6 +103,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         resumed: None,
         metrics_port: options.metrics_port,
         home: home_of(&absolute(job)?),
+        input: Default::default(),
     })
 }
 

@@ -2,7 +2,7 @@
 
 use crate::words::{Result, refusal, say};
 use bytesize::ByteSize;
-use regrow_job::JobDir;
+use regrow_job::{InputCheck, JobDir};
 use regrow_shm::late_input::{DATA, END, RENEW_EVERY, WANTED};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
@@ -73,6 +73,13 @@ fn read_to_end(
 }
 
 impl Input {
+    pub fn check(&self) -> InputCheck {
+        match self {
+            Input::Whole(bytes) => InputCheck::of(bytes),
+            Input::Late => InputCheck::Late,
+        }
+    }
+
     /// Call before any daemon starts.
     pub fn keep(&self, job: &JobDir) -> Result<()> {
         match self {
@@ -132,11 +139,11 @@ impl Input {
                     }
                 })
                 .and_then(|bytes| match store(&bytes) {
-                    Ok(()) => Ok(bytes.len()),
+                    Ok(()) => Ok(InputCheck::end_of_late(&bytes)),
                     Err(cause) => Err(format!("it cannot be written in the job directory: {cause}")),
                 })
                 .inspect_err(|cause| say(format_args!("rank 0 cannot read its stdin, because {cause}")));
-            shared.end(&stored.map_or_else(|cause| cause, |len| len.to_string()));
+            shared.end(&stored.unwrap_or_else(|cause| cause));
         });
         Some(receiver)
     }

@@ -4,7 +4,7 @@
 
 use crate::blocking::{Blocking, Job};
 use regrow_shm::Board;
-use regrow_shm::late_input::{DATA, Wait};
+use regrow_shm::late_input::{DATA, END, Wait};
 use regrow_undo::outage::{is_outage, wait_out};
 use rustix::io::Errno;
 use std::fs::{self, File};
@@ -28,6 +28,7 @@ pub fn open(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<O
         opened => opened.and_then(|file| file.metadata().map(|status| (file, Some(status.len())))),
     });
     let (file, len) = opened
+        .and_then(|opened| wait_out(may_pass, |_| directory.check_input([DATA, END])).map(|()| opened))
         .map_err(|error| io::Error::other(format!("{}, its stdin: {error}", directory.input().display())))?;
     if len.is_none() && !job.description().protection {
         return pipe_from(file, directory.path().to_owned(), Board(board.0.try_clone()?)).map(Some);

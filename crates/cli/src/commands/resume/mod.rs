@@ -17,8 +17,9 @@ use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
 use choice::Choice;
 use regrow_control::{Founder, JobState, Past};
-use regrow_job::{Description, JobDir, Resumed};
+use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
+use regrow_shm::late_input::{DATA, END};
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::HashSet;
 use std::fs::File;
@@ -53,7 +54,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     let survey = Survey::take_among_other_jobs(&last)?;
     let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     refuse_copy_beside_original(&last)?;
-    let description = describe(options, &last)?;
+    let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
     choice.check_files(&last, &description.hosts, on_doubt)?;
     if !options.no_start {
@@ -96,6 +97,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
     match judge(&job, &Survey::take_among_other_jobs(&job)?)? {
         Ok(choice) => {
             refuse_copy_beside_original(&job)?;
+            check_input(&job, on_doubt)?;
             choice.check_build(&job, false)?;
             choice.check_files(&job, &[], on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
@@ -106,6 +108,21 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
             Ok(code)
         }
     }
+}
+
+/// Gives what the next leg is to check its stdin against.
+fn check_input(job: &JobDir, on_doubt: OnDoubt) -> Result<InputCheck> {
+    let check = job.description().input;
+    let Err(cause) = job.check_input([DATA, END]) else { return Ok(check) };
+    let path = if check == InputCheck::Late { job.path().join(DATA) } else { job.input() };
+    let finding = format!("the job's stdin in {} cannot be trusted: {cause}", path.display());
+    if matches!(on_doubt, OnDoubt::Refuse) {
+        return Err(refusal!(
+            "{finding}. Nothing was changed. Copy the original input over that file. If the program reads no more of it, any file will do there, with --accept-wrong-files."
+        ));
+    }
+    say(format_args!("warning: {finding}"));
+    Ok(InputCheck::Waived)
 }
 
 fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, Nothing>> {
