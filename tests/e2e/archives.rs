@@ -457,6 +457,42 @@ fn nor_does_a_running_rank_read_a_damaged_stdin() {
 }
 
 #[test]
+fn a_job_that_was_only_paused_changes_no_file_after_its_directory_was_renamed_and_resumed() {
+    let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
+    job.wait_for_line("100").stop_with_archive();
+    job.resume("").wait_for_growth("log").pause_everything();
+    shell(&job, "mv job renamed && mkdir job");
+    assert_eq!(job.command("resume renamed --no-start --store elsewhere").0, 0);
+    let before = fs::read(job.path("log")).unwrap();
+    job.let_everything_go_on().wait("the old leg to stand still", |job| {
+        let said = fs::read_to_string(job.path("renamed/logs/m0.log")).unwrap_or_default();
+        assert!(fs::read(job.path("log")).unwrap() == before, "the old leg changed a file");
+        said.contains("the job directory is not at").then_some(())
+    });
+    shell(&job, "rm -r job && mv renamed job");
+    job.wake_everything();
+    assert!(fs::read(job.path("log")).unwrap() == before, "the old leg changed a file");
+}
+
+#[test]
+fn a_job_goes_on_when_its_directory_is_back_and_needs_neither_key_nor_description_there() {
+    let mut job = Job::run("-n 1", &Program::new("counting.c", ""));
+    job.wait_for_line("100").stop_with_archive();
+    shell(job.resume("").wait_for_growth("log"), "mv job renamed");
+    job.wait("it to stand still", |job| {
+        let said = fs::read_to_string(job.path("renamed/logs/m0.log")).unwrap_or_default();
+        said.contains("the job directory is not at").then_some(())
+    });
+    shell(&job, "mv renamed/legs/1/key renamed/legs/1/job.json . && mv renamed job");
+    let until = Instant::now() + Duration::from_secs(4);
+    while Instant::now() < until {
+        job.wait_for_growth("log");
+    }
+    shell(&job, "mv key job.json job/legs/1");
+    job.cut_all_power();
+}
+
+#[test]
 fn an_archive_that_cannot_be_looked_at_is_not_passed_over() {
     let mut job = orphans(ARCHIVED);
     job.wait_for_archive();

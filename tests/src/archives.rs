@@ -85,6 +85,12 @@ impl Job {
         self
     }
 
+    /// Lets all that was paused go on. [`Job::wake_everything`] can still wait for it to leave.
+    pub fn let_everything_go_on(&mut self) -> &mut Job {
+        self.paused.iter().for_each(|process| _ = process.signal(Signal::CONT));
+        self
+    }
+
     /// Waits until all that was paused has found out that the job goes on without it, and has left.
     pub fn wake_everything(&mut self) -> &mut Job {
         let woken = std::mem::take(&mut self.paused);

@@ -3,10 +3,12 @@
 use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_control::{Event, What};
 use regrow_transport::{Credentials, Key};
+use regrow_undo::identity::FileId;
 use serde::Deserialize;
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +30,8 @@ pub struct JobDir {
     leg_path: PathBuf,
     description: Arc<Description>,
     key: Key,
+    /// Of the directory that was opened.
+    identity: Option<FileId>,
 }
 
 impl JobDir {
@@ -58,7 +62,8 @@ impl JobDir {
     }
 
     pub(crate) fn new(path: PathBuf, leg: u32, description: Description, key: Key) -> JobDir {
-        JobDir { leg_path: legs::path(&path, leg), path, leg, description: Arc::new(description), key }
+        let (leg_path, identity) = (legs::path(&path, leg), identify(&path));
+        JobDir { leg_path, path, leg, description: Arc::new(description), key, identity }
     }
 
     /// Opens the job's latest leg, for a command that runs or writes what is in it. Not even root may do so for another user.
@@ -122,6 +127,16 @@ impl JobDir {
         // The key is much shorter than the description.
         !fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex())
             && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
+    }
+
+    /// Whether the path still leads to this job's directory, where a later leg would show. One sign is enough, since a
+    /// running job can do without its key and its description, and a file system may be mounted again.
+    pub fn is_in_place(&self) -> bool {
+        let has =
+            |name, text: &str| fs::read_to_string(self.leg_path.join(name)).is_ok_and(|it| it.contains(text));
+        has(KEY, &self.key.to_hex())
+            || has(DESCRIPTION, &format!("\"id\": {},", self.description.id))
+            || self.identity.is_some() && identify(&self.path) == self.identity
     }
 
     /// Whether this machine has lost its way to the directory, which then shows nothing of how the job is.
@@ -336,6 +351,10 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
     files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
     Ok(key)
+}
+
+fn identify(directory: &Path) -> Option<FileId> {
+    FileId::of(File::open(directory).ok()?.as_fd()).ok()
 }
 
 fn checksum_of(fields: &[u8]) -> String {

@@ -98,7 +98,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
         }
         Parting::Superseded => {
             tracing::warn!(
-                "the job has been resumed without this daemon, or another has taken its directory, so the daemon leaves"
+                "the job has been resumed without this daemon, or another has taken its directory, or that has gone, so the daemon leaves"
             );
             Some(SUPERSEDED)
         }

@@ -15,6 +15,9 @@ use std::time::Duration;
 /// How often a daemon looks while no rank changes files. It only decides how soon a stale one leaves.
 const IDLE_LOOK: Duration = Duration::from_secs(5);
 
+/// How long ranks stand still for a job directory that has gone from its path. Then the daemon leaves.
+const MISSED_FOR: Duration = Duration::from_secs(300);
+
 pub struct Fence {
     sight: Arc<Sight>,
     looker: Thread,
@@ -25,6 +28,8 @@ struct Sight {
     /// A time at which no later leg had begun, in nanoseconds of the machine's clock.
     was_latest: AtomicU64,
     is_superseded: AtomicBool,
+    /// Whether a lease has been asked for since the last look.
+    is_wanted: AtomicBool,
 }
 
 impl Fence {
@@ -33,10 +38,29 @@ impl Fence {
         let (job, sight) = (job.clone(), Arc::<Sight>::default());
         let seen = sight.clone();
         let look = move |blocking: &Blocking| {
+            let mut missed = Duration::ZERO;
             while Arc::strong_count(&seen) > 1 {
-                let before = regrow_shm::clock();
-                match job.directory(blocking).is_superseded() {
-                    Ok(false) => seen.was_latest.store(before.as_nanos() as u64, Relaxed),
+                let (before, directory) = (regrow_shm::clock(), job.directory(blocking));
+                let (is_wanted, was_in_place) =
+                    (seen.is_wanted.swap(false, Relaxed), directory.is_in_place());
+                match directory.is_superseded() {
+                    Ok(false) if was_in_place && directory.is_in_place() => {
+                        missed = Duration::ZERO;
+                        seen.was_latest.store(before.as_nanos() as u64, Relaxed);
+                    }
+                    // It may have been resumed under another name.
+                    Ok(false) if is_wanted => {
+                        if missed.is_zero() {
+                            tracing::warn!(
+                                "ranks cannot change files while the job directory is not at {}",
+                                job.path().display()
+                            );
+                        }
+                        thread::sleep(LEASE / 4);
+                        missed += LEASE / 4;
+                        seen.is_superseded.fetch_or(missed > MISSED_FOR, Relaxed);
+                    }
+                    Ok(false) => {}
                     Ok(true) => seen.is_superseded.store(true, Relaxed),
                     Err(cause) => {
                         tracing::warn!(
@@ -56,6 +80,7 @@ impl Fence {
     pub fn limit(&self, until: Duration) -> Duration {
         let was_latest = Duration::from_nanos(self.sight.was_latest.load(Relaxed));
         if regrow_shm::clock() > was_latest + LEASE / 2 {
+            self.sight.is_wanted.store(true, Relaxed);
             self.looker.unpark();
         }
         until.min(was_latest + LEASE)
