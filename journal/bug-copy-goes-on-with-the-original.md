@@ -44,6 +44,15 @@ Whoever copies a job directory to go on from there must move or delete the origi
 Testing the fix showed that a script lost the files that it had open for writing on the computer's own disk, with no copy at all, if the computer had been started again before the resume.
 The job halted at its very end. Only the rank's own files were given the new boot id. Now a script's are too, if the computer has the same name and the path leads to the same file. That costs nothing.
 
+## Still open
+
+Ranks are not captured at one instant, and a copy has only sizes, times and claims to show what another rank did to a file between its holder's capture and the cut.
+
+- If that rank replaced a file that a script has open for writing, the script writes to the new one. The job exits with 0.
+- If it replaced a file with one of the same size and second, a backup that `tar` has made gives the holder the new one. The job exits with 0.
+- If it shortened the file, the copy halts.
+
 ## Test
 
-The module `copied_jobs` of the end-to-end tests. Each of its tests failed without the fix.
+The module `copied_jobs` of the end-to-end tests. Each of its tests failed without the fix, and one for each open case is expected to fail.
+Those pass if the job is resumed without having been copied.

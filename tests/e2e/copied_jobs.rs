@@ -155,3 +155,62 @@ fn a_script_finds_its_files_after_a_reboot_too() {
         assert_eq!(end(job).read("out/script/notes"), "before\n".repeat(3) + &"after\n".repeat(3), "{line}");
     }
 }
+
+/// Rank 0 runs `change` after a stop has captured rank 1, and before its own capture. `line` copies the job, which is resumed.
+fn resumed_with_a_change_before_the_cut(change: &str, line: &str) -> Job {
+    let program = Program::new("before_the_cut.c", "").through("noting_the_end.sh");
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &program);
+    fs::write(job.wait_for_file("out/waits0").wait_for_file("out/waits1").path("change"), change).unwrap();
+    let stop = job.order("stop job");
+    // In its second attempt, a stop captures each rank that was away as soon as that is back.
+    job.wait_for_warning("the others go on until it can be captured");
+    let before = job.wait_to_see("a second attempt", |it| it.archiving > Some(1)).ranks[1].checkpoints;
+    job.tell("go1").wait_to_see("the capture of rank 1", |it| it.ranks[1].checkpoints > before);
+    job.tell("go0");
+    stop.ends_with(75);
+    job.end_leg(75);
+    shell(&job, line);
+    job.resume("");
+    job
+}
+
+/// A halt that names the copy is no wrong answer.
+fn end_or_halt(mut job: Job) -> Option<Outcome> {
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    (!job.has_warned_of("the job has been copied")).then(|| job.finish())
+}
+
+/// A known issue. The two files have one size, and `tar` rounds their times to one second.
+#[test]
+#[should_panic(expected = "rank 1 read the file that had replaced its own")]
+fn a_backup_does_not_take_a_file_of_the_same_size_and_second_for_the_one_that_it_replaced() {
+    let change = "mv out/state out/old && echo new text >out/state && touch -d @1000000000.75 out/state";
+    if let Some(outcome) = end_or_halt(resumed_with_a_change_before_the_cut(change, RESTORE)) {
+        assert!(!outcome.stdout.contains("RESULT new"), "rank 1 read the file that had replaced its own");
+        assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
+    }
+}
+
+/// A known issue. Any file at the path of one that a script writes is taken for its copy.
+#[test]
+#[should_panic(expected = "the script wrote to the file that had replaced its own")]
+fn nor_does_a_script_in_a_copy_write_to_a_file_that_replaced_its_own_before_the_cut() {
+    let change = "mv out/notes out/old && echo new >out/notes";
+    if let Some(outcome) = end_or_halt(resumed_with_a_change_before_the_cut(change, COPY)) {
+        assert_eq!(
+            outcome.read("out/notes"),
+            "new\n",
+            "the script wrote to the file that had replaced its own"
+        );
+        assert_eq!(outcome.read("out/old"), "ended\n".repeat(2));
+    }
+}
+
+/// A known issue. Only a file that has grown is taken for the one that was captured.
+#[test]
+#[should_panic(expected = "the copy halted for a file that it has")]
+fn a_file_that_was_shortened_between_a_capture_and_the_cut_is_taken_for_the_copy_too() {
+    let job = resumed_with_a_change_before_the_cut("truncate -s 3 out/state", COPY);
+    let outcome = end_or_halt(job).expect("the copy halted for a file that it has");
+    assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
+}
