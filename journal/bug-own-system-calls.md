@@ -65,6 +65,9 @@ Changes of a mode are counted in the same way, and a successor halts before it r
 
 Once a descriptor that an own call has opened is copied, every descriptor of a regular file that is not recorded is watched as if it were that copy.
 
+An independent tester found that the marks made a call with a bad address for its path kill the rank, where the kernel only fails it with `EFAULT`. An `unlink` or a `rename` had done so before.
+The kernel is now asked first whether it can read each path, which costs one more call for each. The test is `an_own_call_with_a_bad_address_for_its_path_only_fails`.
+
 ## Still open
 
 - A write is made again to a file that somebody has emptied, or put back with its attribute, or changes once replay has begun to write it. To read the file before every write would take time that grows with the square of its length.

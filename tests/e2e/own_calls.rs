@@ -231,6 +231,11 @@ fn names_that_own_calls_have_removed_are_made_again_and_a_mode_is_set_as_it_is()
     }
 }
 
+#[test]
+fn an_own_call_with_a_bad_address_for_its_path_only_fails() {
+    assert_eq!(changed_once("nowhere").stop().read("log"), "x");
+}
+
 /// A known issue. Nothing proves that such bytes are code.
 #[test]
 #[should_panic(expected = "it was written twice")]

@@ -20,6 +20,7 @@ __attribute__((constructor)) static void loaded(void) { put("log", O_APPEND, 'x'
 #else
 #include "testing.h"
 #include <dlfcn.h>
+#include <errno.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -105,6 +106,12 @@ static void change(void) {
         put("draft", O_APPEND, 'x'), raw(SYS_chmod, (long)"draft", 0600, 0), raw(SYS_unlink, (long)"draft", 0, 0);
         raw(SYS_mkdir, (long)"draft", 0777, 0), raw(SYS_rmdir, (long)"draft", 0, 0);
         put("draft", O_TRUNC, 'x'), raw(SYS_chmod, (long)"draft", 0600, 0), raw(SYS_rename, (long)"draft", (long)"log", 0);
+    }
+    if (is("nowhere")) {
+        long calls[] = {SYS_mkdir, SYS_chmod, SYS_rmdir, SYS_unlink, SYS_creat, SYS_truncate};
+        for (int at = 0; at < 6; at++) REQUIRE(raw(calls[at], 8, 0777, 0) == -EFAULT, "a bad path has been taken");
+        put("log", 0, 'x');
+        REQUIRE(raw(SYS_rename, (long)"log", 8, 0) == -EFAULT, "a bad new name has been taken");
     }
     if (is("dated")) raw(SYS_utime, (long)"log", (long)(long[]){1000, 1000}, 0);
     if (is("overtaken")) put("log", 0, 'x');

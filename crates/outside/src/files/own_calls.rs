@@ -94,6 +94,9 @@ pub fn make(call: Syscall) -> Option<Returned> {
         before_descriptor(call, |_| true);
         return None;
     };
+    if [Some(place), second_place(call)].into_iter().flatten().any(|it| is_bad_path(call.args[it.argument])) {
+        return Some(call.execute());
+    }
     // A signal handler may have interrupted the allocator, and could then neither keep a block nor free an older one.
     let deed = (!threads::is_inside()).then(|| with_files(|files| files.marks.before(call, place)));
     let deed = deed.and_then(|it| it.unwrap_or_else(|Repeated(path)| refuse_change(&path)));
@@ -103,6 +106,12 @@ pub fn make(call: Syscall) -> Option<Returned> {
         with_files(|files| files.marks.after(deed));
     }
     Some(result)
+}
+
+/// Whether to read a path at `address` would kill the rank, where the kernel only fails the call.
+fn is_bad_path(address: usize) -> bool {
+    let probe = Syscall { number: SYS_faccessat, args: [-1i32 as usize, address, F_OK as usize, 0, 0, 0] };
+    probe.execute_for_regrow() == -(EFAULT as Returned)
 }
 
 fn make_by_path(call: Syscall, place: super::Place) -> Option<Returned> {
