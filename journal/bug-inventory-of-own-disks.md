@@ -60,10 +60,12 @@ Their tests are those from `a_staged_directory_that_mv_has_put_into_another_is_n
 ## Still open
 
 - A program that cannot be watched halts a rank that has left any file behind, even a script's log, for which a drain is not refused (`a_program_that_cannot_be_watched_can_run_after_a_log_was_left_behind`). Nothing shows that it does not read that file.
-- A file that a former neighbour has removed on its own computer is still found on this one (`a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed`). That needs a trace of each removal, which has not been tried.
+- A file that a former neighbour has removed on its own computer is still found on this one (`a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed`). Such a removal is only noticed when the rank is next restarted or resumed. To look for it at each call has not been tried.
+- A rank that has removed a file which the job had not made finds the spare's file of that name after a move (`a_rank_that_has_removed_an_older_file_does_not_find_the_spares`). So it finds its own again on a computer that has been rebooted since it left. To cover those, every temporary file would have to be remembered for as long as the job runs, which has not been tried.
+- A rank that has been parted from its neighbours halts at a program that cannot be watched, if one of them has any file on its own disk (`a_parted_rank_can_run_such_a_program_though_its_neighbour_has_a_file_of_its_own`), and at a listing of that file's directory. It also halts if it uses a name that a neighbour has since written too, even with the same bytes (`parted_ranks_can_stage_the_same_bytes_under_one_name`) or only to lock it. Such jobs used to finish. The checks were kept, because without them other jobs exit with 0 and a wrong answer.
 - A rank that has stayed can read a file that a newcomer has made on its disk (`nor_does_one_that_has_been_joined_read_the_newcomers_file`). So can a newcomer read theirs, on the disk of the job directory (`nor_does_one_that_has_joined_others_read_their_file_on_the_disk_of_the_job_directory`), since nothing shows which part of that is shared. Neither fix has been tried.
-- In a job's first leg a rank that has never been restarted is not checked. It misses a new file of a neighbour that has moved without it, as during a drain or where a computer has two daemons. No test shows that. To check every rank would make each look at its own disk wait for the job directory.
-- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). A script that leaves a result there makes the same calls as one that stages an input or notes its process id, so a halt, at once or at the end, would also stop those ordinary jobs. The right answer needs a copy of each such file on another machine, which has not been tried. A rank's own stores through a shared mapping are not listed either, which no test shows.
+- In a job's first leg a rank that has never been restarted is not checked. It misses a new file of a neighbour that has moved without it, as during a drain or where a computer has two daemons (`a_rank_that_stays_does_not_miss_the_new_file_of_a_neighbour_that_was_drained`). To check every rank would make each look at its own disk wait for the job directory.
+- What a rank that has ended, or a script, has left on a lost disk halts the job only if the job looks for it (`the_loss_of_a_file_that_only_the_user_would_look_for_halts_the_job`). A script that leaves a result there makes the same calls as one that stages an input or notes its process id, so a halt, at once or at the end, would also stop those ordinary jobs. The right answer needs a copy of each such file on another machine, which has not been tried. A rank's own stores through a shared mapping are not listed either (`a_file_that_a_rank_which_has_ended_had_stored_into_is_not_taken_for_the_spares`).
 - In the fourth case the job halts, though it had no fault (`ranks_that_share_a_disk_after_a_drain_keep_their_files_apart`). A drain cannot know which names the program will use. The right answer would need a disk for each group of ranks.
 
 A second independent tester found that a staged file was missed again, with exit code 0, if the disk also held a copy of the job directory or served the shared one. A job of several computers now lists that disk too.
@@ -96,7 +98,7 @@ Even one that was checked read its own old file after the neighbour had replaced
 
 Every rank of a resumed job of several computers is now checked against its neighbours' lists, for files that exist too, and on that disk too. A rank's inventory follows those lists from leg to leg.
 
-In such a job, and after a move, each use of a path on a machine's own disk, outside the operating system's directories, costs a listing of `claims/origin-HOST` and a look at the lists that are named there. That was not measured. It also waits if the job directory does.
+In such a job, and after a move, each use of a path on a machine's own disk, outside the operating system's directories, costs a listing of `claims/origin-HOST` and a look at the lists that are named there. An independent tester measured `stat` and `open` on own disks, in a resumed job on several hosts, as about 2 to 4 times slower than before (single runs on a busy machine). It also waits if the job directory does.
 The job now halts if parted ranks write one name and the earlier writer then reads it, even if both wrote the same. The board has a new bit.
 The tests are those from `nor_does_one_that_has_stayed_miss_the_new_file_of_one_that_has_moved` to `parted_ranks_can_use_shared_files_and_their_own`.
 
@@ -107,3 +109,15 @@ Such a file is now listed before the first change through its descriptor, and so
 
 That costs one more entry for each such file, and a look at the descriptor's flags before each write of a child or a script. A drain is now refused while such a file is there.
 The tests are `so_does_that_of_one_which_a_rank_that_has_ended_had_changed_in_place` and the two after it.
+
+## What a fourth tester found
+
+An independent tester attacked the last four fixes. The first three of these exited with 0 and a wrong answer.
+
+1. A program that cannot be watched missed a file that a former neighbour had made in this leg. A restarted rank used to halt for that, until such files were left for each call to ask about, which `execve` did not do. It now does, and the neighbours' directories are made for it.
+2. A listing missed a directory that a former neighbour had made, and so the files in it. Such directories are now made before the listing.
+3. A rank wrote a file on one computer, removed it on another, came back and read it. The inventory now remembers which computers still have a file whose name has passed to another. If the job has removed it since, and it is there when the rank arrives, a look for it halts the job. To write it anew is allowed.
+4. A job that was resumed after a reboot halted for intact files if a computer had several ranks. The first to arrive adopted the files of all, and the others then passed over them, and took them for lost. A rank now also finds those again that a neighbour has adopted in this leg.
+
+The first fix halts more jobs of parted ranks, as [above](#still-open). A program that cannot be watched now reads the neighbours' lists before it starts, and a rank remembers one more path for each file that has changed computers. No format has changed.
+The tests are `so_do_several_ranks_of_one_computer`, those from `a_program_that_cannot_be_watched_does_not_miss_the_new_file_of_a_former_neighbour` to `neither_it_nor_a_listing_misses_a_new_directory`, and `a_rank_that_comes_back_does_not_read_a_file_that_it_has_removed_elsewhere`. Each failed without its fix.

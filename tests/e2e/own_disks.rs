@@ -127,6 +127,16 @@ fn one_that_is_resumed_after_a_reboot_finds_them() {
     assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, commands, &["read 0", "exit 0"]);
 }
 
+/// Whichever arrives first adopts the files of all.
+#[test]
+fn so_do_several_ranks_of_one_computer() {
+    let steps = "0:write:/mnt/0 1:write:/mnt/1 2:write:/mnt/2 3:write:/mnt/3 *:wait:go *:wait:end \
+                 0:read:/mnt/0 1:read:/mnt/1 2:read:/mnt/2 3:read:/mnt/3";
+    let again = "stop; reboot a; reboot b; launch resume job";
+    let commands = format!("{again}; touch go; reach end; {again}; touch end; ended");
+    assert_says("-n 8 -k 1 --host-list a:4,b:4", PLAIN, steps, &commands, &["read 3", "exit 0"]);
+}
+
 /// The job changes a file after its archive, and ends with no other.
 const LEG_WITHOUT_ARCHIVE: &str = "stop; launch resume job; touch go; reach end; end_leg; touch end";
 
@@ -355,7 +365,102 @@ fn parted_ranks_can_use_shared_files_and_their_own() {
     assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &["exit 0"]);
 }
 
-/// A known issue. A removal takes the name off the list, and no trace of it is kept.
+#[test]
+fn a_program_that_cannot_be_watched_does_not_miss_the_new_file_of_a_former_neighbour() {
+    let look = "1:run:'env -i test -e /mnt/f'";
+    let steps = format!("*:wait:go 0:write:/mnt/f {look}");
+    assert_says("-n 2 --host-list a:2", PLAIN, &steps, PART, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn nor_after_its_rank_has_been_restarted() {
+    let steps = "0:write:/mnt/f *:wait:go 0:write:/mnt/f *:wait:end 1:run:'env -i test -e /mnt/f'";
+    let commands = r#"stop; launch resume job -k 1 --host-list a,b; touch go; reach end
+        regrow kill job --force --rank 1; await "grep -q restarting out"; touch end; ended"#;
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, commands, &[LEFT, "exit 70"]);
+}
+
+#[test]
+fn neither_it_nor_a_listing_misses_a_new_directory() {
+    for look in ["0:run:'env -i test -d /mnt/d'", "0:list:/mnt/d*"] {
+        let steps = format!("*:wait:go 1:write:shared 1:mkdir:/mnt/d {look}");
+        assert_says("-n 2 --host-list a:2", PLAIN, &steps, PART, &["exit 0"]);
+    }
+    let steps = "*:wait:go 1:mkdir:/mnt/d 1:write:/mnt/d/f 0:list:/mnt/*/f";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &[LEFT, "exit 70"]);
+}
+
+/// A known issue. Nothing shows that such a program does not read that file.
+#[test]
+#[should_panic(expected = "no \"exit 0\" after")]
+fn a_parted_rank_can_run_such_a_program_though_its_neighbour_has_a_file_of_its_own() {
+    let steps = "*:wait:go 1:write:/mnt/1 0:run:'env -i true'";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &["exit 0"]);
+}
+
+/// A known issue. The list does not say what a file holds until the next capture, and then only if a script has made it.
+#[test]
+#[should_panic(expected = "no \"exit 0\" after")]
+fn parted_ranks_can_stage_the_same_bytes_under_one_name() {
+    let stage = "run:'echo 7 >/mnt/$$; mv /mnt/$$ /mnt/f'";
+    let steps = format!("*:wait:go 0:{stage} 1:{stage} 0:read:/mnt/f");
+    assert_says("-n 2 --host-list a:2", PLAIN, &steps, PART, &["exit 0"]);
+}
+
+/// Rank 0 writes `/mnt/f` on a, removes it on c, and is resumed on a.
+#[track_caller]
+fn assert_says_after_removal(away: &str, last: &str, expected: &[&str]) {
+    let steps = format!("0:write:/mnt/f *:wait:go {away} 0:unlink:/mnt/f *:wait:end {last}");
+    let commands = "stop; launch resume job --host-list c,b; touch go; reach end; \
+                    stop; launch resume job --host-list a,b; touch end; ended";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, &steps, commands, expected);
+}
+
+#[test]
+fn a_rank_that_comes_back_does_not_read_a_file_that_it_has_removed_elsewhere() {
+    for away in ["", "0:write:/mnt/f"] {
+        assert_says_after_removal(away, "0:read:/mnt/f", &[LEFT, "exit 70"]);
+    }
+}
+
+#[test]
+fn but_it_can_write_that_name_again() {
+    assert_says_after_removal("", "0:write:/mnt/f 0:read:/mnt/f 0:list:/mnt/*", &["listed", "exit 0"]);
+}
+
+/// A known issue. The job has never made that file, so no list says that the spare has one.
+#[test]
+#[should_panic(expected = "read 0")]
+fn a_rank_that_has_removed_an_older_file_does_not_find_the_spares() {
+    let steps = "2:unlink:/mnt/f *:wait:go 2:read:/mnt/f";
+    assert_says_after(EVERYWHERE, SPARE, PLAIN, steps, "lose b; finish", &["exit 70"]);
+}
+
+/// A known issue. In a first leg, a rank that has never been restarted is not checked. The machines b and e are one computer.
+#[test]
+#[should_panic(expected = "the job has missed a file, and exited with 0")]
+fn a_rank_that_stays_does_not_miss_the_new_file_of_a_neighbour_that_was_drained() {
+    let (alias, options) =
+        ("echo 10.9.0.2 e >>hosts; cp b.pid e.pid", "-n 3 -k 1 --host-list 'a,b,e port=20600,d spare'");
+    let steps = "*:wait:go 2:write:/mnt/f 1:read:/mnt/f";
+    assert_says_after(alias, options, PLAIN, steps, "drain e; finish", &["drain 0"]);
+}
+
+/// A known issue. A rank's stores through a mapping are not listed.
+#[test]
+#[should_panic(expected = "read 0")]
+fn a_file_that_a_rank_which_has_ended_had_stored_into_is_not_taken_for_the_spares() {
+    let steps = "3:store:/mnt/f *:wait:go *:finalize 3:exit *:wait:end 2:read:/mnt/f";
+    // Without a checkpoint after the mapping, the loss would halt the job for that.
+    let commands = r#"count() { regrow status job --json | grep -Po '\d+(?=,"checkpoint_age_ms")' | sed -n 4p; }
+        await '[ "$(count)" ]'; now=$(count); await '[ $(count) -gt $((now + 2)) ]'
+        touch go; reach end; await "regrow status job --json | grep -q 'exit.:0'"
+        ssh b grep -q 3 /mnt/f; lose b; touch end; ended"#;
+    let options = format!("{SPARE} --checkpoint-every 200ms");
+    assert_says_after(EVERYWHERE, &options, PLAIN, steps, commands, &["exit 70"]);
+}
+
+/// A known issue. A removal elsewhere is only noticed as a rank arrives.
 #[test]
 #[should_panic(expected = "read 0")]
 fn a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed() {

@@ -1,7 +1,9 @@
 /* Takes one step for each argument, which is RANK:VERB:PATH. A `*` stands for every rank. */
 #define _GNU_SOURCE
 #include "testing.h"
+#include <fcntl.h>
 #include <glob.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 int main(int argc, char **argv) {
@@ -15,6 +17,10 @@ int main(int argc, char **argv) {
         } else if (!strcmp(verb, "write") || !strcmp(verb, "append") || !strcmp(verb, "update")) {
             file = fopen(path, *verb == 'w' ? "w" : *verb == 'a' ? "a" : "r+");
             printf(file && fprintf(file, "%d\n", rank) && !fclose(file) ? "wrote\n" : "missing\n");
+        } else if (!strcmp(verb, "store")) {
+            int fd = open(path, O_RDWR);
+            char *bytes = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+            *bytes = '0' + rank, munmap(bytes, 1), close(fd);
         } else if (!strcmp(verb, "read")) {
             file = fopen(path, "r");
             printf("read %s", file && fgets(line, sizeof line, file) && !fclose(file) ? line : "missing\n");

@@ -87,6 +87,8 @@ struct Item {
     /// As in its entry. After a resume any job directory will do, since the files are copied with it.
     home: Option<FileId>,
     is_from_archive: bool,
+    /// A rank has adopted it in this leg.
+    is_adopted: bool,
     /// That of the entry which last changed it, or zero if that was in an earlier leg.
     stamp: u64,
 }
@@ -120,6 +122,8 @@ pub struct Inventory {
     origin: u32,
     stays: Vec<Stay>,
     items: BTreeMap<Vec<u8>, Item>,
+    /// Files that a computer still has, though their names have passed to another, each with the stamp of that.
+    outdated: BTreeMap<(u32, Vec<u8>), u64>,
     /// Whether each call has to be [checked](why_missed), since the rank or its neighbours may have moved.
     has_moved: bool,
     has_been_elsewhere: bool,
@@ -342,8 +346,9 @@ fn entries(board: &Board<BorrowedFd>, host: u32, most: u64) -> Result<Vec<Entry>
     Ok(frames(&mut read.unwrap_or_default().0))
 }
 
-/// What ranks of this origin have made or changed on other computers within `wanted`. Directories above it are made here too.
-fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Left>> {
+/// What ranks of this origin have made or changed on other computers within `wanted`. Directories above it are made here too,
+/// and so are those within it that the caller would see.
+fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8], sees: impl Fn(&[u8]) -> bool) -> Result<Vec<Left>> {
     with_watch(board, |Watch { apart, here, .. }| {
         if apart.stays.is_empty() {
             if arrivals(&here.claims, apart.origin)?.iter().all(|&host| host == this_host()) {
@@ -362,7 +367,7 @@ fn made_apart(board: &Board<BorrowedFd>, wanted: &[u8]) -> Result<Vec<Left>> {
         let mut files = Vec::new();
         for (path, item) in above.chain(within).filter(is_apart) {
             match item.mode {
-                Some(mode) if moved(wanted, path, b"").is_some() => {
+                Some(mode) if moved(wanted, path, b"").is_some() || sees(path) => {
                     _ = rustix::fs::mkdir(&path[..], Mode::from_raw_mode(mode))
                 }
                 None if path.starts_with(wanted) => files.push((path.clone(), item.stamp)),
@@ -421,7 +426,8 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             let directory = path_of(call.int(0));
             let is_own = super::own_disk::own_host(borrow(call.int(0).max(0))).is_some()
                 && !super::is_in_system(&directory);
-            let apart = if is_own { made_apart(board, &directory)? } else { Vec::new() };
+            let is_inside = |path: &[u8]| parent(path) == directory;
+            let apart = if is_own { made_apart(board, &directory, is_inside)? } else { Vec::new() };
             let inside = left_behind().into_iter().filter(|((path, _), _)| parent(path) == directory);
             let (logs, files): (Vec<_>, Vec<_>) = inside.partition(|&(_, is_log)| is_log);
             // A listing shows only names, so a log is begun here, as its next line would begin it. To read it still halts the job.
@@ -434,7 +440,11 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             missed.extend(apart.into_iter().filter(|left| parent(&left.0) == directory && is_missing(left)));
             return refuse_any(missed);
         }
-        SYS_execve if cannot_be_watched(call) => return refuse_any(left()),
+        SYS_execve if cannot_be_watched(call) => {
+            let may_be_apart = |path: &[u8]| !super::is_in_system(path);
+            let apart = made_apart(board, b"/", may_be_apart)?.into_iter().filter(|it| may_be_apart(&it.0));
+            return refuse_any(left().into_iter().chain(apart).collect());
+        }
         SYS_execve => Some(Place { directory: AT_FDCWD, argument: 0 }),
         _ => crate::route::place_of(call),
     };
@@ -455,7 +465,7 @@ fn why_missed(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>
             |(it, _): &Left| moved(it, &path, b"").is_some_and(|rest| rest.is_empty() || is_rename(call));
         let may_be_apart =
             (name.directory.host.is_some() || name.directory.path.is_empty()) && !super::is_in_system(&path);
-        let apart = if may_be_apart { made_apart(board, &path)? } else { Vec::new() };
+        let apart = if may_be_apart { made_apart(board, &path, |_| false)? } else { Vec::new() };
         match refuse_any(left().into_iter().chain(apart).filter(is_left).collect())? {
             // What it held does not matter to the one who deletes it.
             Some(_) if removes => {
@@ -548,6 +558,8 @@ impl Inventory {
     pub(super) fn enter_leg(&mut self, cut: u64) {
         self.stays.iter_mut().for_each(|stay| stay.until = stay.until.min(cut));
         self.items.values_mut().for_each(|item| (item.is_from_archive, item.stamp) = (true, 0));
+        self.items.values_mut().for_each(|item| item.is_adopted = false);
+        self.outdated.values_mut().for_each(|stamp| *stamp = 0);
     }
 
     fn stay(&mut self, claims: &[u8], host: u32) -> bool {
@@ -592,6 +604,13 @@ impl Inventory {
         let Entry { path, event, rank, is_by_script, home, .. } = entry;
         let stamp = if is_from_archive { 0 } else { entry.stamp };
         let new = Item { host, rank, is_by_script, home, is_from_archive, stamp, ..Item::default() };
+        if !matches!(event, Event::Kept | Event::Proved(_)) {
+            if !matches!(event, Event::Appended | Event::Overwritten) {
+                self.outdated.remove(&(host, path.clone()));
+            }
+            let old = self.items.get(&path).filter(|old| old.host != host && old.mode.is_none());
+            self.outdated.extend(old.map(|old| ((old.host, path.clone()), stamp)));
+        }
         match event {
             Event::Made => _ = self.items.insert(path, new),
             Event::Directory(mode) => _ = self.items.insert(path, Item { mode: Some(mode), ..new }),
@@ -626,6 +645,7 @@ impl Inventory {
             Event::Adopted => {
                 if let Some(it) = self.items.get_mut(&path) {
                     (it.host, it.proof, it.rank) = (host, None, rank);
+                    it.is_adopted = !is_from_archive;
                     // A client of a file server cannot tell what the job directory is called there.
                     if home.is_some() {
                         (it.home, it.is_from_archive) = (home, is_from_archive);
@@ -790,6 +810,21 @@ impl Session<'_> {
             match is_proved || is_with_job(&board, path) && item.is_shared(&board, path) {
                 true => events.push((path.clone(), Event::Adopted)),
                 false => left.push(entry(path, item)),
+            }
+        }
+        let is_here = |path: &[u8]| rustix::fs::lstat(path).is_ok();
+        // A neighbour that has arrived first adopts this rank's files too.
+        for (path, item) in &inventory.items {
+            if item.is_adopted && item.host == this_host() && is_here(path) {
+                self.outside.files.own_disk.find_again(path);
+            }
+        }
+        // It has been removed elsewhere, and at most been added to here since.
+        for ((host, path), &stamp) in inventory.outdated.iter().filter(|((host, _), _)| *host == this_host())
+        {
+            let item = inventory.items.get(path);
+            if item.is_none_or(|it| it.host == *host) && is_here(path) && !is_with_job(&board, path) {
+                left.push(entry(path, &Item { stamp, ..item.cloned().unwrap_or_default() }));
             }
         }
         if inventory.items.values().any(|item| item.mode.is_none()) {
