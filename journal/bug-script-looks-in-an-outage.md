@@ -45,6 +45,14 @@ An error such as `EIO` from a broken disk now halts the job too, at once or afte
 
 **Test.** `so_does_its_read_of_an_open_file`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the two tests after it failed without the fix.
 
+## An outage during the checks
+
+An independent tester failed one single request to the server while a script ran again. `echo a >>log` was appended twice, and the job exited with 0.
+The checks before a call took a failed look for "no such file", and let the call through. For the same reason a write could go without the lease, above all when it was tried again as an outage ended.
+
+Those looks now wait out an outage too (`look_before`): at a descriptor that is about to be used, at a name that is about to be opened for writing, made, removed or renamed, and at whether a program can be run.
+It costs nothing while the server answers. `an_outage_during_the_checks_does_not_let_a_script_append_twice` and the two tests after it failed without the fix.
+
 ## Still open
 
 The calls of a program that cannot be watched do not come through Regrow, so it is given the error. `a_command_that_cannot_be_watched_waits_out_an_outage_too` is expected to fail.

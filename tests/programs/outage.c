@@ -23,7 +23,7 @@
 #define DO(call) REQUIRE((call) >= 0, "%s: %s", #call, strerror(errno))
 
 enum { FILE_NUMBER = 77, ODD_MODE = 0751 };
-static _Atomic int listener = -1, failing_call, failures, drops, is_beside;
+static _Atomic int listener = -1, failing_call, failures, drops, is_beside, spared;
 
 static _Atomic long ends_at = LONG_MAX;
 
@@ -45,7 +45,7 @@ static void *play_kernel(void *unused) {
         has_written |= call.data.nr == SYS_write || failing_call == SYS_openat || failing_call == SYS_newfstatat;
         has_written |= failing_call == SYS_faccessat2 || failing_call == SYS_getdents64 || failing_call == SYS_readv;
         has_written |= is_beside;
-        if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at) {
+        if (has_written && call.data.nr == failing_call && failures > 0 && now() < ends_at && spared-- <= 0) {
             failures--, answer.flags = 0, answer.error = failing_call == SYS_fsync ? -ENOTCONN : -EBADFD;
             /* Not through the C library, where Regrow would see it. */
             long number = SYS_ftruncate;
@@ -204,6 +204,27 @@ static int change_beside(const char *how) {
     return 0;
 }
 
+/* Nor this. Appends to `file` or removes it. The outage begins only after Regrow has first asked whether there is one,
+ * and spares the call itself. */
+static int change_late(const char *how) {
+    int appends = !strcmp(how, "append");
+    DO(dup2(appends ? open("file", O_WRONLY | O_CREAT | O_APPEND, 0666) : open(".", O_RDONLY), FILE_NUMBER));
+    is_beside = 1, spared = appends;
+    begin_outage(appends ? SYS_fstat : SYS_newfstatat, 0);
+    failures = 1 << 30, ends_at = now() + 2;
+    if (appends) DO(write(FILE_NUMBER, "line\n", 5));
+    else unlinkat(FILE_NUMBER, "file", 0);
+    printf("%s has %s\n", how, now() < ends_at ? "come too early" : "been made");
+    return 0;
+}
+
+/* Before `MPI_Init`, a child is part of the script. */
+static void change_early(const char *program, const char *how) {
+    char command[PATH_MAX + 99];
+    snprintf(command, sizeof command, "'%s' late %s; echo waiting; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done", program, how);
+    if (system(command)) exit(1);
+}
+
 /* Runs the command that is in the file `command`, where `$0` is this program. */
 static int run_command(const char *program) {
     char command[PATH_MAX + 99];
@@ -222,11 +243,13 @@ static int look_in_children(const char *program) {
 int main(int argc, char **argv) {
     if (argc == 3 && !strcmp(argv[1], "beside")) return strcmp(argv[2], "read") ? look_beside(argv[2]) : read_beside();
     if (argc == 3 && !strcmp(argv[1], "change")) return change_beside(argv[2]);
-    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking|command|commanding");
+    if (argc == 3 && !strcmp(argv[1], "late")) return change_late(argv[2]);
+    if (argc == 2 && !strncmp(argv[1], "early-", 6)) change_early(argv[0], argv[1] + 6);
+    start(&argc, &argv, 1, "sync|write|append|read-scratch|write-scratch|stat|open|dead|dying|dying-append|hold|input|mapped|private|first-look|linked|children|looking|command|commanding|early-append|early-remove");
     const char *what = argv[1];
     if (!strcmp(what, "children")) return look_in_children(argv[0]);
     if (!strcmp(what, "command")) return run_command(argv[0]);
-    if (!strcmp(what, "looking") || !strcmp(what, "commanding")) return pass("outage");
+    if (!strcmp(what, "looking") || !strcmp(what, "commanding") || !strncmp(what, "early-", 6)) return pass("outage");
     if (!strcmp(what, "first-look")) return look_first("server/.", 120);
     if (!strcmp(what, "linked")) return symlink("server", "link") || look_first("link/.", 1 << 30);
     if (!strcmp(what, "input") || !strcmp(what, "private")) return use_input(0);

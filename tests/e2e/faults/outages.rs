@@ -106,6 +106,35 @@ fn and_halts_the_job_if_it_fails_all_the_same() {
     }
 }
 
+/// The script runs again, and finds one line in `file`.
+fn assert_is_checked_despite_an_outage(how: &str, words: &str) {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("outage.c", how));
+    job.wait_for_line("waiting");
+    std::fs::write(job.path("file"), "line\n").unwrap();
+    job.kill_rank(0).tell("go").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert_eq!(std::fs::read_to_string(job.path("file")).ok().as_deref(), Some("line\n"));
+    job.assert_halts(&["had to run again", words]);
+}
+
+#[test]
+fn an_outage_during_the_checks_does_not_let_a_script_append_twice() {
+    assert_is_checked_despite_an_outage("early-append", "append to");
+}
+
+#[test]
+fn nor_does_it_let_one_remove_a_newer_file() {
+    assert_is_checked_despite_an_outage("early-remove", "delete");
+}
+
+/// Until then, nothing shows that it needs the lease.
+#[test]
+fn a_write_waits_until_its_checks_can_see_the_file() {
+    for cluster in in_a_child_and_a_script(r#""$0" late append"#) {
+        let stdout = cluster.finish().stdout;
+        assert!(stdout.contains("append has been made"), "{stdout}");
+    }
+}
+
 /// A known issue. None of its calls comes through Regrow.
 #[test]
 #[should_panic(expected = "the outage has reached the command")]

@@ -267,7 +267,7 @@ pub fn claim_everything() -> Result<()> {
     board.set_unseen_writes(true);
     Log::of_children(board.claims())
         .open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
-    let inherited = (0..INHERITED).filter(|&fd| is_writable(fd) && crate::script::named_file(fd).is_some());
+    let inherited = (0..INHERITED).filter(|&fd| is_writable(fd) && crate::script::is_named_file(fd));
     inherited.chain([AT_FDCWD]).try_for_each(|fd| note_place(&path_of(fd)))?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }

@@ -67,7 +67,8 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
     let path = call.path(place.argument);
     let holder = if path.contains(&b'/') { parent(path) } else { b"." };
-    is_on_fuse(directory, path).or_else(|_| is_on_fuse(directory, holder)).ok().filter(|&is| is)?;
+    let look = |path| crate::outage::others::look_before(call, || is_on_fuse(directory, path));
+    look(path).or_else(|_| look(holder)).ok().filter(|&is| is)?;
     let call = match call.number {
         SYS_creat => Syscall { number: SYS_open, ..call.with(2, call.args[1]) },
         _ => call,

@@ -105,9 +105,23 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
     is_file(fd).then_some((fd, remedy))
 }
 
+/// The answer to a look that one of the checks of `call` takes at its file. An error would pass for "no such file".
+pub fn look_before<T>(call: Syscall, look: impl Fn() -> Result<T>) -> Result<T> {
+    let outage = |seen: &Result<T>| seen.as_ref().err().copied().filter(|&errno| is_outage(errno));
+    let mut seen = look();
+    if outage(&seen).is_some()
+        && let Some(call) = FileCall::of(call).filter(|it| it.is_served() && !it.is_own())
+    {
+        call.wait_out(|| {
+            seen = look();
+            outage(&seen).map_or(Ok(()), Err)
+        });
+    }
+    seen
+}
+
 impl FileCall {
-    /// Comes before the checks of any call.
-    pub fn begin(call: Syscall) -> Option<FileCall> {
+    fn of(call: Syscall) -> Option<FileCall> {
         let is_script = script::is_watched() && !threads::is_rank();
         (is_script || others::is_child()).then_some(())?;
         let program = |directory, argument| (Target::Name(Place { directory, argument }), Remedy::LookAgain);
@@ -118,8 +132,16 @@ impl FileCall {
             _ => classify_open(call).map(|(fd, remedy)| (Target::Open(fd), remedy))?,
         };
         let closed_path = (call.number == SYS_close && remedy == Remedy::Halt).then(|| path_of(call.int(0)));
-        let this = FileCall { call, target, remedy, is_script, closed_path };
-        if matches!(remedy, Remedy::ChangeAgain | Remedy::Halt) && this.probe().is_err() && this.is_served() {
+        Some(FileCall { call, target, remedy, is_script, closed_path })
+    }
+
+    /// Comes before the checks of any call.
+    pub fn begin(call: Syscall) -> Option<FileCall> {
+        let this = FileCall::of(call)?;
+        if matches!(this.remedy, Remedy::ChangeAgain | Remedy::Halt)
+            && this.probe().is_err()
+            && this.is_served()
+        {
             this.wait_out(|| this.probe());
         }
         Some(this)
@@ -164,15 +186,18 @@ impl FileCall {
         }
     }
 
+    /// Regrow's own work in its directories comes through the C library too, and waits by itself.
+    fn is_own(&self) -> bool {
+        let (path, board) = (self.path(), self.board());
+        [board.undo(), board.claims()].iter().any(|it| !it.is_empty() && path.starts_with(it))
+    }
+
     /// Whether an error may be that of a file server, and is the job's concern.
     fn is_served(&self) -> bool {
         let (path, board) = (self.path(), self.board());
-        // Regrow's own work there comes through the C library too, and waits by itself.
-        let is_own = self.remedy != Remedy::LookAgain
-            && [board.undo(), board.claims()].iter().any(|it| !it.is_empty() && path.starts_with(it));
         script::is_a_file(&path)
             && !path.starts_with(b"/sys/")
-            && !is_own
+            && (self.remedy == Remedy::LookAgain || !self.is_own())
             && !board.is_dismissed()
             // `df` looks at every mount, and says which of them have failed.
             && !script::is_command(&["df"])

@@ -4,6 +4,7 @@
 
 use super::{board, halt, history, lengths, turn};
 use crate::files::{Place, flags_of, path_of};
+use crate::outage::others::look_before;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_code::ignores_preload;
@@ -78,9 +79,19 @@ pub fn is_a_file(path: &[u8]) -> bool {
     !(is_device || path.starts_with(b"/proc/") || path.windows(11).any(|part| part == b"__pycache__"))
 }
 
+/// For a descriptor that a call is about to use. A script or a child waits out an outage here.
 pub fn named_file(fd: RawFd) -> Option<Stat> {
-    let status = (fd >= 0).then(|| rustix::fs::fstat(borrow(fd)).ok()).flatten()?;
-    (is_regular(&status) && status.st_nlink > 0 && is_a_file(&path_of(fd))).then_some(status)
+    let asking = (fd >= 0).then_some(Syscall { number: SYS_fstat, args: [fd as usize, 0, 0, 0, 0, 0] })?;
+    look_before(asking, || rustix::fs::fstat(borrow(fd))).ok().filter(|status| has_name(fd, status))
+}
+
+/// For one that the process merely has, which may have been stale for long.
+pub fn is_named_file(fd: RawFd) -> bool {
+    fd >= 0 && rustix::fs::fstat(borrow(fd)).is_ok_and(|status| has_name(fd, &status))
+}
+
+fn has_name(fd: RawFd, status: &Stat) -> bool {
+    is_regular(status) && status.st_nlink > 0 && is_a_file(&path_of(fd))
 }
 
 fn is_regular(status: &Stat) -> bool {
@@ -90,7 +101,8 @@ fn is_regular(status: &Stat) -> bool {
 fn check_path(call: Syscall, place: Place) -> Option<Returned> {
     let path = call.path(place.argument);
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
-    let exists = || rustix::fs::statat(directory, path, AtFlags::SYMLINK_NOFOLLOW).is_ok();
+    let exists =
+        || look_before(call, || rustix::fs::statat(directory, path, AtFlags::SYMLINK_NOFOLLOW)).is_ok();
     let verb = match call.number {
         SYS_open | SYS_openat | SYS_creat => return check_open(call, place),
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_link | SYS_linkat | SYS_symlink
@@ -115,7 +127,7 @@ fn check_open(call: Syscall, place: Place) -> Option<Returned> {
         return None;
     }
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
-    match (turn(), rustix::fs::statat(directory, path, AtFlags::empty())) {
+    match (turn(), look_before(call, || rustix::fs::statat(directory, path, AtFlags::empty()))) {
         (_, Ok(status)) if !is_regular(&status) => {}
         (Turn::First, _) => {}
         (Turn::Repeated, Err(_)) if flags & O_CREAT != 0 => refuse("create", path),
@@ -169,7 +181,7 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     const MOST_INTERPRETERS: u32 = 5;
     let through = (call.number == SYS_execveat).then(|| path_through_descriptor(call));
     let path = through.as_deref().unwrap_or_else(|| call.path(0));
-    if rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_err() {
+    if look_before(call, || rustix::fs::access(path, rustix::fs::Access::EXEC_OK)).is_err() {
         return false;
     }
     let call = if through.is_some() { call.with(2, call.args[3]) } else { call };
