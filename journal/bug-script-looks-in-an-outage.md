@@ -43,7 +43,7 @@ Each change first asks about its file, or about the directory of its name, and w
 **Cost.** A script's or a child's call on a descriptor makes one to three further calls, and a change of a name asks the server once more. This was not measured.
 An error such as `EIO` from a broken disk now halts the job too, at once or after five minutes, even if the command would have coped with it.
 
-**Test.** `so_does_its_read_of_an_open_file`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the two tests after it failed without the fix.
+**Test.** `so_does_its_read_of_an_open_file`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the three tests after it failed without the fix.
 
 ## An outage during the checks
 
@@ -52,6 +52,12 @@ The checks before a call took a failed look for "no such file", and let the call
 
 Those looks now wait out an outage too (`look_before`): at a descriptor that is about to be used, at a name that is about to be opened for writing, made, removed or renamed, and at whether a program can be run.
 It costs nothing while the server answers. `an_outage_during_the_checks_does_not_let_a_script_append_twice` and the two tests after it failed without the fix.
+
+## A move to the server
+
+The same tester found that `mv` from a local directory to the server had begun to halt the job in an outage of 2 s. Only the first name of a call was asked about beforehand.
+Now the other name of a `rename` or a `link` is too, and so is the source of a copy. That costs one more question for each such call, which was not measured.
+`it_waits_for_the_source_of_a_copy_and_for_a_second_name_too` failed without the fix.
 
 ## Still open
 

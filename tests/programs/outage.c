@@ -16,6 +16,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -185,8 +186,8 @@ static int read_beside(void) {
  * first few looks at those that fail, and the call must come after them. */
 static int change_beside(const char *how) {
 #define IS(word) !strncmp(how, word, strlen(word))
-    int flags = O_WRONLY | O_CREAT | (IS("append") ? O_APPEND : 0) | (strstr(how, "synced") ? O_SYNC : 0);
-    int is_named = IS("create") || IS("mkdir") || IS("exec");
+    int flags = (IS("copy") ? O_RDONLY : O_WRONLY) | O_CREAT | (IS("append") ? O_APPEND : 0) | (strstr(how, "synced") ? O_SYNC : 0);
+    int is_named = IS("create") || IS("mkdir") || IS("exec") || IS("rename");
     int number = IS("create") ? SYS_openat : IS("mkdir") ? SYS_mkdirat : IS("exec") ? SYS_execveat
                  : IS("close") ? SYS_close : IS("lock") ? SYS_flock : SYS_write;
     DO(dup2(is_named ? open(".", O_RDONLY) : open("file", flags, 0666), FILE_NUMBER));
@@ -196,6 +197,8 @@ static int change_beside(const char *how) {
     long result = IS("create")  ? openat(FILE_NUMBER, "file", flags | O_TRUNC, 0666)
                   : IS("mkdir") ? mkdirat(FILE_NUMBER, "directory", ODD_MODE)
                   : IS("exec")  ? syscall(SYS_execveat, FILE_NUMBER, "/bin/echo", (char *[]){"echo", "exec has been made", NULL}, environ, 0)
+                  : IS("rename") ? renameat(AT_FDCWD, "copy", FILE_NUMBER, "file")
+                  : IS("copy")  ? sendfile(creat("copy", 0666), FILE_NUMBER, NULL, 5)
                   : IS("close") ? close(FILE_NUMBER)
                   : IS("lock")  ? flock(FILE_NUMBER, LOCK_EX)
                                 : write(FILE_NUMBER, "line\n", 5);

@@ -97,6 +97,11 @@ fn one_that_cannot_waits_before_it_is_made() {
 }
 
 #[test]
+fn it_waits_for_the_source_of_a_copy_and_for_a_second_name_too() {
+    assert_changes_wait("write-away copy-away rename-away", "line\n");
+}
+
+#[test]
 fn and_halts_the_job_if_it_fails_all_the_same() {
     for how in ["mkdir", "write", "append-synced", "close"] {
         for cluster in in_a_child_and_a_script(&format!(r#""$0" change {how}"#)) {

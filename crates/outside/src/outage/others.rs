@@ -7,7 +7,7 @@
 
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::pinned::start_of_last;
-use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, show};
+use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::undoing::others;
@@ -105,6 +105,16 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
     is_file(fd).then_some((fd, remedy))
 }
 
+/// The other name of a `rename` or a `link`, or the source of a copy. It may be on another file system.
+fn second_target(call: Syscall) -> Option<Target> {
+    let source = match call.number {
+        SYS_sendfile => call.int(1),
+        SYS_copy_file_range | SYS_splice => call.int(0),
+        _ => return second_place(call).map(Target::Name),
+    };
+    is_file(source).then_some(Target::Open(source))
+}
+
 /// The answer to a look that one of the checks of `call` takes at its file. An error would pass for "no such file".
 pub fn look_before<T>(call: Syscall, look: impl Fn() -> Result<T>) -> Result<T> {
     let outage = |seen: &Result<T>| seen.as_ref().err().copied().filter(|&errno| is_outage(errno));
@@ -138,11 +148,13 @@ impl FileCall {
     /// Comes before the checks of any call.
     pub fn begin(call: Syscall) -> Option<FileCall> {
         let this = FileCall::of(call)?;
-        if matches!(this.remedy, Remedy::ChangeAgain | Remedy::Halt)
-            && this.probe().is_err()
-            && this.is_served()
-        {
-            this.wait_out(|| this.probe());
+        if matches!(this.remedy, Remedy::ChangeAgain | Remedy::Halt) {
+            let second = second_target(call).map(|target| FileCall { target, closed_path: None, ..this });
+            for it in std::iter::once(&this).chain(&second) {
+                if it.probe().is_err() && it.is_served() {
+                    it.wait_out(|| it.probe());
+                }
+            }
         }
         Some(this)
     }
