@@ -21,6 +21,7 @@ An independent tester of scripts found three bugs. Until a process calls `MPI_In
    At first a holder that had gone was excepted too. But that may have exited only just then, or have been killed and exit by itself the next time, and the line was written twice. This was found by reading.
 3. A script that reads a file which the rank for now has open, and that does not descend from it, notes that in its history. The next incarnation halts before it reads or seeks through an inherited descriptor of that file.
    So it does if replay finds the kernel's offset elsewhere than its receipts say, which covers a shell that read before the Python had started or after it had ended. A Python that only asks for the offset no longer moves it.
+   At first a script that had opened the file for itself counted too, so an independent tester's `md5sum input & ./model <input` halted. Now `kcmp` is asked whether they share the offset, at each such read. Where a sandbox forbids that, the path still decides.
 
 ## Cost
 
@@ -37,6 +38,6 @@ No fix was tried. A process is known in the next incarnation only by its command
 
 `scripts::of_two_pythons_that_start_together_only_one_is_the_rank` starts 32 pairs, and failed without the fix, though that is a matter of chance. `only_the_first_claim_on_a_vacant_place_succeeds` in `crates/shm` tests the claim itself.
 `scripts::a_python_that_ran_beside_another_does_not_append_twice` and the test after it failed without the second fix. `a_script_reads_the_same_line_again_beside_a_python_in_the_background` and the two tests after it failed without the third.
-No independent tester has tried to break these fixes.
+`nor_does_one_whose_input_the_script_has_opened_for_itself` failed before `kcmp` was asked.
 
 Another independent tester ran ten jobs with pipelines of three Pythons, which all finished with the right lines. Of seventeen kinds of wrapper that were killed before the first checkpoint, sixteen halted and one finished, and none wrote a line twice.

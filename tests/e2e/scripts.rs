@@ -823,6 +823,16 @@ fn a_python_in_the_background_that_leaves_the_scripts_input_alone_halts_nothing(
 }
 
 #[test]
+fn nor_does_one_whose_input_the_script_has_opened_for_itself() {
+    assert_eq!(killed_after_a_python_in_the_background("python-same-input").finish().read("seen"), "one\n");
+}
+
+#[test]
+fn such_a_read_does_not_hide_one_through_the_descriptor_that_they_share() {
+    assert_reads_again_or_halts("python-same-input-too", "one\n");
+}
+
+#[test]
 fn wc_and_stat_may_print_to_a_long_log_again() {
     assert_eq!(run_again("counting").read("notes").lines().count(), 300_002);
 }

@@ -126,6 +126,17 @@ python-reading-first)
     [ -e again ] || read -r it <&3
     echo first; await second; echo second; echo waiting; await go; "$@"; echo $it >seen
     ;;
+# The shell opens the Python's input for itself. With `-too`, it then reads through the Python's descriptor as well.
+python-same-input*)
+    await ready; exec 3<input
+    python3 -c 'import os, time
+print("first", flush=True)
+while not os.path.exists("more") and os.path.exists("job"): time.sleep(0.1)
+os.read(3, 4)' &
+    await second; [ ! -e again ] || wait
+    read -r it <input; [ $2 = python-same-input ] || read -r it <&3
+    echo second; wait; echo waiting; await go; "$@"; echo $it >seen
+    ;;
 # This Python has the shell's input, and leaves it alone.
 python-not-reading)
     await ready; exec <input

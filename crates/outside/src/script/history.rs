@@ -45,7 +45,7 @@ enum Step {
     Shortened(lengths::File, i64),
     /// A process that might be the rank next time, and so go unwatched, is about to change a file. It has no path.
     Rival,
-    /// The script is about to read it while a Python beside it, which is the rank for now, has it open too.
+    /// The script is about to read it while a Python beside it, which is the rank for now, shares its offset.
     ReadBeside,
 }
 
@@ -117,11 +117,18 @@ fn note_read_beside_rank(call: Syscall) -> Option<()> {
     (board().rank_process().is_none() && !board().has_checkpoint()).then_some(())?;
     let holder = regrow_shm::RankEnd::inherited_holder()?;
     let pair = named_file(fd)?.st_ino ^ u64::from(holder) << 40;
-    (LAST.swap(pair, Relaxed) != pair).then_some(())?;
+    (LAST.load(Relaxed) != pair).then_some(())?;
     let (path, _lifted) = (path_of(fd), crate::lift_limits());
-    let is_open =
-        super::sharing::descriptors(holder).any(|it| super::link(holder, &format!("fd/{it}")) == path);
-    (is_open && !super::descends_from(holder)).then(|| note_once(Step::ReadBeside, path))
+    let has_path = |it: &RawFd| super::link(holder, &format!("fd/{it}")) == path;
+    let theirs = Vec::from_iter(super::sharing::descriptors(holder).filter(has_path));
+    if !theirs.is_empty() && !super::descends_from(holder) {
+        // One that it has opened itself has an offset of its own. Its next read may be through another.
+        let own = (crate::threads::real_pid() as u32, fd);
+        theirs.iter().find(|&&it| !super::sharing::are_distinct(own, (holder, it)))?;
+        note_once(Step::ReadBeside, path);
+    }
+    LAST.store(pair, Relaxed);
+    Some(())
 }
 
 /// Whether an earlier incarnation's script has.
