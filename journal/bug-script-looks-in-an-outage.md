@@ -59,6 +59,12 @@ The same tester found that `mv` from a local directory to the server had begun t
 Now the other name of a `rename` or a `link` is too, and so is the source of a copy. That costs one more question for each such call, which was not measured.
 `it_waits_for_the_source_of_a_copy_and_for_a_second_name_too` failed without the fix.
 
+## A program that was cut short
+
+The same tester ran a program that had been cut off within its first KiB, on a healthy disk. The kernel gives `EIO` for that, so the script stood still for five minutes, and the job halted.
+Now the caller gets the error if the file can be read, and ends before the name of its dynamic loader does. Only a failed `exec` pays for that look.
+`a_program_that_has_been_cut_short_is_no_outage` failed without the fix.
+
 ## Still open
 
 The calls of a program that cannot be watched do not come through Regrow, so it is given the error. `a_command_that_cannot_be_watched_waits_out_an_outage_too` is expected to fail.

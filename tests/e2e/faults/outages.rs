@@ -140,6 +140,16 @@ fn a_write_waits_until_its_checks_can_see_the_file() {
     }
 }
 
+/// The kernel gives `EIO` for it.
+#[test]
+fn a_program_that_has_been_cut_short_is_no_outage() {
+    let cut =
+        r#"head -c $(grep -abo /ld-linux /bin/echo | head -1 | cut -d: -f1) /bin/echo >tool; chmod +x tool"#;
+    for cluster in in_a_child_and_a_script(&format!("{cut}; ./tool || echo fallback")) {
+        assert!(cluster.finish().stdout.contains("fallback"));
+    }
+}
+
 /// A known issue. None of its calls comes through Regrow.
 #[test]
 #[should_panic(expected = "the outage has reached the command")]

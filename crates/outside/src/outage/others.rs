@@ -9,12 +9,12 @@ use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::pinned::start_of_last;
 use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::others;
 use crate::{script, threads};
 use libc::*;
 use regrow_shm::{Board, fd};
-use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
 
@@ -105,6 +105,25 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
     is_file(fd).then_some((fd, remedy))
 }
 
+/// Whether a program ends before the name of its dynamic loader does. The kernel then gives `EIO`, on any disk.
+fn is_cut_short(program: &[u8]) -> bool {
+    let flags = OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let Ok(file) = rustix::fs::open(program, flags, Mode::empty()) else { return false };
+    let number = |at: u64, len: usize| {
+        let mut bytes = [0; 8];
+        (rustix::io::pread(&file, &mut bytes[..len], at) == Ok(len)).then(|| u64::from_le_bytes(bytes))
+    };
+    // These are places in the header of a 64-bit ELF file, and in those of its segments.
+    let last_of_name = || {
+        (number(0, 5)?.to_le_bytes().starts_with(b"\x7fELF\x02")).then_some(())?;
+        let table = number(32, 8)?;
+        let mut segments = (0..number(56, 2)?).map_while(|index| table.checked_add(56 * index));
+        let segment = segments.find(|&at| number(at, 4) == Some(PT_INTERP.into()))?;
+        number(segment + 8, 8)?.checked_add(number(segment + 32, 8)?)?.checked_sub(1)
+    };
+    last_of_name().is_some_and(|at| rustix::io::pread(&file, &mut [0u8][..], at) == Ok(0))
+}
+
 /// The other name of a `rename` or a `link`, or the source of a copy. It may be on another file system.
 fn second_target(call: Syscall) -> Option<Target> {
     let source = match call.number {
@@ -163,9 +182,16 @@ impl FileCall {
     pub fn finish(self, result: Option<Returned>) -> Returned {
         let call = self.call;
         let mut result = result.unwrap_or_else(|| call.execute());
-        // That is the pipe's error.
         let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
-        let outage = |result| outage_of(result).filter(|_| !is_copy || result != failure(EPIPE));
+        let is_exec = matches!(call.number, SYS_execve | SYS_execveat);
+        let outage = |result| {
+            outage_of(result).filter(|&errno| match errno {
+                // That is the pipe's error.
+                Errno::PIPE => !is_copy,
+                Errno::IO if is_exec => !is_cut_short(&script::program_of(call)),
+                _ => true,
+            })
+        };
         let Some(errno) = outage(result).filter(|_| self.is_served()) else { return result };
         match self.remedy {
             Remedy::Ignore => result = 0,
