@@ -30,7 +30,9 @@ An independent tester compared some fifty scripts with and without a failure, am
 | A seek to the end of an unfinished file showed the first run's length | It halts the job, as a read does. Through a descriptor for appending, where `fopen` always seeks, it shows the hollow file's length, as `stat` does, and halts the job if there is none. `tee` and `awk` ignore the answer, and are left alone |
 | A file that `: >>stamp` had made, and an old directory with a new name in it, kept the first run's time | They get new times too |
 
-It also found that [Python's lines were written over](bug-offset-shared-with-python.md).
+A third tester found that such a seek still showed the first length through another hard link of the file. A file that has been written is now known by any of its names, at the cost of one look for each written name. `nor_by_another_name_of_the_file` failed without that.
+
+The second tester also found that [Python's lines were written over](bug-offset-shared-with-python.md).
 A script that asks `[ -p /dev/stdout ]` still halts if that is an unfinished file of over 1 MiB, as it does for `[ -f log ]`. Nothing shows that it ignores the length.
 
 ## Cost

@@ -858,6 +858,11 @@ fn nor_does_it_through_a_descriptor_for_appending() {
 }
 
 #[test]
+fn nor_by_another_name_of_the_file() {
+    assert_eq!(run_again("seeking-by-a-link").read("seen"), "2\n");
+}
+
+#[test]
 fn such_a_seek_halts_the_job_if_the_length_is_not_followed() {
     let mut job = wrapped("seeking-in-a-long-log");
     job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");

@@ -153,6 +153,8 @@ seeking) exec 3>notes; seen=$(perl -e 'open F, ">&=3"; print 0 + sysseek F, 0, 2
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 seeking-to-append) exec 3>notes; seen=$(perl -e 'open F, ">>notes"; print 0 + sysseek F, 0, 2')
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
+seeking-by-a-link) exec 3>notes; echo a >&3; ln notes other; seen=$(perl -e 'open F, ">>other"; print 0 + sysseek F, 0, 2')
+    echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 seeking-in-a-long-log) exec 3>notes; seen=$(perl -e 'open F, ">>notes"; print 0 + sysseek F, 0, 2')
     seq 300000 >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 asking-of-a-long-log) { seq 300000; [ -p /dev/stdout ] || echo file; } >notes; echo waiting; await go; exec "$@" ;;

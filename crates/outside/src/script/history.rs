@@ -243,10 +243,17 @@ impl History {
         is_begun_anew && rustix::fs::lstat(path).is_ok_and(is_whole)
     }
 
+    /// The names under which the script has written the file at `path`.
+    fn written_as(&self, path: &[u8], status: &Stat) -> impl Iterator<Item = &[u8]> {
+        let written = self.0.iter().filter(|entry| entry.1 == Step::Written).map(|entry| &entry.2[..]);
+        written.filter(move |&name| name == path || is_other_name(name, status))
+    }
+
     /// The real status of a file that this incarnation has yet to finish again, and the one that it would have had.
     fn unfinished(&self, fd: RawFd) -> Option<(Stat, Stat)> {
         let (real, path) = (named_file(fd)?, path_of(fd));
-        self.0.iter().find(|entry| real.st_size == 0 || entry.1 == Step::Written && entry.2 == path)?;
+        (!self.0.is_empty() && real.st_size == 0 || self.written_as(&path, &real).next().is_some())
+            .then_some(())?;
         let hollow = lengths::hollow((real.st_dev, real.st_ino))?;
         // One that is empty has kept the first run's time, unless it has been touched since.
         let is_older = (real.st_ctime, real.st_ctime_nsec) < (hollow.st_ctime, hollow.st_ctime_nsec);
@@ -256,16 +263,12 @@ impl History {
     /// Comes before a look at `name`, which leads to `target`.
     fn refuse_look(&self, name: &[u8], target: Option<RawFd>, shows_contents: bool) {
         let (place, status) = (target.map(path_of), target.and_then(|fd| rustix::fs::fstat(borrow(fd)).ok()));
-        let is_other_name = |path: &[u8]| {
-            let linked = status.filter(|it| it.st_nlink > 1 && it.st_mode & S_IFMT == S_IFREG);
-            linked.is_some_and(|one| {
-                rustix::fs::lstat(path).is_ok_and(|it| (it.st_dev, it.st_ino) == (one.st_dev, one.st_ino))
-            })
-        };
         for (_, step, path) in &self.0 {
             let is_meant = path == name || place.as_ref() == Some(path);
             let is_ahead = match step {
-                Step::Written => shows_contents && (is_meant || is_other_name(path)),
+                Step::Written => {
+                    shows_contents && (is_meant || status.is_some_and(|it| is_other_name(path, &it)))
+                }
                 _ => is_meant && self.is_stale(path),
             };
             if is_ahead && !self.is_rewritten(path) {
@@ -338,6 +341,12 @@ impl History {
             refuse(path);
         }
     }
+}
+
+fn is_other_name(path: &[u8], of: &Stat) -> bool {
+    of.st_nlink > 1
+        && of.st_mode & S_IFMT == S_IFREG
+        && rustix::fs::lstat(path).is_ok_and(|it| (it.st_dev, it.st_ino) == (of.st_dev, of.st_ino))
 }
 
 fn refuse(path: &[u8]) -> ! {
@@ -498,14 +507,12 @@ pub fn follow(
 /// A seek to the end through a descriptor for appending, which `fopen` makes unasked. `None` if the real end will do.
 fn seek_to_append(call: Syscall) -> Option<Returned> {
     // These make no use of the answer.
-    named_file(call.int(0)).filter(|_| !is_command(&["tee", "awk", "gawk", "mawk"]))?;
+    let status = named_file(call.int(0)).filter(|_| !is_command(&["tee", "awk", "gawk", "mawk"]))?;
     let (history, path) = (History::read(), path_of(call.int(0)));
     let unfinished = history.unfinished(call.int(0)).filter(|it| it.0.st_size > 0 && call.int(2) == SEEK_END);
     let Some((real, hollow)) = unfinished else {
         // That the script has yet to open the file again as often as the first time does not change its length.
-        if history.0.iter().any(|entry| entry.1 == Step::Written && entry.2 == path)
-            && !history.is_rewritten(&path)
-        {
+        if history.written_as(&path, &status).any(|name| !history.is_rewritten(name)) {
             refuse(&path);
         }
         return None;
