@@ -69,3 +69,6 @@ Now the caller gets the error if the file can be read, and ends before the name 
 
 The calls of a program that cannot be watched do not come through Regrow, so it is given the error. `a_command_that_cannot_be_watched_waits_out_an_outage_too` is expected to fail.
 Nor do those of a child's dynamic loader, or the use of a mapped page, which ends the command with `SIGBUS`. No test shows those two.
+
+An `exec` on a mount that has been dead all along waits for five minutes and halts the job, as a look does. Python's `subprocess` used to pass over such a directory in `PATH`.
+The error cannot be passed on, since in an outage that search would run another program of the same name. `a_command_that_is_sought_on_a_dead_mount_fails_at_once` is expected to fail.

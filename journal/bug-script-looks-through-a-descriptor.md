@@ -44,6 +44,6 @@ A command that only opens an unfinished file for appending now halts the job whe
 
 `scripts::so_it_is_if_it_asks_through_a_descriptor` and the three tests after it failed without the fix. So did `so_does_an_empty_file_that_the_rank_has_locked`. The two tests after that one kill the rank a second time, without and with a stranger's change.
 `wc_and_stat_may_print_to_a_long_log_again`, `a_script_does_not_seek_to_the_end_of_its_later_lines` and the test after it failed without the later fixes.
-So did `such_a_seek_halts_the_job_if_the_length_is_not_followed`. `a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again` is expected to fail.
+So did `such_a_seek_halts_the_job_if_the_length_is_not_followed`. `a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again` and `so_does_one_that_only_opens_such_a_log_for_appending` are expected to fail.
 
 An independent tester read the change for locked files and its tests, and found no fault, but ran no case of their own against it.

@@ -34,6 +34,9 @@ The third fix halts such a job even if the two would have come in the same order
 Nothing records which of two Pythons won, so a replay in which the other wins can halt as diverged. `a_script_runs_again_though_the_other_of_two_pythons_is_now_the_quicker` is expected to fail.
 No fix was tried. A process is known in the next incarnation only by its command line, which two may share, and the winner would have to wait for a place that may never fall vacant.
 
+A Python that has called `exec` keeps the rank's place, as one that was killed does. So a later change by a Python, or by the program before `MPI_Init`, keeps the script from running again.
+`a_script_runs_again_though_a_python_has_written_after_another_called_exec` is expected to fail. No fix was tried.
+
 ## Test
 
 `scripts::of_two_pythons_that_start_together_only_one_is_the_rank` starts 32 pairs, and failed without the fix, though that is a matter of chance. `only_the_first_claim_on_a_vacant_place_succeeds` in `crates/shm` tests the claim itself.

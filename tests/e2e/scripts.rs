@@ -782,6 +782,17 @@ fn nor_does_one_that_has_found_the_place_held_by_a_process_that_had_gone() {
     job.assert_halts(&["had run two Pythons"]);
 }
 
+/// A known issue. Nothing tells that Python from one that has been killed.
+#[test]
+#[should_panic(expected = "it has halted for two Pythons")]
+fn a_script_runs_again_though_a_python_has_written_after_another_called_exec() {
+    let mut job = wrapped("python-turning");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("had run two Pythons"), "it has halted for two Pythons");
+    assert_eq!(job.finish().read("log"), "a\n");
+}
+
 /// A known issue. Nothing records which of them was the rank.
 #[test]
 #[should_panic(expected = "it has halted as diverged")]
@@ -878,6 +889,17 @@ fn a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again() {
     job.wait("the job to end", |job| job.has_ended().then_some(()));
     assert!(!(job.has_warned_of("halted") && job.has_warned_of("/notes")), "it has halted for its log");
     assert_eq!(job.finish().read("notes").lines().count(), 300_001);
+}
+
+/// A known issue, likewise.
+#[test]
+#[should_panic(expected = "it has halted for its log")]
+fn so_does_one_that_only_opens_such_a_log_for_appending() {
+    let mut job = wrapped("opening-a-long-log");
+    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!(job.has_warned_of("halted") && job.has_warned_of("/notes")), "it has halted for its log");
+    assert_eq!(job.finish().read("notes").lines().count(), 300_000);
 }
 
 #[test]

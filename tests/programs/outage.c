@@ -194,6 +194,7 @@ static int change_beside(const char *how) {
     is_beside = 1;
     begin_outage(!strstr(how, "away") ? number : is_named ? SYS_statx : SYS_fstat, 0);
     failures = 8;
+    if (strstr(how, "dead")) failures = 1 << 30, alarm(20);
     long result = IS("create")  ? openat(FILE_NUMBER, "file", flags | O_TRUNC, 0666)
                   : IS("mkdir") ? mkdirat(FILE_NUMBER, "directory", ODD_MODE)
                   : IS("exec")  ? syscall(SYS_execveat, FILE_NUMBER, "/bin/echo", (char *[]){"echo", "exec has been made", NULL}, environ, 0)

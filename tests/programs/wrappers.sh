@@ -98,6 +98,9 @@ while not os.path.exists("again") and os.path.exists("job"): time.sleep(0.1)' &
     await second; [ -e again ] || kill -KILL $!; wait 2>/dev/null
     python3 -c 'print("a", file=open("log", "a"))'; echo second; echo waiting; await go; "$@"
     ;;
+# The first Python turns into another program, and keeps the rank's place.
+python-turning) python3 -c 'import os; os.execv("/bin/true", ["true"])'
+    python3 -c 'print("a", file=open("log", "w"))'; echo waiting; await go; exec "$@" ;;
 # The first to start is the rank. With `again`, that is the other.
 python-overtaken)
     one() { python3 -c 'import os, time
@@ -157,6 +160,7 @@ seeking-by-a-link) exec 3>notes; echo a >&3; ln notes other; seen=$(perl -e 'ope
     echo one >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
 seeking-in-a-long-log) exec 3>notes; seen=$(perl -e 'open F, ">>notes"; print 0 + sysseek F, 0, 2')
     seq 300000 >&3; echo waiting; await go; "$@"; echo $seen >seen ;;
+opening-a-long-log) exec 3>notes; perl -e 'open F, ">>notes"'; seq 300000 >&3; echo waiting; await go; exec "$@" ;;
 asking-of-a-long-log) { seq 300000; [ -p /dev/stdout ] || echo file; } >notes; echo waiting; await go; exec "$@" ;;
 ordering-more) echo one >a; sleep 0.1; : >>b; sleep 0.1; mkdir c; seen=$(ls -dtr a b)
     [ . -nt a ] && seen+=' .'; echo waiting; await go; "$@"; echo $seen $(ls -dtr a b) >seen ;;

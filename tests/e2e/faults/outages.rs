@@ -174,6 +174,16 @@ fn a_dead_mount_behind_a_symbolic_link_gives_the_program_its_error() {
     assert_is_passed_over("linked");
 }
 
+/// A known issue, likewise. Python's `subprocess` tries each directory of `PATH` so. An alarm ends the wait.
+#[test]
+#[should_panic(expected = "the command waits as in an outage")]
+fn a_command_that_is_sought_on_a_dead_mount_fails_at_once() {
+    let cluster = in_a_child_and_a_script(r#""$0" change exec-dead || echo "ended with $?""#).next().unwrap();
+    let stdout = cluster.finish().stdout;
+    assert!(!stdout.contains("ended with 142"), "the command waits as in an outage");
+    assert!(stdout.contains("exec-dead has failed"), "{stdout}");
+}
+
 /// This does not wait for the halt, which the warning announces.
 fn assert_is_passed_over(what: &str) {
     let mut cluster = with_outage_in(what);
