@@ -287,3 +287,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Lost archives were taken for none](bug-lost-archives-taken-for-none.md) | after a power cut nothing else said that there had been one |
 | [The stored stdin had no checksum](bug-stdin-had-no-checksum.md) | a resumed rank read whatever was there; partly open |
 | [A resume of a renamed job directory did not fence the old leg](bug-renamed-directory-fenced-nobody.md) | a path that led nowhere showed no later leg |
+| [A Python in the background corrupted the rank's outbox](bug-two-writers-of-the-outbox.md) | it went on writing there after the program had taken its place |

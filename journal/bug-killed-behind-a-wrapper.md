@@ -25,11 +25,11 @@ Such a process makes a few more system calls as it starts, and so does each `kil
 ## Still open
 
 A script still goes on if any other command is killed, such as `cp`. Nothing tells that from a monitor which a user has ended on purpose, and a halt for that would strike jobs that are right. It was not tried.
-`nor_does_a_script_go_on_without_any_other_command_that_is_killed` is expected to fail. The same holds, with no test of its own, for a program that is killed before it has loaded its libraries, one that dies of another signal such as `SEGV`, one whose parent cannot be
+`nor_does_a_script_go_on_without_any_other_command_that_is_killed` is expected to fail. The same holds for a program that is killed before it has loaded its libraries, one that dies of another signal such as `SEGV`, one whose parent cannot be
 watched or waits with `waitid`, one beside which the script has started a program that cannot be watched, and a Python in the background while the rank runs. If such a script exits with 0 before `MPI_Init`, the other ranks wait for ever.
+Each of these has a test that is expected to fail, among the seven after that one. No fix was tried for them.
 
-These trials also showed an older bug, which has no fix. If a Python in the background starts at the same moment as the program, it can have the rank's place when the program takes that in `MPI_Init`.
-Both then write to the outbox, and the rank is restarted as if for `SIGSEGV`. With no fault, 2 of 30 jobs of four ranks halted so before this fix, and 1 of 29 after it.
+These trials also showed [an older bug](bug-two-writers-of-the-outbox.md), which has been fixed since.
 
 ## Test
 

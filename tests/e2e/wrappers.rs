@@ -80,6 +80,70 @@ fn nor_does_a_script_go_on_without_any_other_command_that_is_killed() {
     assert!(outcome.file("made").exists(), "the script went on without its command");
 }
 
+/// A halt would be right too.
+fn assert_succeeds_only_with(mut job: Job, name: &str) {
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    if !job.has_warned_of("halted") {
+        assert!(job.finish_with(0).file(name).exists(), "the script went on without its command");
+    }
+}
+
+/// A known issue. Such a signal is taken for the command's own error, which the script may expect.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn a_program_that_dies_of_sigsegv_before_mpi_init_has_failed() {
+    assert_succeeds_only_with(strike(run("-n 1", "early"), Signal::SEGV), "result");
+}
+
+/// A known issue. Only `wait4` is looked at.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn so_has_one_that_is_killed_under_a_parent_that_uses_waitid() {
+    assert_succeeds_only_with(strike(run("-n 1", "early-peeking"), Signal::KILL), "result");
+}
+
+/// A known issue. Only the parent is told how it has ended.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn so_has_one_that_is_killed_under_a_parent_that_cannot_be_watched() {
+    assert_succeeds_only_with(strike(run("-n 1", "early-unwatched"), Signal::KILL), "result");
+}
+
+/// A known issue. That program may have sent the signal.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn so_has_one_that_is_killed_beside_a_program_that_cannot_be_watched() {
+    let mut job = run("-n 1", "early-beside");
+    job.wait_for_line("beside");
+    assert_succeeds_only_with(strike(job, Signal::KILL), "result");
+}
+
+/// A known issue. The process has yet to note that it is an MPI program.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn so_has_one_that_is_killed_before_it_is_loaded() {
+    assert_succeeds_only_with(strike(run("-n 1", "unloaded"), Signal::KILL), "result");
+}
+
+/// A known issue. Nothing tells it from a monitor that a user has ended on purpose.
+#[test]
+#[should_panic(expected = "the script went on without its command")]
+fn a_script_does_not_go_on_without_a_python_that_is_killed_beside_the_rank() {
+    let mut job = run("-n 1", "background");
+    job.wait_for_line("joined");
+    let mut job = strike(job, Signal::KILL);
+    job.tell("stop");
+    assert_succeeds_only_with(job, "made");
+}
+
+/// A known issue. An exit with 0 before `MPI_Init` is taken to be orderly, whatever the other ranks do.
+#[test]
+#[should_panic(expected = "the other rank still waits")]
+fn no_rank_waits_for_one_whose_script_has_ended_before_mpi_init() {
+    let mut job = strike(run("-n 2", "early-of-two"), Signal::SEGV);
+    assert!(job.comes_within(15, Job::has_ended), "the other rank still waits");
+}
+
 #[test]
 fn a_script_may_kill_its_own_pythons() {
     assert_eq!(run("-n 1", "helpers").finish().read("log"), "done\n");
@@ -112,4 +176,15 @@ fn a_second_mpi_program_halts_a_job_that_has_had_no_failure() {
     for options in ["-n 1", "-n 3", "-n 1 --protection off", "-n 3 --protection off"] {
         run(options, "twice").assert_halts(&["a second MPI program"]);
     }
+}
+
+/// The Python is recorded as the rank, and uses files all the time, when the program takes its place.
+#[test]
+fn a_program_takes_the_ranks_place_from_a_busy_python() {
+    assert_eq!(run("-n 8", "beside-busy").finish().read("result"), "whole\n");
+}
+
+#[test]
+fn and_from_one_that_is_just_starting() {
+    assert_eq!(run("-n 8", "beside-starting").finish().read("result"), "whole\n");
 }

@@ -7,6 +7,9 @@ print("under way", flush=True)
 while not os.path.exists(sys.argv[1]) and os.path.exists("job"): time.sleep(0.05)
 open("made", "w").write("whole\n")'
 IDLE='import time; print("idle", flush=True); time.sleep(100)'
+BUSY='import os, sys
+os.mkdir(sys.argv[1])
+while not os.path.exists(sys.argv[2]) and os.path.exists("job"): pass'
 # Each of these is killed by the script, in another way, once it is under way.
 kill_helpers() {
     for how in 'kill -9' kill '/bin/kill -9' 'env -i /bin/kill -9' "$PYTHON -c 'import os, sys; os.kill(int(sys.argv[1]), 9)'"; do
@@ -36,5 +39,18 @@ neighbours)
 unwatched) exec env LD_PRELOAD=libm.so.6 sh -c '"$1" closing victim; true' - "$1" ;;
 peeking) exec $PYTHON -c 'import os, sys
 os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "closing", "victim"), os.WEXITED)' "$1" ;;
+beside-busy)
+    $PYTHON -c "$BUSY" busy.$$ done.$$ &
+    until [ -e busy.$$ ] || [ ! -e job ]; do sleep 0.1; done
+    "$1" plain; : >done.$$; wait ;;
+# As it starts, a Python that has the rank's place waits for two seconds for the end of a pipe that it has inherited.
+beside-starting) { sleep 1; "$1" plain; } | $PYTHON -c 'import sys; sys.stdin.read()' ;;
+early-unwatched) exec env LD_PRELOAD=libm.so.6 sh -c '"$1" early victim; true' - "$1" ;;
+early-peeking) exec $PYTHON -c 'import os, sys
+os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "early", "victim"), os.WEXITED)' "$1" ;;
+early-beside) "$1" early victim & env -i /bin/true; echo beside; wait $!; true ;;
+early-of-two) if mkdir first 2>/dev/null; then "$1" early victim; else "$1" plain; fi; true ;;
+unloaded) sh -c 'echo under way; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; exec "$0" plain' "$1" victim; true ;;
+background) ($PYTHON -c "$STEP" go victim; true) & "$1" held; wait ;;
 twice) "$1" plain; mkdir first 2>/dev/null && "$1" plain; true ;;
 esac

@@ -52,7 +52,11 @@ impl Link {
     /// Waits to be ended, having told the daemon why.
     pub fn give_up(&mut self, record: fn(String) -> Record, reason: String) -> ! {
         let Some(daemon) = self.daemon() else { die(&reason) };
-        daemon.tell(&record(reason));
+        daemon.tell(&record(reason.clone()));
+        if daemon.is_displaced() {
+            let Some(board) = regrow_shm::Board::inherited() else { die(&reason) };
+            regrow_outside::halt_by(&board, &reason);
+        }
         daemon.wake_daemon();
         loop {
             rustix::event::pause();

@@ -78,11 +78,16 @@ impl regrow_outside::Recorder for Recorder<'_> {
     fn await_lease(&mut self) {
         if let Some(daemon) = self.link.daemon() {
             daemon.await_lease(LEASE_SLACK);
+            if daemon.is_displaced() {
+                regrow_outside::await_lease_as_rival();
+            }
         }
     }
 
     fn lease_end(&mut self) -> Option<Duration> {
-        self.link.daemon().map(|daemon| daemon.lease_end())
+        let daemon = self.link.daemon()?;
+        let board = daemon.is_displaced().then(regrow_shm::Board::inherited).flatten();
+        Some(board.map_or_else(|| daemon.lease_end(), |board| board.lease()))
     }
 
     fn cut(&mut self) -> u64 {

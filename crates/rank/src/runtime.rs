@@ -9,8 +9,8 @@ use crate::recorder::Recorder;
 use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
-use regrow_shm::Record;
 use regrow_shm::fd::{self, inherited};
+use regrow_shm::{HandoverLock, Record};
 use rustix::io::FdFlags;
 use std::cell::UnsafeCell;
 use std::ops::Range;
@@ -178,6 +178,7 @@ impl Runtime {
     fn start() -> Runtime {
         let mut link = Link::open();
         let setup = link.daemon().map(|daemon| daemon.setup().clone());
+        let _lock = setup.is_some().then(HandoverLock::take);
         let is_protected = setup.as_ref().is_some_and(|setup| setup.protected);
         let timing = if is_protected { Timing::Ahead } else { Timing::After };
         let mut runtime = Runtime {
@@ -248,6 +249,7 @@ impl Runtime {
             crate::lost_link::refuse();
             return crate::foreign_launcher::refuse();
         };
+        daemon.hold_for_good(self.pid);
         // If a script stands between this process and its daemon, it must not outlive the script.
         regrow_outside::die_with_parent();
         // With protection off, only the pipes show the daemon a child whose output is redirected.

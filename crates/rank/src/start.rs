@@ -40,6 +40,9 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
             regrow_outside::become_kept_program(arguments, environment);
             daemon.claim(pid).err()
         });
+        // A program may have called `MPI_Init` since. From here on it waits until this process has started.
+        let _lock = holder.is_none().then(regrow_shm::HandoverLock::take);
+        let holder = holder.or_else(|| daemon.holder_other_than(pid));
         drop(daemon);
         if let Some(holder) = holder {
             regrow_outside::note_holder(holder);

@@ -102,6 +102,8 @@ pub struct FromRank {
     pub left_to_replay: AtomicU64,
     /// The process that is the rank, or zero. Until `MPI_Init`, one may follow another.
     pub holder: AtomicU32,
+    /// Nonzero once that process has called `MPI_Init`.
+    pub is_held_for_good: AtomicU32,
     /// The [`Legacy`](crate::Legacy) of the last such process. No call is numbered zero.
     pub call: AtomicU64,
     pub unreplayed: AtomicU64,

@@ -11,6 +11,7 @@ mod daemon_end;
 mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod handover;
 mod holds;
 #[cfg(all(test, loom))]
 mod interleavings;
@@ -38,6 +39,7 @@ pub use board::{
     Board, CODE_SERVER_AT, MOST_FORMER_IDS, MOST_WORDS, Turn, host_of, note_of_script, start_of,
 };
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
+pub use handover::HandoverLock;
 pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};
 pub use rank_end::{Legacy, RankEnd, wake_self};

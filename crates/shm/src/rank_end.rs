@@ -2,6 +2,7 @@
 
 use crate::doorbell::ASLEEP;
 use crate::fd;
+use crate::handover::HandoverLock;
 use crate::holds::{Hold, Reasons};
 use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
 use crate::layout::{Header, MAPPED_AHEAD, Mapping, Setup, VERSION};
@@ -83,6 +84,8 @@ pub struct RankEnd {
     has_stamped: bool,
     captures: u32,
     scratch: Vec<u8>,
+    /// This process, for as long as another may take its place.
+    tenant: Option<u32>,
     mapping: Mapping,
 }
 
@@ -141,6 +144,7 @@ impl RankEnd {
             has_stamped: false,
             captures: 0,
             scratch: Vec::with_capacity(256),
+            tenant: None,
             setup,
             mapping,
         }
@@ -174,21 +178,62 @@ impl RankEnd {
         }
     }
 
-    /// Makes `pid` the rank, whoever has been.
-    pub fn hold(&self, pid: u32) -> Option<Legacy> {
+    /// Makes `pid` the rank for now, unless another process is that for good.
+    pub fn hold(&mut self, pid: u32) -> Option<Legacy> {
+        let _lock = HandoverLock::take();
+        self.tenant = Some(pid);
         let words = &self.header().from_rank;
-        words.holder.store(pid, Release);
+        if words.is_held_for_good.load(Acquire) == 0 {
+            words.holder.store(pid, Release);
+        }
         let legacy = Legacy { call: words.call.load(Acquire), unreplayed: words.unreplayed.load(Acquire) };
         (legacy.call != 0).then_some(legacy)
     }
 
-    pub fn bequeath(&self, legacy: Legacy, is_leaving: bool) {
-        let words = &self.header().from_rank;
-        words.unreplayed.store(legacy.unreplayed, Release);
-        words.call.store(legacy.call, Release);
-        if is_leaving {
-            words.holder.store(0, Release);
-        }
+    /// Makes `pid` the rank for good, whoever has been.
+    pub fn hold_for_good(&mut self, pid: u32) {
+        let _lock = HandoverLock::take();
+        self.tenant = None;
+        self.header().from_rank.holder.store(pid, Release);
+        self.header().from_rank.is_held_for_good.store(1, Release);
+        self.outbox.resume();
+    }
+
+    /// Whether another process has taken this one's place. The daemon then hears no more from this one.
+    #[inline]
+    pub fn is_displaced(&self) -> bool {
+        self.tenant.is_some_and(|pid| !self.is_vacant_or_held_by(pid))
+    }
+
+    /// Runs `action` unless this process is displaced, and keeps it from being so meanwhile.
+    #[inline]
+    fn as_holder(&mut self, action: impl FnOnce(&mut RankEnd)) {
+        let _lock = match self.tenant {
+            None => None,
+            Some(_) => match self.lock_as_tenant() {
+                None => return,
+                lock => lock,
+            },
+        };
+        action(self);
+    }
+
+    #[cold]
+    fn lock_as_tenant(&mut self) -> Option<HandoverLock> {
+        let lock = (!self.is_displaced()).then(HandoverLock::take).filter(|_| !self.is_displaced())?;
+        self.outbox.resume();
+        Some(lock)
+    }
+
+    pub fn bequeath(&mut self, legacy: Legacy, is_leaving: bool) {
+        self.as_holder(|end| {
+            let words = &end.header().from_rank;
+            words.unreplayed.store(legacy.unreplayed, Release);
+            words.call.store(legacy.call, Release);
+            if is_leaving {
+                words.holder.store(0, Release);
+            }
+        });
     }
 
     /// Puts a record in the outbox, waiting for room. A short one allocates nothing.
@@ -200,10 +245,12 @@ impl RankEnd {
     /// The same, for a record that can wait for the daemon's next tick.
     fn mention(&mut self, record: &Record) {
         let only = if let Record::Appended { to, .. } = *record { Some(Counted::BytesFor(to)) } else { None };
-        while let Some(reading) = self.counters.next_to_repeat(&self.mapping.header().counters, only) {
-            self.push(&Record::Counter(reading));
-        }
-        self.push(record);
+        self.as_holder(|end| {
+            while let Some(reading) = end.counters.next_to_repeat(&end.mapping.header().counters, only) {
+                end.push(&Record::Counter(reading));
+            }
+            end.push(record);
+        });
     }
 
     #[inline]
@@ -443,14 +490,18 @@ impl RankEnd {
     pub fn note_outside_use(&self, is_using: bool) {
         let word = &self.header().from_rank.outside;
         let count = word.load(Relaxed);
-        if count.is_multiple_of(2) != is_using {
+        if count.is_multiple_of(2) != is_using && !self.is_displaced() {
             word.store(count + 1, Release);
         }
     }
 
     /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
-    /// that changes files for at least `slack`.
+    /// that changes files for at least `slack`. A process that [is displaced](Self::is_displaced) gets no lease here.
     pub fn await_lease(&mut self, slack: Duration) {
+        self.as_holder(|end| end.await_own_lease(slack));
+    }
+
+    fn await_own_lease(&mut self, slack: Duration) {
         self.note_outside_use(true);
         // Either a daemon that ends the lease sees that, or we see that it has.
         sync::fence(SeqCst);
@@ -694,7 +745,7 @@ impl Port for RankEnd {
 
     fn missed(&mut self, call: u64) {
         self.has_unsaved = true;
-        self.header().from_rank.missed.store(call, Release);
+        self.as_holder(|end| end.header().from_rank.missed.store(call, Release));
     }
 
     #[inline]
@@ -731,7 +782,7 @@ mod tests {
 
     #[test]
     fn only_the_first_claim_on_a_vacant_place_succeeds() {
-        let (_daemon, rank) = link(0, 4096);
+        let (_daemon, mut rank) = link(0, 4096);
         assert_eq!([7, 8, 7].map(|pid| rank.claim(pid)), [Ok(()), Err(7), Ok(())]);
         rank.bequeath(Legacy { call: 1, unreplayed: 0 }, true);
         assert_eq!(rank.claim(8), Ok(()));

@@ -63,6 +63,13 @@ pub fn note_holder(holder: u32) {
     IS_RIVAL.store(!descends_from(holder), Relaxed);
 }
 
+/// Comes before a change by a process that has lost the rank's place in the middle of its call, and so has no receipt for it.
+pub fn await_lease_as_rival() {
+    let Some(board) = Board::inherited() else { return };
+    history::note_rival();
+    crate::undoing::others::await_any_lease(&board);
+}
+
 /// Or is that process.
 fn descends_from(ancestor: u32) -> bool {
     let own = crate::threads::real_pid() as u32;
