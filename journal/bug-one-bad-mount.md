@@ -42,4 +42,10 @@ The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script
 
 A third independent tester lost a machine whose rank had a protected input, a mapping, or a script with a file open for reading or appending on such a mount. With a healthy mount on the spare, and with an outage of 15 s there,
 each job gave the right result. So did one whose script had its working directory there, in that outage, and one that no longer needed a mount that stayed dead.
-In one run of that test, a successor that was restored with a mapping waited for five minutes with no warning before the wait that has one, and so moved after ten. Its result was right. The first wait has not been traced.
+In one run of that test, a successor that was restored with a mapping waited for five minutes with no warning before the wait that has one, and so moved after ten. Its result was right.
+
+## A capture came first
+
+That test then failed in a run of all tests, since a successor stood still for ten minutes with no warning. It had been asked for a checkpoint before its first live call.
+A capture looks for the files of the script and of mappings, and waited for each in silence, as it did again at the next capture. It now first waits for them as a live call does, with a warning, and then moves on.
+That costs a successor one more look at each for every capture in replay. The test is `faults::outages::a_successor_that_is_captured_first_does_not_wait_for_that_mount_in_silence`.

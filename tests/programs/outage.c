@@ -128,6 +128,8 @@ static int use_input(int maps) {
     else DO(read(file, &first, 1));
     DO(close(file));
     puts("holding"), fflush(stdout);
+    /* A successor is then captured before it does anything live. */
+    while (getenv("BUSY")) usleep(10000), pass_round(0);
     while (access("stop", F_OK)) usleep(10000);
     REQUIRE(*text == '1', "its input has changed");
     return pass("outage");

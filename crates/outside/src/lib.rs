@@ -235,6 +235,7 @@ impl Session<'_> {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
         files::note_beginning_of_replay(now.try_into().unwrap_or_default());
         files::own_calls::note_versions();
+        self.await_servers_for_capture();
         self.keep_script();
         self.prepare_files_for_capture();
         self.outside.alarm = None;

@@ -272,6 +272,23 @@ fn so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script() {
     });
 }
 
+#[test]
+fn a_successor_that_is_captured_first_does_not_wait_for_that_mount_in_silence() {
+    let options = "-n 1 --machines 3 --spares 1 -k 2 --checkpoint-every 1s --env BUSY=1";
+    let mut cluster = Cluster::init(options, &Program::new("outage.c", "private").through("wrappers.sh"));
+    cluster
+        .shell("mkdir shared && mount -t ramfs shared shared && ln -s shared/notes && seq 9 >shared/input");
+    if std::fs::File::options().write(true).open("/dev/fuse").is_err() {
+        return eprintln!("skipped: /dev/fuse cannot be opened");
+    }
+    let count = cluster.boot_all().wait_for_line("holding").status().ranks[0].checkpoints;
+    cluster.wait_for_checkpoints(count + 2);
+    let dead = "mount -n -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 dead shared 3<>/dev/fuse";
+    ["m1", "m2", "m3"].iter().for_each(|name| _ = cluster.shell_on(name, dead));
+    let warns = |job: &mut Job| job.has_warned_of("will try for up to five minutes");
+    assert!(cluster.crash(&["m0"]).comes_within(120, warns), "the successor waits in silence");
+}
+
 /// A known issue. The mount might yet deliver the write, after a successor has gone further.
 #[test]
 #[should_panic(expected = "one machine's mount has halted the job")]

@@ -133,7 +133,7 @@ impl Session<'_> {
         let _lifted = crate::lift_limits();
         self.require_children();
         self.await_ranks_in_copy();
-        self.await_servers();
+        self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
         self.require_unchanged_system();
         self.arrive();
         self.report_left_behind();
@@ -151,10 +151,19 @@ impl Session<'_> {
         self.require_no_handler_news();
     }
 
-    fn await_servers(&mut self) {
+    /// A capture may come before a successor's first live call. It looks for the files of mappings and of the script,
+    /// and would wait for each in silence, again and again.
+    pub(crate) fn await_servers_for_capture(&mut self) {
+        if self.outside.files.is_detached {
+            self.await_servers(Vec::new());
+        }
+    }
+
+    fn await_servers(&mut self, open: Vec<RawFd>) {
         let Files { table, mappings, .. } = &self.outside.files;
-        let open = table.select(|file| file.state == State::Detached).into_iter().map(|fd| &table[fd].found);
         let all = open
+            .into_iter()
+            .map(|fd| &table[fd].found)
             .chain(mappings.values().filter_map(Mapping::detached))
             .chain(self.outside.script.lost_files());
         for path in BTreeSet::from_iter(all.map(|found| found.at.path.clone())) {
