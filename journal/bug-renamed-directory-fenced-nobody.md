@@ -10,14 +10,20 @@ The store, which was inside the job directory, had made that path again, so the 
 
 ## Fix
 
-A look counts only if the path leads to the job's directory before and after it. That is one with this leg's key, or the job's description, or the very directory that
-the daemon opened. Otherwise the ranks stand still at their next change to a file, and go on when the directory is back. A daemon whose ranks have waited so for five minutes leaves.
+A look counts only if the path leads to the job's directory after it. That is one with this leg's key, or the job's description, or the very `legs` that
+the daemon first saw. Otherwise the ranks stand still at their next change to a file, and go on when the directory is back. A daemon whose ranks have waited so for five minutes leaves.
 A store inside the job directory may still make the old path again, which now does no harm to the job.
+
+## What a second tester found
+
+The first version also looked before, and read the key three times within the time of a lease. With 0.45 s for each open, ranks then never got one. A look now opens two things again, as it did before the fix.
+That tester also got wrong files, as before the fix, in two further ways. The directory's contents were moved, so that it was still the same directory. Or the job was put back from a backup, and its next leg got the old one's number.
+A daemon now goes by `legs`, and leaves if its leg has another key in another `legs`. Whoever puts a backup in place within two seconds of pausing the job does so under leases that are still good, and Regrow has no part in that.
+The tests are `nor_does_it_after_all_that_was_in_its_directory_has_been_moved`, `nor_after_the_job_has_been_put_back_from_a_backup`, and `a_look_for_a_later_leg_reads_the_key_only_once` in `crates/job/tests/directory.rs`.
 
 ## Cost
 
 Once a job has begun an archive, every change to a file waits while its directory is away from its path. Before, only those that needed a new record did.
-Each look reads the key twice more.
 
 ## Tests
 

@@ -474,6 +474,32 @@ fn a_job_that_was_only_paused_changes_no_file_after_its_directory_was_renamed_an
     assert!(fs::read(job.path("log")).unwrap() == before, "the old leg changed a file");
 }
 
+/// The old leg is paused for `meanwhile`, and for a resume of `resumed`.
+fn assert_is_fenced(meanwhile: &str, resumed: &str) {
+    let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
+    job.wait_for_line("100").stop_with_archive();
+    shell(&job, "mkdir backup && cp -a job log backup");
+    job.resume("").wait_for_growth("log").pause_everything();
+    shell(&job, meanwhile);
+    let (code, stderr) = job.command(&format!("resume {resumed} --no-start --store elsewhere"));
+    assert_eq!(code, 0, "{stderr}");
+    let before = fs::read(job.path("log")).unwrap();
+    job.let_everything_go_on();
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(fs::read(job.path("log")).unwrap() == before, "the old leg changed a file");
+}
+
+#[test]
+fn nor_does_it_after_all_that_was_in_its_directory_has_been_moved() {
+    assert_is_fenced("mkdir -m 700 moved && mv job/* moved", "moved");
+}
+
+#[test]
+fn nor_after_the_job_has_been_put_back_from_a_backup() {
+    // A resume of a job that seems to have been stopped does not wait for leases to run out.
+    assert_is_fenced("sleep 3 && rm -r job && mv backup/job . && cat backup/log >log", "job");
+}
+
 #[test]
 fn a_job_goes_on_when_its_directory_is_back_and_needs_neither_key_nor_description_there() {
     let mut job = Job::run("-n 1", &Program::new("counting.c", ""));

@@ -128,8 +128,8 @@ static int use_input(int maps) {
     else DO(read(file, &first, 1));
     DO(close(file));
     puts("holding"), fflush(stdout);
-    /* A successor is then captured before it does anything live. */
-    while (getenv("BUSY")) usleep(10000), pass_round(0);
+    /* A successor's replay is so slow that it is captured before it does anything live. */
+    while (getenv("BUSY")) usleep(syscall(SYS_getpid) == getpid() ? 10000 : 1000000), pass_round(bits_of(MPI_Wtime()));
     while (access("stop", F_OK)) usleep(10000);
     REQUIRE(*text == '1', "its input has changed");
     return pass("outage");

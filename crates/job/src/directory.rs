@@ -30,7 +30,7 @@ pub struct JobDir {
     leg_path: PathBuf,
     description: Arc<Description>,
     key: Key,
-    /// Of the directory that was opened.
+    /// Of the directory in which a later leg would show.
     identity: Option<FileId>,
 }
 
@@ -124,18 +124,40 @@ impl JobDir {
 
     /// Whether another job has been made at this one's path, which has been moved or removed.
     pub fn is_replaced(&self) -> bool {
-        // The key is much shorter than the description.
-        !fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex())
+        !self.has_own_key()
             && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
     }
 
-    /// Whether the path still leads to this job's directory, where a later leg would show. One sign is enough, since a
+    /// The key is much shorter than the description.
+    fn has_own_key(&self) -> bool {
+        fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex())
+    }
+
+    /// Whether this is the job's latest leg. `None` while its directory is away from its path. A lease runs from
+    /// before this call, so it opens only two things if all is well.
+    pub fn is_latest(&self) -> std::io::Result<Option<bool>> {
+        if legs::latest(&self.path)? > self.leg {
+            return Ok(Some(false));
+        } else if self.has_own_key() {
+            return Ok(Some(true));
+        }
+        // A job that has been put back from a backup gives its next leg the same number again. A key alone may be damaged.
+        let is_namesake = |there: JobDir| {
+            there.leg == self.leg
+                && there.key.to_hex() != self.key.to_hex()
+                && there.identity != self.identity
+        };
+        if self.is_replaced() || JobDir::open(&self.path).is_ok_and(is_namesake) {
+            return Ok(Some(false));
+        }
+        Ok(self.is_in_place().then_some(true))
+    }
+
+    /// Whether the path still leads to this job's directory, though its key is not there. One sign is enough, since a
     /// running job can do without its key and its description, and a file system may be mounted again.
-    pub fn is_in_place(&self) -> bool {
-        let has =
-            |name, text: &str| fs::read_to_string(self.leg_path.join(name)).is_ok_and(|it| it.contains(text));
-        has(KEY, &self.key.to_hex())
-            || has(DESCRIPTION, &format!("\"id\": {},", self.description.id))
+    fn is_in_place(&self) -> bool {
+        let id = format!("\"id\": {},", self.description.id);
+        fs::read_to_string(self.leg_path.join(DESCRIPTION)).is_ok_and(|it| it.contains(&id))
             || self.identity.is_some() && identify(&self.path) == self.identity
     }
 
@@ -353,8 +375,8 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     Ok(key)
 }
 
-fn identify(directory: &Path) -> Option<FileId> {
-    FileId::of(File::open(directory).ok()?.as_fd()).ok()
+fn identify(job: &Path) -> Option<FileId> {
+    FileId::of(File::open(job.join(legs::LEGS)).ok()?.as_fd()).ok()
 }
 
 fn checksum_of(fields: &[u8]) -> String {

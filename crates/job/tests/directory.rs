@@ -272,3 +272,18 @@ fn a_copy_is_not_taken_for_a_directory_that_another_machine_shares() {
     assert!(std::process::Command::new("cp").arg("-a").args([job.path(), &copy]).status().unwrap().success());
     assert!(!JobDir::open(&copy).unwrap().is_shared_by("m1"));
 }
+
+/// A lease runs from before the look, so each further open halves the delay that a file server may have.
+#[test]
+fn a_look_for_a_later_leg_reads_the_key_only_once() {
+    let scratch = TempDir::new().unwrap();
+    let job = JobDir::create(&scratch.path().join("job"), description()).unwrap();
+    let path = job.path().join("key");
+    let key = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(job.is_latest().unwrap()));
+    fs::write(&path, key).unwrap();
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(Some(true)));
+}

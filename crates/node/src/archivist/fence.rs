@@ -41,15 +41,14 @@ impl Fence {
             let mut missed = Duration::ZERO;
             while Arc::strong_count(&seen) > 1 {
                 let (before, directory) = (regrow_shm::clock(), job.directory(blocking));
-                let (is_wanted, was_in_place) =
-                    (seen.is_wanted.swap(false, Relaxed), directory.is_in_place());
-                match directory.is_superseded() {
-                    Ok(false) if was_in_place && directory.is_in_place() => {
+                let is_wanted = seen.is_wanted.swap(false, Relaxed);
+                match directory.is_latest() {
+                    Ok(Some(true)) => {
                         missed = Duration::ZERO;
                         seen.was_latest.store(before.as_nanos() as u64, Relaxed);
                     }
                     // It may have been resumed under another name.
-                    Ok(false) if is_wanted => {
+                    Ok(None) if is_wanted => {
                         if missed.is_zero() {
                             tracing::warn!(
                                 "ranks cannot change files while the job directory is not at {}",
@@ -60,8 +59,8 @@ impl Fence {
                         missed += LEASE / 4;
                         seen.is_superseded.fetch_or(missed > MISSED_FOR, Relaxed);
                     }
-                    Ok(false) => {}
-                    Ok(true) => seen.is_superseded.store(true, Relaxed),
+                    Ok(None) => {}
+                    Ok(Some(false)) => seen.is_superseded.store(true, Relaxed),
                     Err(cause) => {
                         tracing::warn!(
                             "ranks cannot change files while {} cannot be read: {cause}",
