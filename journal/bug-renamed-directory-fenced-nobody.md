@@ -24,6 +24,8 @@ The tests are `nor_does_it_after_all_that_was_in_its_directory_has_been_moved`, 
 ## Cost
 
 Once a job has begun an archive, every change to a file waits while its directory is away from its path. Before, only those that needed a new record did.
+An independent tester found that a rank which changes no file waits too if it starts a command, since that needs a lease. The console is told neither of the wait nor why the daemons leave,
+and those that leave do not return as spares. That is still open: `a_job_that_stands_still_for_its_directory_says_so_on_the_console`.
 
 ## Tests
 

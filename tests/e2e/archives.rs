@@ -419,14 +419,92 @@ fn a_damaged_stdin_refuses_a_resume_until_it_is_mended() {
     assert_damaged_stdin_is_refused(reading_slowly(), "job/stdin");
 }
 
-#[test]
-fn so_does_a_damaged_stdin_that_came_late() {
+fn reading_late() -> Job {
     let (mut job, mut pipe) = Job::run_with_pipe("-n 1", &Program::new("reading_slowly.c", ""));
     job.wait_for_file("job/stdin.regrow-late");
     std::io::Write::write_all(&mut pipe, b"one\ntwo\n").unwrap();
     drop(pipe);
     job.wait_for_line("read one");
-    assert_damaged_stdin_is_refused(job, "job/stdin.regrow-late");
+    job
+}
+
+#[test]
+fn so_does_a_damaged_stdin_that_came_late() {
+    assert_damaged_stdin_is_refused(reading_late(), "job/stdin.regrow-late");
+}
+
+#[test]
+fn a_stdin_can_be_mended_with_another_file() {
+    for (start, stored) in
+        [(reading_slowly as fn() -> Job, "job/stdin"), (reading_late, "job/stdin.regrow-late")]
+    {
+        for removal in [format!("rm {stored}"), format!("mv {stored} job/damaged")] {
+            let mut job = start();
+            job.stop_with_archive();
+            fs::write(job.path(stored), "one\ntoo\n").unwrap();
+            // The new file is made first, so that it cannot be given the number of the old one.
+            fs::write(job.path("original"), "one\ntwo\n").unwrap();
+            shell(&job, &removal);
+            job.assert_refuses("resume job", "stdin");
+            fs::rename(job.path("original"), job.path(stored)).unwrap();
+            assert_eq!(job.resume("").tell("go").end_leg(0)[0], "read two\n");
+        }
+    }
+}
+
+#[test]
+fn a_late_stdin_whose_end_mark_is_gone_is_refused() {
+    let mut job = reading_late();
+    job.stop_with_archive();
+    shell(&job, "mv job/stdin.regrow-end mark");
+    job.assert_refuses("resume job --check", "which is gone").assert_refuses("resume job", "which is gone");
+    shell(&job, "mv mark job/stdin.regrow-end");
+    assert_eq!(job.resume("").tell("go").end_leg(0)[0], "read two\n");
+}
+
+/// A known issue. An empty mark says that the stdin has yet to come, and a rank that has seen it come does not look again.
+#[test]
+#[should_panic(expected = "it has read the damage")]
+fn nor_is_a_damaged_stdin_read_whose_end_mark_has_been_emptied() {
+    let mut job = reading_late();
+    job.stop_with_archive();
+    fs::write(job.path("job/stdin.regrow-end"), "").unwrap();
+    fs::write(job.path("job/stdin.regrow-late"), "one\ntoo\n").unwrap();
+    if job.command("resume job --check").0 == 0 {
+        job.resume("").tell("go").wait("its end", |job| job.has_ended().then_some(()));
+        assert!(!job.stdout().contains("too"), "it has read the damage");
+    }
+}
+
+/// A known issue. What is written to `/dev/stdin` reaches the stored file.
+#[test]
+#[should_panic(expected = "its own write was taken for damage")]
+fn a_job_that_has_written_to_its_stdin_can_be_resumed() {
+    let program = Program::new("counting.c", "").through("writing_to_stdin.sh");
+    let mut job = Job::run_with_input("-n 1", &program, "5\n");
+    job.wait_for_line("100").stop_with_archive();
+    let (code, stderr) = job.command("resume job --check");
+    assert!(!stderr.contains("does not match its checksum"), "its own write was taken for damage");
+    assert_eq!(code, 0, "{stderr}");
+}
+
+/// A known issue. A child needs a lease to start, and only the daemon's log says why there is none.
+#[test]
+#[should_panic(expected = "it stood still without a word")]
+fn a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
+    let mut job = Job::run("-n 1", &Program::new("running_true.c", ""));
+    job.wait_for_line("10").stop_with_archive();
+    job.resume("").wait_for_line("");
+    let read = |job: &Job, path| fs::read_to_string(job.path(path)).unwrap_or_default();
+    let before = read(&job, "console.err").len();
+    shell(&job, "mv job renamed");
+    job.wait("it to stand still", |job| {
+        read(job, "renamed/logs/m0.log").contains("the job directory is not at").then_some(())
+    });
+    let has_said = job.comes_within(8, |job| read(job, "console.err")[before..].contains("directory"));
+    shell(&job, "mv -T renamed job");
+    job.cut_all_power();
+    assert!(has_said, "it stood still without a word");
 }
 
 #[test]

@@ -40,9 +40,13 @@ impl JobDir {
                     let (len, checksum) = measure(&self.path().join(late[0]))?;
                     end == end_mark(len, checksum).as_bytes()
                 }
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    let gone = format!("its checksum was in {}, which is gone", late[1]);
+                    return Err(io::Error::new(ErrorKind::InvalidData, gone));
+                }
+                Err(error) => return Err(error),
                 // It has not come, and a reader finds that out by itself.
-                _ => true,
+                Ok(_) => true,
             },
         };
         let damaged = || io::Error::new(ErrorKind::InvalidData, "it does not match its checksum");

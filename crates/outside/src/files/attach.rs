@@ -289,7 +289,9 @@ impl Session<'_> {
             _ if found.at.is_given_up() => {
                 return Err("the job has been copied, and that path did not lead to a copy of it".into());
             }
-            _ if !is_copy => found.at.find(patience).ok_or("another process has deleted or replaced it")?,
+            _ if !is_copy => super::stdin::stored_at(&found.at.path)
+                .or_else(|| found.at.find(patience))
+                .ok_or("another process has deleted or replaced it")?,
             // Each machine has its own, and what the rank had written there is missed when it is needed.
             Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))

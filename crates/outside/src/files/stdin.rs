@@ -8,7 +8,8 @@ use crate::syscall::{Returned, Syscall, borrow};
 use libc::*;
 use regrow_shm::late_input::DATA;
 use regrow_undo::outage::{is_outage, wait_out};
-use std::os::fd::RawFd;
+use rustix::fs::{Mode, OFlags};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 /// The call that puts a duplicate in the place of `opened`, if `call` has opened a descriptor's file again to read it.
 pub fn duplication(call: Syscall, place: Place, opened: Returned) -> Option<Syscall> {
@@ -32,6 +33,13 @@ pub fn is_stored(fd: RawFd) -> bool {
         },
     );
     is_same == Ok(true)
+}
+
+/// Opens the stored stdin with `O_PATH`, if that is what `path` names. Its checksum vouches for it, so a copy will do.
+pub(super) fn stored_at(path: &[u8]) -> Option<OwnedFd> {
+    let name = ["stdin", DATA].into_iter().find(|name| path.ends_with(name.as_bytes()))?;
+    let open = |_| rustix::fs::open(job().join(name), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    wait_out(|&error| is_outage(error), open).ok().filter(|file| path_of(file.as_raw_fd()) == path)
 }
 
 /// For a script or a child. `result` is `None` if the call has not been made.

@@ -117,8 +117,14 @@ fn check_input(job: &JobDir, on_doubt: OnDoubt) -> Result<InputCheck> {
     let path = if check == InputCheck::Late { job.path().join(DATA) } else { job.input() };
     let finding = format!("the job's stdin in {} cannot be trusted: {cause}", path.display());
     if matches!(on_doubt, OnDoubt::Refuse) {
+        let mark = match check {
+            InputCheck::Late => format!(
+                " If {END} beside it is damaged or gone too, bring that back from a backup, or vouch for the input with --accept-wrong-files."
+            ),
+            _ => String::new(),
+        };
         return Err(refusal!(
-            "{finding}. Nothing was changed. Copy the original input over that file. If the program reads no more of it, any file will do there, with --accept-wrong-files."
+            "{finding}. Nothing was changed. Copy the original input over that file. If the program reads no more of it, any file will do there, with --accept-wrong-files.{mark}"
         ));
     }
     say(format_args!("warning: {finding}"));
