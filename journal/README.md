@@ -281,7 +281,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A second resume dropped or repeated lines after a leg that had no console](bug-output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
 | [A failure halts the job after a command that has only inherited an `eventfd`](bug-inherited-eventfd.md) | nothing tells whether the command has used it; open |
 | [A program or a Python that was killed behind a wrapper was no failure](bug-killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
-| [A rank that was killed in its exit handlers lost its files](bug-killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on |
+| [A rank that was killed in its exit handlers lost its files](bug-killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on; partly open |
 | [A second MPI program in a script hung the job](bug-second-program.md) | it still had the link, and joined as the same rank |
 | [A resume took an empty or old `JOB/undo` for there having been no change](bug-undo-out-of-date.md) | the tally was lost with the records; partly open |
 | [Lost archives were taken for none](bug-lost-archives-taken-for-none.md) | after a power cut nothing else said that there had been one |

@@ -11,7 +11,7 @@ A script's wait asked only whether the dead child had called `MPI_Init`, or was 
 
 ## Fix
 
-Each Python, Julia or MPI program notes itself and its ancestors on the board as it starts. If one of those dies of `KILL`, `TERM`, `HUP` or `INT` before `MPI_Init` or after the program, the wait ends the
+Each program that is linked with MPI notes itself and its ancestors on the board as it starts. If one of those dies of `KILL`, `TERM`, `HUP` or `INT` before `MPI_Init`, the wait ends the
 incarnation. The rank is then restarted, or the job halts, as after any failure at that point.
 
 A parent is not told who has sent the signal, and scripts kill their own helpers. So every watched process of a job notes whom it signals, on its own board and on the victim's, and such a death is no failure.
@@ -20,7 +20,13 @@ signalled every process that it has then, but for that program's ancestors.
 
 ## Cost
 
-Such a process makes a few more system calls as it starts, and so does each `kill`. The board has two new tables. A Python that a user, or a script on another computer, kills before or after the program now restarts the rank, and that can halt the job.
+Such a process makes a few more system calls as it starts, and so does each `kill`. The board has two new tables. A helper that is linked with MPI, and that a user or a script on another computer kills before `MPI_Init`, now restarts the rank, and that can halt the job.
+
+## The part that was undone
+
+At first the rule also held for any Python or Julia, and after the program. An independent tester showed that this halted jobs with no fault. A script can end its own Python in ways that are not noted: by `killall`, by a limit
+that the Python sets itself, by closing its terminal, by an earlier watchdog that cannot be watched, by two signals whose notes share a slot, or by a `timeout` that strikes a group just as the Python starts.
+A monitor that was killed while the rank ran, and was reaped after it, also halted the finished job. No list of such ways would be complete, so that part was undone, and a killed Python is again like any other command.
 
 ## Still open
 
@@ -29,8 +35,13 @@ A script still goes on if any other command is killed, such as `cp`. Nothing tel
 watched or waits with `waitid`, one beside which the script has started a program that cannot be watched, and a Python in the background while the rank runs. If such a script exits with 0 before `MPI_Init`, the other ranks wait for ever.
 Each of these has a test that is expected to fail, among the seven after that one. No fix was tried for them.
 
+A Python that is killed before or after the program is open again, with three tests that are expected to fail. So is a Python model before its `MPI_Init`.
+
+Before `MPI_Init`, the ways above are still taken for a failure if the helper is linked with MPI, or has started a program that is. `and_before_the_program_too` is expected to fail. The fix stays, since the old bug gave a wrong answer.
+
 These trials also showed [an older bug](bug-two-writers-of-the-outbox.md), which has been fixed since.
 
 ## Test
 
-`wrappers::a_program_that_is_killed_before_mpi_init_is_restarted` and the four tests after it failed without the fix. `a_script_may_kill_its_own_pythons` and `and_it_may_kill_those_of_another_rank` show that it does not go too far.
+`wrappers::a_program_that_is_killed_before_mpi_init_is_restarted` and the test after it failed without the fix. `a_script_may_kill_its_own_pythons` and `and_it_may_kill_those_of_another_rank` show that it does not go too far.
+So do the two tests after those, and `a_monitor_that_was_killed_beside_the_rank_may_be_reaped_after_it`, which come from the tester's scripts.

@@ -14,7 +14,18 @@ A rank whose calls are recorded no longer says so. It has left only once it make
 
 ## Cost
 
-Such a kill now halts the job, since those wrappers cannot be brought back. An exit handler that ends the process by its own `syscall` instruction can be taken for a kill, as such an exit elsewhere can.
+Such a kill now halts the job, since those wrappers cannot be brought back. The board has a new word.
+
+## What a second tester found
+
+An exit handler that ended the process by its own `syscall` instruction was taken for a kill. The restored rank exited in the same way without bringing its script back, so with no fault the last lines never ran, and the job exited with 0.
+
+Now a rank whose ancestors have been captured in their waits says again that it is leaving, since those report a kill themselves. And a restored rank notes on the board that its script is lost. If it then exits with 0 unseen, the daemon halts the job.
+`an_exit_handler_may_end_the_rank_by_its_own_instruction` and `such_an_exit_of_a_restored_rank_does_not_drop_the_last_lines_in_silence` failed without these changes.
+
+## Still open
+
+That halt is needless, and `the_last_lines_run_after_such_an_exit_of_a_restored_rank` is expected to fail. Behind a script that cannot be captured, such an exit can still be taken for a kill, which halts the job too.
 
 ## Test
 

@@ -1,6 +1,6 @@
 /* Writes `result`, which reaches the file only as the program exits. It prints `under way` and waits for a file called
  * `go` before `MPI_Init` if it is `early`, and in an exit handler if it is `closing`. If it is `held`, it prints
- * `joined` and waits for `stop`. */
+ * `joined` and waits for `stop`. With a second argument `abrupt`, an exit handler ends it by its own instruction. */
 #include "testing.h"
 
 static void await(const char *line, const char *name) {
@@ -11,11 +11,14 @@ static void await(const char *line, const char *name) {
 
 static void await_go(void) { await("under way", "go"); }
 
+static void leave(void) { __asm__ volatile("syscall" : : "a"(231), "D"(0)); }
+
 int main(int argc, char **argv) {
     int own;
     if (argc < 2) return 2;
     if (!strcmp(argv[1], "early")) await_go();
     if (!strcmp(argv[1], "closing")) atexit(await_go);
+    if (argc > 2 && !strcmp(argv[2], "abrupt")) atexit(leave);
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &own);
     if (!strcmp(argv[1], "held")) await("joined", "stop");

@@ -21,7 +21,31 @@ kill_helpers() {
     $PYTHON -c 'import os; os.kill(os.getpid(), 9)'
     (ulimit -t 1; $PYTHON -c 'while True: pass'; true)
 } 2>/dev/null
+# Ends a command that has printed a line through its directory in /proc, as `killall` does.
+BY_DESCRIPTOR='import os, signal, subprocess, sys
+child = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE, close_fds=False)
+child.stdout.readline()
+signal.pidfd_send_signal(os.open(f"/proc/{child.pid}", os.O_RDONLY), signal.SIGTERM)
+child.wait()'
+end_helpers_unseen() {
+    $PYTHON -c "$BY_DESCRIPTOR" $PYTHON -c "$IDLE"
+    $PYTHON -c 'import resource; resource.setrlimit(resource.RLIMIT_CPU, (1, 1))
+while True: pass'
+    $PYTHON -c 'import os, pty, sys
+child, terminal = pty.fork()
+if not child: os.execv(sys.executable, ["idle", "-c", sys.argv[1]])
+os.read(terminal, 1); os.close(terminal); os.waitpid(child, 0)' "$IDLE"
+} 2>/dev/null
 case $2 in
+unseen) end_helpers_unseen; "$1" plain; end_helpers_unseen; echo done >>log ;;
+unseen-later) "$1" plain; $PYTHON -c "$BY_DESCRIPTOR" "$1" early; echo done >>log ;;
+unseen-early) $PYTHON -c "$BY_DESCRIPTOR" "$1" early; "$1" plain ;;
+monitored) exec $PYTHON -c 'import os, subprocess, sys
+monitor = subprocess.Popen([sys.executable, "-c", sys.argv[2], "go", "victim"])
+subprocess.run([sys.argv[1], "held"], close_fds=False)
+monitor.terminate(); monitor.wait(); open("log", "w").write("done\n")' "$1" "$STEP" ;;
+abrupt) "$1" held abrupt; echo done >>log ;;
+nested) "$1" plain; "$3" run -n 2 --protection off --job inner -- "$1" plain && echo done >>log ;;
 early) "$1" early victim; echo "ended with $?" >>log ;;
 early-inner) sh -c '"$1" early; true' - "$1" victim; echo "ended with $?" >>log ;;
 preparing) $PYTHON -c "$STEP" go victim; echo "ended with $?"; "$1" plain ;;

@@ -49,7 +49,7 @@ pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::own::install as divert_own_calls;
 pub use script::{
-    await_lease_as_rival, die_with_parent, halt_by, note_candidate, note_finalized, note_holder,
+    await_lease_as_rival, die_with_parent, halt_by, is_awaited, note_candidate, note_finalized, note_holder,
     require_same_changes, take_over_from_tee,
 };
 pub use session::{Recorder, Session};

@@ -206,8 +206,9 @@ impl Runtime {
     pub fn init(&mut self) -> (u32, u32) {
         extern "C" fn note_exit() {
             try_with(Patience::Brief, |runtime| {
-                // Other handlers have yet to write what is left. If its calls are seen, the rank leaves only by the last.
-                if runtime.pid == own_pid() && !regrow_outside::is_rank() {
+                // Other handlers have yet to write what is left. If its calls are seen, the rank leaves only by the last,
+                // unless its parent will report a kill.
+                if runtime.pid == own_pid() && (!regrow_outside::is_rank() || regrow_outside::is_awaited()) {
                     runtime.reach(Record::Exiting);
                 }
             });
@@ -219,7 +220,10 @@ impl Runtime {
             libc::pthread_atfork(None, None, Some(after_fork));
         }
         regrow_outside::note_recorded_thread();
-        crate::lost_link::refuse_second();
+        // With protection off the daemon checks this, and a board can only be that of an outer job.
+        if self.link.daemon().is_none_or(|daemon| daemon.setup().protected) {
+            crate::lost_link::refuse_second();
+        }
         self.join();
         self.link.place()
     }

@@ -20,7 +20,7 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
             // A script has started it with every other descriptor closed, or a rank has.
             if regrow_shm::Board::inherited().or_else(regrow_shm::Board::lent).is_some() {
                 regrow_outside::divert_system_calls();
-                if could_be_rank() {
+                if is_linked_with_mpi() {
                     regrow_outside::note_candidate();
                 }
             }
@@ -31,10 +31,11 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
         }
         // Later the process may have threads, and then its code cannot be changed safely.
         regrow_outside::divert_system_calls();
-        if !could_be_rank() {
+        if is_linked_with_mpi() {
+            regrow_outside::note_candidate();
+        } else if !regrow_outside::is_interpreter() {
             return;
         }
-        regrow_outside::note_candidate();
         let pid = crate::runtime::own_pid();
         let holder = daemon.holder_other_than(pid).or_else(|| {
             regrow_outside::become_kept_program(arguments, environment);
@@ -60,10 +61,6 @@ static AT_START_UP: extern "C" fn(c_int, Words, Words) = {
     }
     start
 };
-
-fn could_be_rank() -> bool {
-    regrow_outside::is_interpreter() || is_linked_with_mpi()
-}
 
 /// Whether another object has this library's mark in the same place.
 fn is_loaded_twice() -> bool {

@@ -53,6 +53,7 @@ const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
 const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
 const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
 const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
+const IS_SCRIPT_LOST: u64 = IS_DIRECTORY_OWED + 4;
 const HAS_UNSEEN_WRITES: u64 = IS_SCRIPT_SIGNALLED - 4;
 const IS_SCRIPT_SIGNALLED: u64 = FIRST_PROCESS_START - 4;
 const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
@@ -308,6 +309,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_rank_left(&self) {
         self.set_word(HAS_RANK_LEFT, 1);
+    }
+
+    /// Whether the rank has been restored without its script, which it has to bring back as it leaves.
+    pub fn is_script_lost(&self) -> bool {
+        self.word(IS_SCRIPT_LOST) != 0
+    }
+
+    pub fn note_script_lost(&self) {
+        self.set_word(IS_SCRIPT_LOST, 1);
     }
 
     /// Whether the script has sent its rank a signal that is meant to end it, as `timeout` does.

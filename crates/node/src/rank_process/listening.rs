@@ -326,6 +326,15 @@ impl RankProcess {
                 let reason = format!("its checkpoint could not be restored (exit code {code})");
                 return news.proposals.push(Proposal::Unfit { incarnation_id, reason });
             }
+            (Phase::Finalized, Death::Exited(0))
+                if self.board.is_script_lost() && !self.board.has_rank_left() =>
+            {
+                return news.events.push(RankEvent::Halt(
+                    "the script that started it cannot be brought back, because the program exited without the C \
+                     library. End the script with `exec`"
+                        .into(),
+                ));
+            }
             (Phase::Initialized, Death::Exited(code)) => Exit::Early(code),
             // Ranks that did call `MPI_Init` would wait for this one for ever.
             (Phase::Starting, Death::Exited(code)) if code != 0 => Exit::Early(code),

@@ -24,6 +24,12 @@ const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
 static HAS_SCRIPT: AtomicBool = AtomicBool::new(false);
 static IS_LOST: AtomicBool = AtomicBool::new(false);
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
+static IS_AWAITED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the rank's ancestors have been captured in their waits, and so will report a signal that ends it.
+pub fn is_awaited() -> bool {
+    IS_AWAITED.load(Relaxed)
+}
 
 pub fn has_script() -> bool {
     HAS_SCRIPT.load(Relaxed)
@@ -181,6 +187,7 @@ impl Session<'_> {
             ));
         }
         self.record_all_locks();
+        IS_AWAITED.store(images.is_ok(), Relaxed);
         self.outside.script = Script::Kept(images);
     }
 
@@ -215,6 +222,9 @@ impl Session<'_> {
             note_finalized();
         }
         IS_LOST.store(matches!(self.outside.script, Script::Lost(_)), Relaxed);
+        if is_lost() {
+            board().note_script_lost();
+        }
     }
 
     /// The rank is about to exit. That its script goes on is a change like any other.

@@ -1,4 +1,4 @@
-//! Before `MPI_Init`, and after the program, any Python or MPI program stands for the rank. If one is killed from
+//! Before `MPI_Init`, any program that is linked with MPI stands for the rank. If one is killed from
 //! outside the job, or a process between it and its script is, the rank has failed, and the script must not go on.
 //!
 //! A parent is not told who has killed its child. So the job's processes note on the board whom they signal.
@@ -17,7 +17,7 @@ use std::os::fd::{AsFd, OwnedFd};
 /// Others are a command's own errors, which the script may expect.
 const ENDING: [c_int; 4] = [SIGKILL, SIGTERM, SIGHUP, SIGINT];
 
-/// Call as a Python or an MPI program starts.
+/// Call as a program that is linked with MPI starts.
 pub fn note_candidate() {
     let Some(board) = Board::inherited() else { return };
     let limit = rustix::process::getrlimit(Resource::Cpu).maximum;
@@ -84,7 +84,8 @@ pub fn is_failure(child: u32, signal: c_int, usage: &rusage) -> bool {
     ENDING.contains(&signal)
         && board.candidate(child).is_some_and(|most_work| work < most_work.into())
         && !board.is_signalled(child)
-        && (board.rank_process().is_none_or(is_orphan) || board.has_rank_left())
+        && board.rank_process().is_none_or(is_orphan)
+        && !board.has_rank_left()
         // What the script has left running cannot fail it any more.
         && board.first_process().is_none_or(|first| !family::link(first, "exe").is_empty())
 }

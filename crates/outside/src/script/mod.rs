@@ -29,7 +29,7 @@ mod witness;
 pub use changes::{cannot_be_watched, is_a_file, is_named_file, may_change, named_file, program_of};
 pub use family::{link, read};
 pub use history::{has_read_beside_rank, is_command, require_same_changes};
-pub use keeping::{Script, awaits_rank, is_lost, leave_unrecorded, note_finalized};
+pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use kills::{note_candidate, note_target};
 pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
