@@ -44,6 +44,19 @@ Whoever copies a job directory to go on from there must move or delete the origi
 Testing the fix showed that a script lost the files that it had open for writing on the computer's own disk, with no copy at all, if the computer had been started again before the resume.
 The job halted at its very end. Only the rank's own files were given the new boot id. Now a script's are too, if the computer has the same name and the path leads to the same file. That costs nothing.
 
+## What a second tester found
+
+An independent tester showed that the fix had caused two bugs.
+
+A script's working directory or log that the job had renamed was taken to be whatever was at its old path, even if only the job directory had been copied. The script wrote in the wrong directory, or over another file, and the job exited with 0. With nothing at that path it halted.
+The path was the one of the script's first capture. Now each capture notes where the script's files and directories are, and a copy goes by that. One that the capture did not find is missing.
+
+A copy without the times halted for an input that had been renamed into place before it was opened. The time of the capture was taken from the rank's latest change, which a rank that only reads has not made.
+Now a capture reads the clock of the claims before it looks at the open files.
+
+That costs a capture one question to the job directory's server if the rank has a file open, and a look at each file and directory that only its script has. One that has gone is searched for once, for a second.
+Neither makes a receipt. A rank that uses no files asks no server about its script's directories and inputs, unless the kernel shows that one has been renamed. None of that was measured, and no format has changed.
+
 ## Still open
 
 Ranks are not captured at one instant, and a copy has only sizes, times and claims to show what another rank did to a file between its holder's capture and the cut.
@@ -51,6 +64,14 @@ Ranks are not captured at one instant, and a copy has only sizes, times and clai
 - If that rank replaced a file that a script has open for writing, the script writes to the new one. The job exits with 0.
 - If it replaced a file with one of the same size and second, a backup that `tar` has made gives the holder the new one. The job exits with 0.
 - If it shortened the file, the copy halts.
+- If it removed the same name from another directory, a copy without the times halts. For the input of a script whose rank uses no files, a removal at any time counts.
+
+A rank that uses no files learns only from its own kernel that its script's working directory has been renamed. It misses a rename from another machine, and any once it has been restored. A copy then takes the directory at the old path.
+
+Two more cases are older than the fix, and no attempt has been made at them.
+
+- The copy of a job that crashed after its archive is refused, since the roll-back knows the changed files by their ids.
+- If a working directory has been moved to another file system and a symbolic link left in its place, the link is taken for the directory. The job halts, or exits with 113 if the directory is a script's.
 
 ## Test
 

@@ -214,3 +214,89 @@ fn a_file_that_was_shortened_between_a_capture_and_the_cut_is_taken_for_the_copy
     let outcome = end_or_halt(job).expect("the copy halted for a file that it has");
     assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
 }
+
+#[test]
+fn a_script_in_a_copy_follows_its_directory_and_its_log_that_were_renamed() {
+    let only_the_job = "cp -a job copy && rm -r job && mv copy job";
+    for (line, is_restored) in [(only_the_job, false), (COPY, false), (RESTORE, true)] {
+        let program = Program::new("renaming.c", "script").through("working_apart.sh");
+        let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
+        job.wait_for_file("out/begun").wait_for_checkpoints(1);
+        if is_restored {
+            // From here on the script has no processes that could show where its files are.
+            job.stop_with_archive();
+            job.resume("");
+        }
+        job.tell("rename").wait_for_file("out/renamed").stop_with_archive();
+        shell(&job, line);
+        job.resume("");
+        let outcome = job.stop();
+        assert_eq!(outcome.read("out/notes"), "the second part\n", "{line}");
+        assert_eq!(outcome.read("out/old"), "before\nafter\n", "{line}");
+        assert_eq!(outcome.read("out/first/mark"), "ended\n", "{line}");
+    }
+}
+
+#[test]
+fn a_copy_without_the_times_has_an_input_that_was_renamed_before_it_was_opened() {
+    let mut job = Job::run(OPTIONS, &Program::new("renaming.c", "grid"));
+    job.wait_for_file("out/renamed").stop_with_archive();
+    shell(&job, &COPY.replace("cp -a", "cp -r"));
+    job.resume("");
+    job.stop();
+}
+
+/// A known issue. A claim's directory cannot be matched with a copied one, so only the last name is compared.
+#[test]
+#[should_panic(expected = "the copy halted for a file that it has")]
+fn and_one_whose_name_was_removed_from_another_directory_before_the_cut() {
+    let change = "mkdir out/other && touch out/other/state && mv out/other/state out/other/old";
+    let job = resumed_with_a_change_before_the_cut(change, &COPY.replace("cp -a", "cp -r"));
+    let outcome = end_or_halt(job).expect("the copy halted for a file that it has");
+    assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
+}
+
+/// A known issue. The roll-back knows files by their ids, which no copy has.
+#[test]
+#[should_panic(expected = "the copy was refused")]
+fn a_copy_of_a_job_that_crashed_after_its_archive_is_resumed() {
+    let mut job = resumed_after("true", &doing("own"));
+    job.wait_for_growth("out/log1").wait_for_growth("out/log2").cut_all_power();
+    shell(&job, COPY);
+    let (code, stderr) = job.command("resume job --check");
+    assert!(code != 2 || !stderr.contains("replaced by something else"), "the copy was refused: {stderr}");
+    job.resume("");
+    end(job);
+}
+
+/// A known issue. The link itself is taken for the copy of the directory.
+#[test]
+#[should_panic(expected = "the copy failed at the link")]
+fn a_working_directory_may_have_become_a_symbolic_link_to_its_copy() {
+    let mut job = stopped(&doing("own").through("summing_up.sh"));
+    shell(&job, &format!("{COPY} && mv out/script out/moved && ln -s moved out/script"));
+    job.resume("").tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let has_failed = job.has_warned_of("Not a directory") || job.has_warned_of("could not be entered");
+    assert!(!has_failed, "the copy failed at the link");
+    assert_eq!(job.finish().read("out/moved/lines").lines().count(), 3);
+}
+
+/// A known issue. Its captures must not wait for a file server, and a restored script has no process to ask.
+#[test]
+#[should_panic(expected = "the script went on in the directory that had replaced its own")]
+fn a_script_follows_its_renamed_directory_though_its_rank_uses_no_files() {
+    let program = Program::new("renaming.c", "idle").through("working_apart.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
+    job.wait_for_checkpoints(1).stop_with_archive();
+    job.resume("").wait_for_checkpoints(1);
+    shell(&job, "mv out/run out/first && mkdir out/run");
+    job.stop_with_archive();
+    shell(&job, COPY);
+    job.resume("");
+    let outcome = job.stop();
+    assert!(
+        !outcome.file("out/run/mark").exists(),
+        "the script went on in the directory that had replaced its own"
+    );
+    assert_eq!(outcome.read("out/first/mark"), "ended\n");
+}

@@ -21,7 +21,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// How long to search for all the files that have moved, before it is known whether the program will use them again.
-const BRIEF: Duration = Duration::from_secs(1);
+pub(super) const BRIEF: Duration = Duration::from_secs(1);
 
 impl Files {
     /// What the latest capture found open, and a restored rank would not find. It continues a sentence that starts
@@ -52,6 +52,12 @@ impl Session<'_> {
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
         self.review_semaphores();
+        self.look_for_files_of_script();
+        let files = &mut self.outside.files;
+        let now = if files.has_a_file_open() { files.claims.peek_tick() } else { 0 };
+        for file in files.table.files() {
+            file.captured_tick = if file.state == State::Attached { now } else { 0 };
+        }
         let locked = self.locked_files();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);

@@ -440,9 +440,12 @@ impl Log {
         Ok(latest.filter(|_| is_earlier && has_finished).map(|entry| entry.tick + 1))
     }
 
-    /// No later than now, without asking the file server.
-    pub(super) fn latest_tick(&self) -> Tick {
-        self.latest
+    /// No later than now. It waits out no error, and does not change what the rank's next entry will say.
+    pub(super) fn peek_tick(&mut self) -> Tick {
+        let latest = self.latest;
+        let now = self.tick(false).unwrap_or(latest);
+        self.latest = latest;
+        now
     }
 
     /// When a rank that `counts` has claimed `what` for an action that does, at `since` or later. It gives one such

@@ -4,18 +4,20 @@
 //! for: that would find the original. The first incarnation decides which those are, before any rank changes a name, and
 //! writes that in `claims/copies/RANK`. A successor that is restored from the same archive goes by that.
 
+use super::attach::BRIEF;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
-use super::location::{Location, open_path};
-use super::sleep;
-use super::table::{Found, Kind, State, Version, examine, version_of};
+use super::location::{Location, open_path, path_of};
+use super::table::{Found, Kind, State, Version, examine, version, version_of};
+use super::{Files, sleep};
 use crate::Session;
+use regrow_code::Name;
 use regrow_shm::clock;
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, FileType, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 /// How long a rank gives the others to decide, if it has itself met a copied file, and if not. In that case its machine
@@ -43,6 +45,24 @@ pub(super) fn is_copy_of(copy: Version, original: Version) -> bool {
             .any(|unit| copy.2 == original.2 - original.2 % unit)
 }
 
+/// What the latest capture that looked for a script's file or directory saw of it. Only a copy of the job goes by that.
+pub struct Sighting {
+    /// Where it was last seen.
+    path: Vec<u8>,
+    /// It was no longer there, nor found under another name.
+    is_lost: bool,
+    /// Of an input, with a tick no later than that.
+    version: Option<(Version, Tick)>,
+}
+
+impl Files {
+    pub(super) fn has_a_file_open(&mut self) -> bool {
+        self.table
+            .files()
+            .any(|it| it.state == State::Attached && matches!(it.found.kind, Kind::Regular | Kind::Input))
+    }
+}
+
 /// What the archive says of a file.
 pub struct Sought {
     at: Location,
@@ -53,6 +73,8 @@ pub struct Sought {
     captured: Option<Tick>,
     /// It is not found by its id, or there is nothing to find.
     is_exempt: bool,
+    /// Whatever is at its path is known to be another.
+    has_left: bool,
 }
 
 impl Sought {
@@ -64,6 +86,7 @@ impl Sought {
             seen,
             captured,
             is_exempt: is_gone || !has_id || found.at.is_on_another_host(),
+            has_left: false,
         }
     }
 
@@ -98,6 +121,8 @@ impl Sought {
     fn fate(&self, last: &Log) -> Result<Fate> {
         if self.is_exempt || self.at.find(Duration::ZERO).is_some() {
             return Ok(Fate::Same);
+        } else if self.has_left {
+            return Ok(Fate::Missing);
         }
         let file = match open_path(CWD, &self.at.path) {
             Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::ACCESS) => return Ok(Fate::Missing),
@@ -117,6 +142,43 @@ impl Sought {
 }
 
 impl Session<'_> {
+    /// Call at each capture, since a copy has only paths to go by. It makes no receipt.
+    pub(super) fn look_for_files_of_script(&mut self) {
+        let (files, is_alive) = (&mut self.outside.files, self.outside.script.is_kept());
+        let uses_files = files.claims.change != 0 || files.has_a_file_open();
+        for named in self.outside.script.named() {
+            let Found { at, kind, flags, .. } = &named.found;
+            if !matches!(kind, Kind::Regular | Kind::Input | Kind::Directory)
+                || named.is_kept()
+                || at.is_on_another_host()
+                || Name::in_path(&at.path).is_some()
+                || files.table.files().any(|it| it.found.at.id == at.id)
+            {
+                continue;
+            }
+            let last = named.sighting.as_ref().map_or(&at.path, |it| &it.path).clone();
+            let was_lost = named.sighting.as_ref().is_some_and(|it| it.is_lost);
+            let shown = is_alive.then(|| named.path_shown()).flatten();
+            let is_written = super::open::is_change(*flags);
+            // A rank that uses no files must not wait for their server.
+            if !uses_files && !is_written && (was_lost || shown.as_ref().is_none_or(|it| *it == last)) {
+                named.sighting.iter_mut().for_each(|it| it.version = None);
+                continue;
+            }
+            let tick = (!is_written && *kind != Kind::Directory).then(|| files.claims.peek_tick());
+            let closed = named.own.and_then(|own| files.table.watched.get(&own)?.clone()).map(|it| it.0);
+            let from = |path, patience| Location { path, ..at.clone() }.find(patience);
+            let mut likely = [shown, Some(last.clone()), closed, Some(at.path.clone())].into_iter().flatten();
+            let file = likely.find_map(|path| from(path, Duration::ZERO));
+            let file = file.or_else(|| (!was_lost).then(|| from(last.clone(), BRIEF))?);
+            named.sighting = Some(Sighting {
+                path: file.as_ref().map_or(last, |it| path_of(it.as_raw_fd())),
+                is_lost: file.is_none(),
+                version: tick.and_then(|tick| Some((version(file.as_ref()?.as_fd())?, tick))),
+            });
+        }
+    }
+
     /// Every file that the rank may have to find again, other than those in its table.
     pub(super) fn files_besides_table(&mut self) -> impl Iterator<Item = &mut Found> {
         let (files, script) = (&mut self.outside.files, &mut self.outside.script);
@@ -156,17 +218,21 @@ impl Session<'_> {
 
     fn decide_fates(&mut self, last: &Log, [from, to]: [&[u8]; 2]) -> Fates {
         let files = &mut self.outside.files;
-        let captured = files.claims.latest_tick();
         // Of those that have one file, the first knows best where it was.
         let mut all = Vec::from_iter(files.table.files().map(|it| {
             let is_gone = it.is_lost || it.is_copy || it.attributes.is_some() || it.state == State::Scratch;
-            Sought::new(&it.found, it.captured_version, Some(captured), is_gone)
+            Sought::new(&it.found, it.captured_version, Some(it.captured_tick), is_gone)
         }));
         all.extend(files.mappings.values().map(|it| it.sought()));
         for named in self.outside.script.named() {
             let seen = (!super::open::is_change(named.found.flags)).then_some(named.found.version);
             let mut sought = Sought::new(&named.found, seen, None, named.is_kept());
-            if let Some(Some((path, _))) = named.own.and_then(|own| files.table.watched.get(&own)) {
+            if let Some(Sighting { path, is_lost, version }) = &named.sighting {
+                (sought.at.path, sought.has_left) = (path.clone(), *is_lost);
+                if let &Some((version, tick)) = version {
+                    (sought.seen, sought.captured) = (Some(version), Some(tick));
+                }
+            } else if let Some(Some((path, _))) = named.own.and_then(|own| files.table.watched.get(&own)) {
                 sought.at.path = path.clone();
             }
             all.push(sought);

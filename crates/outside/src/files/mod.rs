@@ -62,6 +62,7 @@ pub mod writing_through;
 pub use change::Intent;
 pub use child_claims::{claim_before_exec, claim_for_child, claim_for_program, end_claims_of_thread};
 pub use claims::{Log, frame, frames};
+pub use copied_job::Sighting;
 pub use deleted::keep_for_script;
 pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,

@@ -98,6 +98,11 @@ impl Script {
         if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &mut images.named } else { &mut [] }
     }
 
+    /// Whether it has been captured, and its processes are still there.
+    pub(crate) fn is_kept(&self) -> bool {
+        matches!(self, Script::Kept(Ok(_)))
+    }
+
     /// It continues a sentence that starts with the rank's name.
     pub fn flaw(&self) -> Option<String> {
         let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };
