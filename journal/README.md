@@ -288,3 +288,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The stored stdin had no checksum](bug-stdin-had-no-checksum.md) | a resumed rank read whatever was there; partly open |
 | [A resume of a renamed job directory did not fence the old leg](bug-renamed-directory-fenced-nobody.md) | a path that led nowhere showed no later leg |
 | [A Python in the background corrupted the rank's outbox](bug-two-writers-of-the-outbox.md) | it went on writing there after the program had taken its place |
+| [A paused Python holds up the program](bug-paused-python-holds-up-the-program.md) | it keeps its lock on the rank's link; open |
+| [A restored rank whose main thread ended first halted the job](bug-main-thread-ends-first.md) | its script could not be brought back; open |

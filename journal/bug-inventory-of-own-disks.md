@@ -121,3 +121,9 @@ An independent tester attacked the last four fixes. The first three of these exi
 
 The first fix halts more jobs of parted ranks, as [above](#still-open). A program that cannot be watched now reads the neighbours' lists before it starts, and a rank remembers one more path for each file that has changed computers. No format has changed.
 The tests are `so_do_several_ranks_of_one_computer`, those from `a_program_that_cannot_be_watched_does_not_miss_the_new_file_of_a_former_neighbour` to `neither_it_nor_a_listing_misses_a_new_directory`, and `a_rank_that_comes_back_does_not_read_a_file_that_it_has_removed_elsewhere`. Each failed without its fix.
+
+## What the last tester found
+
+An independent tester found two cases that were right before the last fixes, and are still open. A parted rank that lists a directory gets a copy of each directory that its neighbour has there, and keeps it after the neighbour's `rmdir`.
+Without that copy the listing misses the directory, so to undo the fix would only swap one wrong answer for another. And a rank that comes back halts at a listing, or at a program that cannot be watched, for an older file that it has removed elsewhere.
+`nor_does_it_keep_a_directory_that_it_has_listed` and `a_rank_that_comes_back_can_run_such_a_program_after_it_has_removed_its_file_elsewhere` are expected to fail.

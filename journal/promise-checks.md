@@ -380,3 +380,19 @@ The run without failures that `crowd-rack-dense` is compared with could not writ
 **Two new programs, in C and Fortran, showed no new bug.** They were written for this check, and are not kept. They used rounding modes, masks, limits, protected and remapped memory, shared offsets, links, listings, attributes, locks, stdin, MPI-IO, freed requests and datatypes,
 held mutexes, coroutines, plugins, commands, Fortran's records and a large stack, under six kinds of wrapper. Their output and files were compared with a run with protection off. There were 28 jobs, with over 360 kills, shutdowns, pauses, drains, stops and power cuts, and over 100 resumes.
 Of those jobs 25 were right, and one ran into the check's own 400 s as it made step 148 of 150. Two halted, since a failed rank had run a command that inherited an `eventfd`. That breaks P2 and P7, and is a [known limit](../docs/limits.md#what-cannot-be-restored).
+
+## a51bda8c, after the last batch of fixes
+
+This was one pass over all 81 scenarios, with `--minutes 0 --jobs 6`, by a tester who wrote none of the fixes. No run was undecided. P30, P57 and P58 held in part, and the pass does not check P55 and P59.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| a51bda8c | 292000 | 1 | 113 | 785 | 5,343,390 | P2, P7 |
+
+The bad run was `lost-with-a-mapping`. Jobs that were tried by hand showed [one more halt](bug-main-thread-ends-first.md). The only later change to Regrow [fences a paused leg after a backup was put back](bug-renamed-directory-fenced-nobody.md#what-a-second-tester-found).
+
+At d473c8b0, 173 of 174 reproducers from independent reviews were right, and the other was `lost-with-a-mapping`.
+At d473c8b0, simulator seeds 50,000,000 to 51,000,000 broke no promise.
+At 8e0675e8, one job lost 84 machines and came to the right answer (`tests/chaos --endure 84`), and no seed failed in 10,124 random programs of file calls (`tests/random-files --programs 10000 --seed 900000 --jobs 4`).
+
+**The audit's `set-aside` was replaced,** since it demanded a resume that is now refused on purpose. An independent review found that it no longer showed that a stranger's file beside the job's own causes no refusal. That was added, and a second review accepted it.

@@ -574,8 +574,14 @@ fn nor_does_it_after_all_that_was_in_its_directory_has_been_moved() {
 
 #[test]
 fn nor_after_the_job_has_been_put_back_from_a_backup() {
-    // A resume of a job that seems to have been stopped does not wait for leases to run out.
-    assert_is_fenced("sleep 3 && rm -r job && mv backup/job . && cat backup/log >log", "job");
+    assert_is_fenced("rm -r job && mv backup/job . && cat backup/log >log", "job");
+}
+
+#[test]
+fn nor_if_that_was_done_in_place() {
+    let commands = "find job -mindepth 1 -maxdepth 1 ! -name legs -exec rm -r {} + && rm -r job/legs/* && \
+                    cp -a backup/job/. job && cat backup/log >log && sleep 3";
+    assert_is_fenced(commands, "job");
 }
 
 #[test]

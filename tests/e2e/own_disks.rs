@@ -468,6 +468,21 @@ fn a_parted_rank_does_not_read_a_file_that_its_neighbour_has_removed() {
     assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &[LEFT, "exit 70"]);
 }
 
+/// A known issue. The listing makes a copy of that directory, which stays.
+#[test]
+#[should_panic(expected = "the job has missed a file, and exited with 0")]
+fn nor_does_it_keep_a_directory_that_it_has_listed() {
+    let steps = "*:wait:go 0:mkdir:/mnt/d 1:list:/mnt/* 0:run:'rmdir /mnt/d' 1:mkdir:/mnt/d";
+    assert_says("-n 2 --host-list a:2", PLAIN, steps, PART, &[]);
+}
+
+/// A known issue. The older file is still there, and nothing shows that such a program does not read it.
+#[test]
+#[should_panic(expected = "no \"exit 0\" after")]
+fn a_rank_that_comes_back_can_run_such_a_program_after_it_has_removed_its_file_elsewhere() {
+    assert_says_after_removal("0:write:/mnt/f", "0:run:'env -i true'", &["exit 0"]);
+}
+
 /// A known issue. Nothing shows which part of that disk the other computers share.
 #[test]
 #[should_panic(expected = "read 0")]

@@ -266,3 +266,23 @@ fn a_program_takes_the_ranks_place_from_a_busy_python() {
 fn and_from_one_that_is_just_starting() {
     assert_eq!(run("-n 8", "beside-starting").finish().read("result"), "whole\n");
 }
+
+/// A known issue. The program waits for that Python's lock on the rank's link.
+#[test]
+#[should_panic(expected = "the program waits for a Python that is paused")]
+fn a_python_that_is_paused_in_the_background_does_not_hold_up_the_program() {
+    let program = Program::new("unrepeated_lines.c", "none").through("paused_python.sh");
+    let mut job = Job::run("-n 1", &program);
+    let has_started = job.wait_for_line("paused").comes_within(20, |job| job.path("ready").exists());
+    assert!(has_started, "the program waits for a Python that is paused");
+}
+
+/// A known issue. Its script cannot be brought back once the main thread has gone.
+#[test]
+#[should_panic(expected = "the job ended with exit status: 70")]
+fn a_restored_rank_behind_a_script_may_end_its_main_thread_first() {
+    let program = Program::new("outlived.c", "nested").through("wrappers.sh");
+    let mut job = Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 200ms", &program);
+    job.wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
+    job.stop();
+}

@@ -30,7 +30,7 @@ pub struct JobDir {
     leg_path: PathBuf,
     description: Arc<Description>,
     key: Key,
-    /// Of the directory in which a later leg would show.
+    /// Of this leg's directory. The first leg has none of its own, and goes by the one in which a later leg would show.
     identity: Option<FileId>,
 }
 
@@ -62,7 +62,7 @@ impl JobDir {
     }
 
     pub(crate) fn new(path: PathBuf, leg: u32, description: Description, key: Key) -> JobDir {
-        let (leg_path, identity) = (legs::path(&path, leg), identify(&path));
+        let (leg_path, identity) = (legs::path(&path, leg), identify(&path, leg));
         JobDir { leg_path, path, leg, description: Arc::new(description), key, identity }
     }
 
@@ -158,7 +158,7 @@ impl JobDir {
     fn is_in_place(&self) -> bool {
         let id = format!("\"id\": {},", self.description.id);
         fs::read_to_string(self.leg_path.join(DESCRIPTION)).is_ok_and(|it| it.contains(&id))
-            || self.identity.is_some() && identify(&self.path) == self.identity
+            || self.identity.is_some() && identify(&self.path, self.leg) == self.identity
     }
 
     /// Whether this machine has lost its way to the directory, which then shows nothing of how the job is.
@@ -375,8 +375,9 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     Ok(key)
 }
 
-fn identify(job: &Path) -> Option<FileId> {
-    FileId::of(File::open(job.join(legs::LEGS)).ok()?.as_fd()).ok()
+fn identify(job: &Path, leg: u32) -> Option<FileId> {
+    let directory = if leg == 0 { job.join(legs::LEGS) } else { legs::path(job, leg) };
+    FileId::of(File::open(directory).ok()?.as_fd()).ok()
 }
 
 fn checksum_of(fields: &[u8]) -> String {

@@ -62,10 +62,8 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     }
 
     let job = begin_leg(&last, &survey, &choice, description)?;
-    // After a stop no rank has been let past the cut. Otherwise some may live, and hold a lease.
-    if survey.view.state != JobState::Stopped {
-        thread::sleep(LEASE * 5 / 4);
-    }
+    // Some ranks may live, and hold a lease. So they may if a job that seems stopped has been put back from a backup.
+    thread::sleep(LEASE * 5 / 4);
     // A late call that has landed by now is taken back like any other.
     let _ = std::fs::remove_dir_all(job.path().join("late"));
     roll_back(&job, &choice, on_doubt)?;
