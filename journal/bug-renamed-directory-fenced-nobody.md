@@ -23,6 +23,11 @@ A third tester showed that `legs` was not enough if the backup was put back in p
 Every resume now waits for them, which costs 2.5 s after a stop. An old leg that is running while its files are put back can still change them within those two seconds, so pause it or end it first.
 The tests are `nor_does_it_after_all_that_was_in_its_directory_has_been_moved`, `nor_after_the_job_has_been_put_back_from_a_backup`, and `a_look_for_a_later_leg_reads_the_key_only_once` in `crates/job/tests/directory.rs`.
 
+## Still open
+
+An independent review found that a paused leg is still not fenced if only the files are moved, and the directories stay, as with `rsync --remove-source-files`. `nor_after_only_the_files_of_its_directory_have_been_moved` is expected to fail.
+A daemon cannot tell that from the loss of its key and its description, which a job survives. No fix has been tried. By reading, a copy of the paused leg that is put at the old path after the resume has the same effect.
+
 ## Cost
 
 Once a job has begun an archive, every change to a file waits while its directory is away from its path. Before, only those that needed a new record did.

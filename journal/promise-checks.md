@@ -396,3 +396,13 @@ At d473c8b0, simulator seeds 50,000,000 to 51,000,000 broke no promise.
 At 8e0675e8, one job lost 84 machines and came to the right answer (`tests/chaos --endure 84`), and no seed failed in 10,124 random programs of file calls (`tests/random-files --programs 10000 --seed 900000 --jobs 4`).
 
 **The audit's `set-aside` was replaced,** since it demanded a resume that is now refused on purpose. An independent review found that it no longer showed that a stranger's file beside the job's own causes no refusal. That was added, and a second review accepted it.
+
+## f6776b80, after the last fix
+
+This was one more pass over all 81 scenarios, with `--minutes 0 --jobs 4`. No run was undecided, and the bad run was `lost-with-a-mapping`.
+
+| Commit | Seed | Bad runs of 81 | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|---|
+| f6776b80 | 293000 | 1 | 113 | 890 | 16,033,024 | P2, P7 |
+
+On this commit the demonstration gave the same bits, and `tests/chaos --endure 84` the right answer. The whole of `audit/run`, and the long run of random programs, were last made on 8e0675e8.

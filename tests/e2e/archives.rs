@@ -577,6 +577,13 @@ fn nor_after_the_job_has_been_put_back_from_a_backup() {
     assert_is_fenced("rm -r job && mv backup/job . && cat backup/log >log", "job");
 }
 
+/// A known issue. The leg's directory is still the one that the daemon opened, and a job can do without the files in it.
+#[test]
+#[should_panic(expected = "the old leg changed a file")]
+fn nor_after_only_the_files_of_its_directory_have_been_moved() {
+    assert_is_fenced("cp -a job moved && find job ! -type d -delete", "moved");
+}
+
 #[test]
 fn nor_if_that_was_done_in_place() {
     let commands = "find job -mindepth 1 -maxdepth 1 ! -name legs -exec rm -r {} + && rm -r job/legs/* && \
