@@ -77,3 +77,6 @@ Two more cases are older than the fix, and no attempt has been made at them.
 
 The module `copied_jobs` of the end-to-end tests. Each of its tests failed without the fix, and one for each open case is expected to fail.
 Those pass if the job is resumed without having been copied.
+
+`a_file_that_the_copy_lacks_is_not_looked_for_in_the_original` failed once, because it told the resumed job to stop at once. If the archive fell just after a write, the job never used that file again, and rightly ended with 0.
+The job now runs on until it halts, and the assertions are the same.

@@ -101,7 +101,8 @@ fn a_file_that_the_copy_lacks_is_not_looked_for_in_the_original() {
     let mut job = stopped(&doing("own"));
     shell(&job, &format!("{COPY} && rm out/log1"));
     let original = fs::read(job.path("original/out/log1")).unwrap();
-    job.resume("").tell("stop");
+    // It is not told to stop, or it might end before it uses that file again.
+    job.resume("");
     let outcome = job.assert_halts(&["out/log1", "the job has been copied"]);
     assert_eq!(fs::read(outcome.file("original/out/log1")).unwrap(), original);
 }
