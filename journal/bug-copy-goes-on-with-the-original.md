@@ -80,3 +80,4 @@ Those pass if the job is resumed without having been copied.
 
 `a_file_that_the_copy_lacks_is_not_looked_for_in_the_original` failed once, because it told the resumed job to stop at once. If the archive fell just after a write, the job never used that file again, and rightly ended with 0.
 The job now runs on until it halts, and the assertions are the same.
+An independent review found the new test stricter, and had three others wait for a write after their resume.

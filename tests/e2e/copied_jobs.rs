@@ -111,7 +111,7 @@ fn a_file_that_the_copy_lacks_is_not_looked_for_in_the_original() {
 fn a_backup_is_restored_over_the_directories_that_are_there() {
     let mut job = stopped(&doing("own"));
     shell(&job, "tar cf backup job out && tar xf backup");
-    job.resume("");
+    job.resume("").wait_for_growth("out/log0");
     end(job);
 }
 
@@ -126,7 +126,7 @@ fn so_is_one_that_replaces_only_the_files_that_have_changed() {
          cd backup && find job out | while read it; do \
          if [ ! -e ../$it ] || [ -f $it -a ../$it -nt $it ]; then cp -a --remove-destination $it ../$it; fi; done",
     );
-    job.resume("");
+    job.resume("").wait_for_growth("out/log0");
     end(job);
 }
 
@@ -143,7 +143,7 @@ fn a_copy_that_lies_beside_the_original_is_refused_and_a_job_that_was_moved_is_n
     shell(&job, "cp -a moved job");
     job.assert_refuses("resume job --check", "would write to that job's files");
     shell(&job, "rm -r moved");
-    job.resume("");
+    job.resume("").wait_for_growth("out/log0");
     end(job);
 }
 
