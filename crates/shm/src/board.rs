@@ -1,13 +1,5 @@
 //! A small memfd through which a rank, its daemon and the script that starts it tell each other things.
 //!
-//! ```text
-//! | turn | has changed files | first process | rank's process | child's status | spans hosts | cut |
-//! 0      4                   8               12               16               20            24    32
-//!
-//! | writes made | incarnation | rank | claims | undo | regrow | code server | complaint | has late input |
-//! 32            48            52     56       4152   8248     12344         16440       18488
-//! ```
-//!
 //! A script is any number of processes, most of them short-lived. So they read and write it without
 //! mapping it, a word at a time.
 
@@ -20,69 +12,82 @@ use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::path::Path;
 use std::time::Duration;
 
-const TURN: u64 = 0;
-const HAS_CHANGED_FILES: u64 = 4;
-const FIRST_PROCESS: u64 = 8;
-const RANK_PROCESS: u64 = 12;
-const CHILD_STATUS: u64 = 16;
-const SPANS_HOSTS: u64 = 20;
-const CUT: u64 = 24;
-const WRITES_MADE: u64 = 32;
-const INCARNATION: u64 = 48;
-const RANK: u64 = 52;
-const HAS_SCRIPT: u64 = 56;
-const HAS_CHECKPOINT: u64 = 60;
-const WITNESS: u64 = 64;
-const AWAITED_RANKS: u64 = 68;
-const HAS_RANK_LEFT: u64 = 72;
-const WANTS_LEASE: u64 = 76;
-const ABORT: u64 = 80;
-const LEASE: u64 = 88;
-const CLAIMS: u64 = 96;
-const UNDO: u64 = CLAIMS + LONGEST_PATH as u64;
-const REGROW: u64 = UNDO + LONGEST_PATH as u64;
+/// Only the offsets are used.
+#[repr(C)]
+struct Layout {
+    turn: u32,
+    has_changed_files: u32,
+    first_process: u32,
+    rank_process: u32,
+    child_status: u32,
+    spans_hosts: u32,
+    cut: u64,
+    writes_made: [u64; 2],
+    incarnation: u32,
+    rank: u32,
+    has_script: u32,
+    has_checkpoint: u32,
+    witness: u32,
+    awaited_ranks: u32,
+    has_rank_left: u32,
+    wants_lease: u32,
+    abort: u64,
+    lease: u64,
+    has_late_input: u32,
+    terminator: u32,
+    is_terminated: u32,
+    ending_signals: u32,
+    are_marks_awaited: u32,
+    blind_since: u64,
+    has_finalized: u32,
+    has_looked: u32,
+    is_directory_owed: u32,
+    is_script_lost: u32,
+    has_unseen_writes: u32,
+    is_script_signalled: u32,
+    first_process_start: u64,
+    former_ids: [u32; MOST_FORMER_IDS as usize],
+    key_digest: u32,
+    job_id: u64,
+    rolled_back: [u64; 2],
+    first_cut: u64,
+    has_real_address: u32,
+    is_own_disk_in_use: u32,
+    origin: u32,
+    /// One more than the length of `left_behind`.
+    has_moved: u32,
+    command: u64,
+    failed_ids: [u32; MOST_FORMER_IDS as usize],
+    /// One byte for each class of device numbers.
+    systems: [u8; 256],
+    claims: [u8; LONGEST_PATH],
+    undo: [u8; LONGEST_PATH],
+    regrow: [u8; LONGEST_PATH],
+    code_server: [u8; LONGEST_PATH],
+    complaint: [u8; LONGEST_COMPLAINT],
+    /// Each of the latest families has room here for the words of its command.
+    words: [[u8; 1024]; FAMILIES as usize],
+    /// Two tables of processes, in which the id decides the slot.
+    candidates: [u64; PROCESSES as usize],
+    signalled: [u32; PROCESSES as usize],
+    /// A list of any length, so it comes last.
+    left_behind: [u8; 0],
+}
+
+macro_rules! at {
+    ($field:ident) => {
+        std::mem::offset_of!(Layout, $field) as u64
+    };
+}
+
 /// The kept dynamic loader reads this field by itself.
-pub const CODE_SERVER_AT: u64 = REGROW + LONGEST_PATH as u64;
-const COMPLAINT: u64 = CODE_SERVER_AT + LONGEST_PATH as u64;
-const HAS_LATE_INPUT: u64 = COMPLAINT + LONGEST_COMPLAINT as u64;
-const TERMINATOR: u64 = HAS_LATE_INPUT + 64;
-const IS_TERMINATED: u64 = TERMINATOR + 4;
-const ENDING_SIGNALS: u64 = IS_TERMINATED + 4;
-const ARE_MARKS_AWAITED: u64 = ENDING_SIGNALS + 4;
-const BLIND_SINCE: u64 = ENDING_SIGNALS + 8;
-const HAS_FINALIZED: u64 = BLIND_SINCE + 8;
-const HAS_LOOKED: u64 = HAS_FINALIZED + 4;
-const IS_DIRECTORY_OWED: u64 = HAS_LOOKED + 4;
-const IS_SCRIPT_LOST: u64 = IS_DIRECTORY_OWED + 4;
-const HAS_UNSEEN_WRITES: u64 = IS_SCRIPT_SIGNALLED - 4;
-const IS_SCRIPT_SIGNALLED: u64 = FIRST_PROCESS_START - 4;
-const FIRST_PROCESS_START: u64 = FORMER_IDS - 8;
-const FORMER_IDS: u64 = KEY_DIGEST - 4 * MOST_FORMER_IDS;
+pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
-/// Each of the latest families has room here for the words of its command.
-const WORDS: u64 = HAS_LATE_INPUT + 1024;
-const FAMILIES: u64 = 16;
 pub const MOST_WORDS: usize = 63;
-const KEY_DIGEST: u64 = HAS_LATE_INPUT + 256;
-const JOB_ID: u64 = KEY_DIGEST + 8;
-const ROLLED_BACK: u64 = HAS_LATE_INPUT + 400;
-const FIRST_CUT: u64 = COMMAND - 8;
-const HAS_REAL_ADDRESS: u64 = FIRST_CUT - 4;
-const IS_OWN_DISK_IN_USE: u64 = HAS_REAL_ADDRESS - 4;
-const ORIGIN: u64 = IS_OWN_DISK_IN_USE - 4;
-/// One more than the length of the list at [`LEFT_BEHIND`], which comes after all else.
-const HAS_MOVED: u64 = ORIGIN - 4;
-/// A bit of that word.
-const HAS_STAYED: u32 = 1 << 31;
-const LEFT_BEHIND: u64 = SIGNALLED + 4 * PROCESSES;
-/// Two tables of processes, in which the id decides the slot.
-const CANDIDATES: u64 = WORDS + FAMILIES * 1024;
-const SIGNALLED: u64 = CANDIDATES + 8 * PROCESSES;
+const FAMILIES: u64 = 16;
 const PROCESSES: u64 = 1024;
-const COMMAND: u64 = HAS_LATE_INPUT + 512;
-const FAILED_IDS: u64 = SYSTEMS - 4 * MOST_FORMER_IDS;
-/// One byte for each class of device numbers.
-const SYSTEMS: u64 = HAS_LATE_INPUT + 768;
+/// A bit of `has_moved`.
+const HAS_STAYED: u32 = 1 << 31;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -147,7 +152,7 @@ pub fn note_of_script(host: u32, pid: u32) -> String {
 
 impl<F: AsFd> Board<F> {
     pub fn turn(&self) -> Turn {
-        match self.word(TURN) {
+        match self.word(at!(turn)) {
             0 => Turn::First,
             1 => Turn::Repeated,
             _ => Turn::InDoubt,
@@ -155,94 +160,94 @@ impl<F: AsFd> Board<F> {
     }
 
     pub fn set_turn(&self, turn: Turn) {
-        self.set_word(TURN, turn as u32);
+        self.set_word(at!(turn), turn as u32);
     }
 
     pub fn has_changed_files(&self) -> bool {
-        self.word(HAS_CHANGED_FILES) != 0
+        self.word(at!(has_changed_files)) != 0
     }
 
     pub fn note_changed_files(&self) {
-        self.set_word(HAS_CHANGED_FILES, 1);
+        self.set_word(at!(has_changed_files), 1);
     }
 
     /// Whether the rank must wait in `MPI_Init` for a checkpoint, so that its script will never run again.
     pub fn awaits_checkpoint(&self) -> bool {
-        (self.word(HAS_SCRIPT) != 0 || self.has_changed_files()) && !self.has_checkpoint()
+        (self.word(at!(has_script)) != 0 || self.has_changed_files()) && !self.has_checkpoint()
     }
 
     pub fn has_checkpoint(&self) -> bool {
-        self.word(HAS_CHECKPOINT) != 0
+        self.word(at!(has_checkpoint)) != 0
     }
 
     /// The incarnation whose file proves that the lines after the program have changed nothing, while that is so.
     pub fn witness(&self) -> Option<u32> {
-        self.word(WITNESS).checked_sub(1)
+        self.word(at!(witness)).checked_sub(1)
     }
 
     pub fn set_witness(&self, incarnation: Option<u32>) {
-        self.set_word(WITNESS, incarnation.map_or(0, |it| it + 1));
+        self.set_word(at!(witness), incarnation.map_or(0, |it| it + 1));
     }
 
     /// Whether the rank has passed `MPI_Finalize`, so that other ranks' scripts may be past their programs.
     pub fn has_finalized(&self) -> bool {
-        self.word(HAS_FINALIZED) != 0
+        self.word(at!(has_finalized)) != 0
     }
 
     pub fn note_finalized(&self) {
-        self.set_word(HAS_FINALIZED, 1);
+        self.set_word(at!(has_finalized), 1);
     }
 
     /// Whether the lines after the program have looked at any of the user's files.
     pub fn has_looked(&self) -> bool {
-        self.word(HAS_LOOKED) != 0
+        self.word(at!(has_looked)) != 0
     }
 
     pub fn note_look(&self) {
-        self.set_word(HAS_LOOKED, 1);
+        self.set_word(at!(has_looked), 1);
     }
 
     /// Whether those lines have yet to make a directory again that has stayed from their first attempt.
     pub fn is_directory_owed(&self) -> bool {
-        self.word(IS_DIRECTORY_OWED) != 0
+        self.word(at!(is_directory_owed)) != 0
     }
 
     pub fn set_directory_owed(&self, is_owed: bool) {
-        self.set_word(IS_DIRECTORY_OWED, is_owed.into());
+        self.set_word(at!(is_directory_owed), is_owed.into());
     }
 
     /// The number of ranks in a resumed job, whose locks are known only once all have started. Otherwise zero.
     pub fn awaited_ranks(&self) -> u32 {
-        self.word(AWAITED_RANKS)
+        self.word(at!(awaited_ranks))
     }
 
     pub fn set_awaited_ranks(&self, ranks: u32) {
-        self.set_word(AWAITED_RANKS, ranks);
+        self.set_word(at!(awaited_ranks), ranks);
     }
 
     pub fn note_script(&self) {
-        self.set_word(HAS_SCRIPT, 1);
+        self.set_word(at!(has_script), 1);
     }
 
     /// The rank has a durable checkpoint, or was restored from one.
     pub fn note_checkpoint(&self) {
-        self.set_word(HAS_CHECKPOINT, 1);
+        self.set_word(at!(has_checkpoint), 1);
     }
 
     /// The process that the daemon started, once the daemon has said.
     pub fn first_process(&self) -> Option<u32> {
-        Some(self.word(FIRST_PROCESS)).filter(|&pid| pid != 0)
+        Some(self.word(at!(first_process))).filter(|&pid| pid != 0)
     }
 
     pub fn set_first_process(&self, pid: u32) {
-        self.set_long_word(FIRST_PROCESS_START, start_of(pid).unwrap_or(0));
-        self.set_word(FIRST_PROCESS, pid);
+        self.set_long_word(at!(first_process_start), start_of(pid).unwrap_or(0));
+        self.set_word(at!(first_process), pid);
     }
 
     /// False if the daemon has yet to say which that is. The caller may have outlived it by weeks, and so have its id.
     pub fn kill_first_process(&self) -> bool {
         let Some(first) = self.first_process() else { return false };
-        let start = self.long_word(FIRST_PROCESS_START);
+        let start = self.long_word(at!(first_process_start));
         if start == 0 || start_of(first).is_none_or(|it| it == start) {
             let _ = Pid::from_raw(first as i32).map(|first| kill_process(first, Signal::KILL));
         }
@@ -251,25 +256,25 @@ impl<F: AsFd> Board<F> {
 
     /// Whether the rank or its script had this id when the script, which has now been restored, was captured.
     pub fn is_former_id(&self, pid: u32) -> bool {
-        self.has_id(FORMER_IDS, pid)
+        self.has_id(at!(former_ids), pid)
     }
 
     pub fn has_former_ids(&self) -> bool {
-        self.word(FORMER_IDS) != 0
+        self.word(at!(former_ids)) != 0
     }
 
     pub fn set_former_ids(&self, ids: &[u32]) {
-        self.set_ids(FORMER_IDS, ids);
+        self.set_ids(at!(former_ids), ids);
     }
 
     /// Whether any rank that has lately failed on this machine had this id, or its first process had.
     pub fn is_failed_id(&self, pid: u32) -> bool {
-        self.has_id(FAILED_IDS, pid)
+        self.has_id(at!(failed_ids), pid)
     }
 
     /// There is room for only the first few.
     pub fn set_failed_ids(&self, ids: &[u32]) {
-        self.set_ids(FAILED_IDS, ids);
+        self.set_ids(at!(failed_ids), ids);
     }
 
     fn has_id(&self, at: u64, pid: u32) -> bool {
@@ -285,7 +290,7 @@ impl<F: AsFd> Board<F> {
     /// whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
         self.set_real_address(false);
-        self.set_long_word(LEASE, u64::MAX);
+        self.set_long_word(at!(lease), u64::MAX);
         self.set_first_process(i32::MAX as u32);
     }
 
@@ -295,281 +300,284 @@ impl<F: AsFd> Board<F> {
 
     /// The process that has called `MPI_Init`.
     pub fn rank_process(&self) -> Option<u32> {
-        Some(self.word(RANK_PROCESS)).filter(|&pid| pid != 0)
+        Some(self.word(at!(rank_process))).filter(|&pid| pid != 0)
     }
 
     pub fn set_rank_process(&self, pid: u32) {
-        self.set_word(RANK_PROCESS, pid);
+        self.set_word(at!(rank_process), pid);
     }
 
     /// Whether the rank has exited or called `exec`, so that the lines after it in its script are due.
     pub fn has_rank_left(&self) -> bool {
-        self.word(HAS_RANK_LEFT) != 0
+        self.word(at!(has_rank_left)) != 0
     }
 
     pub fn note_rank_left(&self) {
-        self.set_word(HAS_RANK_LEFT, 1);
+        self.set_word(at!(has_rank_left), 1);
     }
 
     /// Whether the rank has been restored without its script, which it has to bring back as it leaves.
     pub fn is_script_lost(&self) -> bool {
-        self.word(IS_SCRIPT_LOST) != 0
+        self.word(at!(is_script_lost)) != 0
     }
 
     pub fn note_script_lost(&self) {
-        self.set_word(IS_SCRIPT_LOST, 1);
+        self.set_word(at!(is_script_lost), 1);
     }
 
     /// Whether the script has sent its rank a signal that is meant to end it, as `timeout` does.
     pub fn is_script_ending_rank(&self) -> bool {
-        self.word(ENDING_SIGNALS) != 0
+        self.word(at!(ending_signals)) != 0
     }
 
     /// A death by such a signal is no failure.
     pub fn has_script_sent(&self, signal: i32) -> bool {
-        (1..32).contains(&signal) && self.word(ENDING_SIGNALS) & 1 << signal != 0
+        (1..32).contains(&signal) && self.word(at!(ending_signals)) & 1 << signal != 0
     }
 
     pub fn note_ending_signal(&self, signal: i32) {
-        self.set_word(ENDING_SIGNALS, self.word(ENDING_SIGNALS) | 1 << signal);
+        self.set_word(at!(ending_signals), self.word(at!(ending_signals)) | 1 << signal);
     }
 
     /// This process could be the rank, or has started one that could. The kernel kills it after so many seconds of work.
     pub fn note_candidate(&self, pid: u32, most_work: u32) {
         let entry = u64::from(most_work) << 32 | u64::from(pid);
-        self.write_despite_limit(&entry.to_ne_bytes(), CANDIDATES + u64::from(pid) % PROCESSES * 8);
+        self.write_despite_limit(&entry.to_ne_bytes(), at!(candidates) + u64::from(pid) % PROCESSES * 8);
     }
 
     /// The seconds of work that this process is allowed, if it has been noted.
     pub fn candidate(&self, pid: u32) -> Option<u32> {
-        let entry = self.long_word(CANDIDATES + u64::from(pid) % PROCESSES * 8);
+        let entry = self.long_word(at!(candidates) + u64::from(pid) % PROCESSES * 8);
         (entry as u32 == pid).then_some((entry >> 32) as u32)
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = u32> {
-        (0..PROCESSES).map(|slot| self.long_word(CANDIDATES + slot * 8) as u32).filter(|&pid| pid != 0)
+        (0..PROCESSES).map(|slot| self.long_word(at!(candidates) + slot * 8) as u32).filter(|&pid| pid != 0)
     }
 
     /// A process of a job is about to send this one a signal that is meant to end it.
     pub fn note_signalled(&self, pid: u32) {
-        self.set_word(SIGNALLED + u64::from(pid) % PROCESSES * 4, pid);
+        self.set_word(at!(signalled) + u64::from(pid) % PROCESSES * 4, pid);
     }
 
     pub fn is_signalled(&self, pid: u32) -> bool {
-        self.word(SIGNALLED + u64::from(pid) % PROCESSES * 4) == pid
+        self.word(at!(signalled) + u64::from(pid) % PROCESSES * 4) == pid
     }
 
     /// When the job was made, if an earlier run of the script may have noted its changes in another job directory.
     pub fn blind_since(&self) -> Option<Duration> {
-        Some(Duration::from_nanos(self.long_word(BLIND_SINCE))).filter(|time| !time.is_zero())
+        Some(Duration::from_nanos(self.long_word(at!(blind_since)))).filter(|time| !time.is_zero())
     }
 
     pub fn set_blind_since(&self, time: Duration) {
-        self.set_long_word(BLIND_SINCE, time.as_nanos() as u64);
+        self.set_long_word(at!(blind_since), time.as_nanos() as u64);
     }
 
     /// The daemon has yet to hear from the job directory, and may then take back [`Board::blind_since`].
     pub fn are_marks_awaited(&self) -> bool {
-        self.word(ARE_MARKS_AWAITED) != 0
+        self.word(at!(are_marks_awaited)) != 0
     }
 
     pub fn set_marks_awaited(&self, are_awaited: bool) {
-        self.set_word(ARE_MARKS_AWAITED, are_awaited.into());
+        self.set_word(at!(are_marks_awaited), are_awaited.into());
     }
 
     /// For a process of the script that has been restored: how its child ended, as `wait` would say.
     pub fn child_status(&self) -> i32 {
-        self.word(CHILD_STATUS) as i32
+        self.word(at!(child_status)) as i32
     }
 
     pub fn set_child_status(&self, status: i32) {
-        self.set_word(CHILD_STATUS, status as u32);
+        self.set_word(at!(child_status), status as u32);
     }
 
     /// The code of `MPI_Abort`, which a signal handler or a second thread can leave here while the outbox is in use.
     pub fn abort(&self) -> Option<i32> {
-        Some(self.long_word(ABORT)).filter(|&word| word != 0).map(|word| word as i32)
+        Some(self.long_word(at!(abort))).filter(|&word| word != 0).map(|word| word as i32)
     }
 
     pub fn set_abort(&self, code: i32) {
-        self.set_long_word(ABORT, 1 << 32 | u64::from(code as u32));
+        self.set_long_word(at!(abort), 1 << 32 | u64::from(code as u32));
     }
 
     /// Whether a rank might come back on a machine with other disks.
     pub fn spans_hosts(&self) -> bool {
-        self.word(SPANS_HOSTS) != 0
+        self.word(at!(spans_hosts)) != 0
     }
 
     pub fn set_spans_hosts(&self, spans_hosts: bool) {
-        self.set_word(SPANS_HOSTS, spans_hosts.into());
+        self.set_word(at!(spans_hosts), spans_hosts.into());
     }
 
     /// Whether the job is protected, and has several computers or could be joined by others.
     pub fn has_real_address(&self) -> bool {
-        self.word(HAS_REAL_ADDRESS) != 0
+        self.word(at!(has_real_address)) != 0
     }
 
     pub fn set_real_address(&self, has_one: bool) {
-        self.set_word(HAS_REAL_ADDRESS, has_one.into());
+        self.set_word(at!(has_real_address), has_one.into());
     }
 
     /// Whether any process of the job has listed a change to this machine's own disk. The daemon passes that on.
     pub fn is_own_disk_in_use(&self) -> bool {
-        self.word(IS_OWN_DISK_IN_USE) != 0
+        self.word(at!(is_own_disk_in_use)) != 0
     }
 
     pub fn note_own_disk_in_use(&self) {
-        self.set_word(IS_OWN_DISK_IN_USE, 1);
+        self.set_word(at!(is_own_disk_in_use), 1);
     }
 
     /// The computer on which the rank began, once a successor has said.
     pub fn origin(&self) -> Option<u32> {
-        Some(self.word(ORIGIN)).filter(|&host| host != 0)
+        Some(self.word(at!(origin))).filter(|&host| host != 0)
     }
 
     pub fn set_origin(&self, host: u32) {
-        self.set_word(ORIGIN, host);
+        self.set_word(at!(origin), host);
     }
 
     /// Whether the rank has been on another computer, or a resume may have put its neighbours on one.
     pub fn has_moved(&self) -> bool {
-        self.word(HAS_MOVED) != 0
+        self.word(at!(has_moved)) != 0
     }
 
     /// Whether it is only its neighbours that may have moved.
     pub fn has_stayed(&self) -> bool {
-        self.word(HAS_MOVED) & HAS_STAYED != 0
+        self.word(at!(has_moved)) & HAS_STAYED != 0
     }
 
     /// The files that are on other computers.
     pub fn left_behind(&self) -> Vec<u8> {
-        let mut list = vec![0; (self.word(HAS_MOVED) & !HAS_STAYED).saturating_sub(1) as usize];
-        let _ = rustix::io::pread(&self.0, &mut list[..], LEFT_BEHIND);
+        let mut list = vec![0; (self.word(at!(has_moved)) & !HAS_STAYED).saturating_sub(1) as usize];
+        let _ = rustix::io::pread(&self.0, &mut list[..], at!(left_behind));
         list
     }
 
     pub fn note_move(&self, left_behind: &[u8], has_stayed: bool) {
-        self.write_despite_limit(left_behind, LEFT_BEHIND);
-        self.set_word(HAS_MOVED, (left_behind.len() as u32 + 1) | if has_stayed { HAS_STAYED } else { 0 });
+        self.write_despite_limit(left_behind, at!(left_behind));
+        self.set_word(
+            at!(has_moved),
+            (left_behind.len() as u32 + 1) | if has_stayed { HAS_STAYED } else { 0 },
+        );
     }
 
     /// That of the archive from which this leg has gone on. Zero in the first.
     pub fn first_cut(&self) -> u64 {
-        self.long_word(FIRST_CUT)
+        self.long_word(at!(first_cut))
     }
 
     pub fn set_first_cut(&self, cut: u64) {
-        self.set_long_word(FIRST_CUT, cut);
+        self.set_long_word(at!(first_cut), cut);
     }
 
     /// Whether the rank's stdin is [late](crate::late_input).
     pub fn has_late_input(&self) -> bool {
-        self.word(HAS_LATE_INPUT) != 0
+        self.word(at!(has_late_input)) != 0
     }
 
     pub fn note_late_input(&self) {
-        self.set_word(HAS_LATE_INPUT, 1);
+        self.set_word(at!(has_late_input), 1);
     }
 
     /// The process of the job that has last sent `SIGTERM`, `SIGHUP` or `SIGINT` to any. It may be gone by the time that arrives.
     pub fn terminator(&self) -> Option<u32> {
-        Some(self.word(TERMINATOR)).filter(|&pid| pid != 0)
+        Some(self.word(at!(terminator))).filter(|&pid| pid != 0)
     }
 
     pub fn set_terminator(&self, pid: u32) {
-        self.set_word(TERMINATOR, pid);
+        self.set_word(at!(terminator), pid);
     }
 
     /// Whether the program has been let act on a `SIGTERM` from outside the job.
     pub fn is_terminated(&self) -> bool {
-        self.word(IS_TERMINATED) != 0
+        self.word(at!(is_terminated)) != 0
     }
 
     pub fn note_terminated(&self) {
-        self.set_word(IS_TERMINATED, 1);
+        self.set_word(at!(is_terminated), 1);
     }
 
     /// Whether the script has handled a signal from outside the job, such as a batch system's notice of a time limit.
     pub fn is_script_signalled(&self) -> bool {
-        self.word(IS_SCRIPT_SIGNALLED) != 0
+        self.word(at!(is_script_signalled)) != 0
     }
 
     pub fn note_script_signalled(&self) {
-        self.set_word(IS_SCRIPT_SIGNALLED, 1);
+        self.set_word(at!(is_script_signalled), 1);
     }
 
     /// The family of the command that could still be run again, or zero.
     pub fn command(&self) -> u64 {
-        self.long_word(COMMAND)
+        self.long_word(at!(command))
     }
 
     pub fn set_command(&self, family: u64) {
-        self.write_despite_limit(&family.to_ne_bytes(), COMMAND);
+        self.write_despite_limit(&family.to_ne_bytes(), at!(command));
     }
 
     /// A child or a script is about to change the file system with this device number.
     pub fn note_changed_system(&self, device: u64) {
         if !self.changed_systems()(device) {
-            self.write_despite_limit(&[1], SYSTEMS + class_of(device) as u64);
+            self.write_despite_limit(&[1], at!(systems) + class_of(device) as u64);
         }
     }
 
     /// Says of a device number whether it may have been noted.
     pub fn changed_systems(&self) -> impl Fn(u64) -> bool + use<F> {
         let mut marks = [0; 256];
-        let _ = rustix::io::pread(&self.0, &mut marks, SYSTEMS);
+        let _ = rustix::io::pread(&self.0, &mut marks, at!(systems));
         move |device| marks[class_of(device)] != 0
     }
 
     /// Whether a program that cannot be watched may have written, to any file system, what has yet to be synced.
     pub fn has_unseen_writes(&self) -> bool {
-        self.word(HAS_UNSEEN_WRITES) != 0
+        self.word(at!(has_unseen_writes)) != 0
     }
 
     pub fn set_unseen_writes(&self, may_have_any: bool) {
-        self.set_word(HAS_UNSEEN_WRITES, may_have_any.into());
+        self.set_word(at!(has_unseen_writes), may_have_any.into());
     }
 
     /// The latest cut that the job has passed. Zero if none.
     pub fn cut(&self) -> u64 {
-        self.long_word(CUT)
+        self.long_word(at!(cut))
     }
 
     pub fn set_cut(&self, cut: u64) {
-        self.set_long_word(CUT, cut);
+        self.set_long_word(at!(cut), cut);
     }
 
     /// The seconds in which resumes have left times of change on the files that they put back.
     pub fn rolled_back(&self) -> std::ops::Range<i64> {
-        match self.long_word(ROLLED_BACK + 8) {
+        match self.long_word(at!(rolled_back) + 8) {
             0 => 0..0,
-            end => self.long_word(ROLLED_BACK) as i64..end as i64,
+            end => self.long_word(at!(rolled_back)) as i64..end as i64,
         }
     }
 
     pub fn set_rolled_back(&self, seconds: std::ops::Range<i64>) {
-        self.set_long_word(ROLLED_BACK, seconds.start as u64);
-        self.set_long_word(ROLLED_BACK + 8, seconds.end as u64);
+        self.set_long_word(at!(rolled_back), seconds.start as u64);
+        self.set_long_word(at!(rolled_back) + 8, seconds.end as u64);
     }
 
     /// Until when the script and the rank's children may change files, by [`clock`](crate::clock).
     pub fn lease(&self) -> Duration {
-        Duration::from_nanos(self.long_word(LEASE))
+        Duration::from_nanos(self.long_word(at!(lease)))
     }
 
     pub fn set_lease(&self, until: Duration) {
-        self.set_long_word(LEASE, until.as_nanos() as u64);
+        self.set_long_word(at!(lease), until.as_nanos() as u64);
     }
 
     /// The daemon looks at each tick.
     pub fn wish_for_lease(&self) {
-        self.set_word(WANTS_LEASE, 1);
+        self.set_word(at!(wants_lease), 1);
     }
 
     pub fn take_wish_for_lease(&self) -> bool {
-        let is_wanted = self.word(WANTS_LEASE) != 0;
+        let is_wanted = self.word(at!(wants_lease)) != 0;
         if is_wanted {
-            self.set_word(WANTS_LEASE, 0);
+            self.set_word(at!(wants_lease), 0);
         }
         is_wanted
     }
@@ -579,70 +587,70 @@ impl<F: AsFd> Board<F> {
     /// machine starts with its predecessor's number.
     pub fn writes_made(&self) -> [u64; 2] {
         let mut words = [[0; 8]; 2];
-        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), WRITES_MADE);
+        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), at!(writes_made));
         words.map(u64::from_ne_bytes)
     }
 
     pub fn set_writes_made(&self, made: [u64; 2]) {
-        let _ = rustix::io::pwrite(&self.0, made.map(u64::to_ne_bytes).as_flattened(), WRITES_MADE);
+        let _ = rustix::io::pwrite(&self.0, made.map(u64::to_ne_bytes).as_flattened(), at!(writes_made));
     }
 
     pub fn incarnation(&self) -> u32 {
-        self.word(INCARNATION)
+        self.word(at!(incarnation))
     }
 
     pub fn set_incarnation(&self, incarnation: u32) {
-        self.set_word(INCARNATION, incarnation);
+        self.set_word(at!(incarnation), incarnation);
     }
 
     pub fn rank(&self) -> u32 {
-        self.word(RANK)
+        self.word(at!(rank))
     }
 
     pub fn set_rank(&self, rank: u32) {
-        self.set_word(RANK, rank);
+        self.set_word(at!(rank), rank);
     }
 
     /// The directory that keeps what files held at each cut.
     pub fn undo(&self) -> Vec<u8> {
-        self.path(UNDO)
+        self.path(at!(undo))
     }
 
     /// The directory in which ranks write down their changes to files.
     pub fn claims(&self) -> Vec<u8> {
-        self.path(CLAIMS)
+        self.path(at!(claims))
     }
 
     /// Of the file `key` beside that. It tells the job's directory from another that has taken its name.
     pub fn key_digest(&self) -> u32 {
-        self.word(KEY_DIGEST)
+        self.word(at!(key_digest))
     }
 
     pub fn job_id(&self) -> u64 {
-        self.long_word(JOB_ID)
+        self.long_word(at!(job_id))
     }
 
     pub fn set_job(&self, id: u64, key_digest: u32) {
-        self.set_long_word(JOB_ID, id);
-        self.set_word(KEY_DIGEST, key_digest);
+        self.set_long_word(at!(job_id), id);
+        self.set_word(at!(key_digest), key_digest);
     }
 
     /// The `regrow` command.
     pub fn regrow(&self) -> Vec<u8> {
-        self.path(REGROW)
+        self.path(at!(regrow))
     }
 
     /// The path of the socket at which the daemon answers questions about the job's code.
     pub fn code_server(&self) -> Vec<u8> {
-        self.path(CODE_SERVER_AT)
+        self.path(at!(code_server))
     }
 
     pub fn set_code_server(&self, address: &str) {
-        let _ = rustix::io::pwrite(&self.0, address.as_bytes(), CODE_SERVER_AT);
+        let _ = rustix::io::pwrite(&self.0, address.as_bytes(), at!(code_server));
     }
 
     pub fn set_paths(&self, claims: &Path, undo: &Path, regrow: &Path) {
-        for (at, path) in [(CLAIMS, claims), (UNDO, undo), (REGROW, regrow)] {
+        for (at, path) in [(at!(claims), claims), (at!(undo), undo), (at!(regrow), regrow)] {
             let bytes = path.as_os_str().as_encoded_bytes();
             let _ = rustix::io::pwrite(&self.0, &bytes[..bytes.len().min(LONGEST_PATH)], at);
         }
@@ -651,7 +659,7 @@ impl<F: AsFd> Board<F> {
     /// Why the job has to halt. The daemon looks once the first process has ended.
     pub fn complaint(&self) -> Option<String> {
         let mut text = [0; LONGEST_COMPLAINT];
-        let len = rustix::io::pread(&self.0, &mut text[..], COMPLAINT).ok().filter(|_| text[0] != 0)?;
+        let len = rustix::io::pread(&self.0, &mut text[..], at!(complaint)).ok().filter(|_| text[0] != 0)?;
         Some(String::from_utf8_lossy(&text[..len]).trim_end_matches('\0').to_owned())
     }
 
@@ -659,7 +667,7 @@ impl<F: AsFd> Board<F> {
         // One write of the whole room, so that two complaints cannot mix.
         let mut padded = text.as_bytes().to_vec();
         padded.resize(LONGEST_COMPLAINT, 0);
-        self.write_despite_limit(&padded, COMPLAINT);
+        self.write_despite_limit(&padded, at!(complaint));
     }
 
     /// What a child has noted of each word of its command, unless a later family has taken its room.
@@ -668,7 +676,7 @@ impl<F: AsFd> Board<F> {
         let _ = rustix::io::pread(
             &self.0,
             note.as_flattened_mut().as_flattened_mut(),
-            WORDS + family % FAMILIES * 1024,
+            at!(words) + family % FAMILIES * 1024,
         );
         let [head, words @ ..] = note.map(|pair| pair.map(u64::from_ne_bytes));
         (head[0] == family).then_some(words)
@@ -678,7 +686,7 @@ impl<F: AsFd> Board<F> {
         let mut note = [[family, 0]; MOST_WORDS + 1];
         note[1..].copy_from_slice(words);
         let bytes = note.map(|pair| pair.map(u64::to_ne_bytes));
-        self.write_despite_limit(bytes.as_flattened().as_flattened(), WORDS + family % FAMILIES * 1024);
+        self.write_despite_limit(bytes.as_flattened().as_flattened(), at!(words) + family % FAMILIES * 1024);
     }
 
     fn path(&self, at: u64) -> Vec<u8> {
