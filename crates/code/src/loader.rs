@@ -172,6 +172,10 @@ pub(crate) fn divert(mut file: Vec<u8>) -> io::Result<Vec<u8>> {
         code[start - text_address..end - text_address].copy_from_slice(&jump);
     }
 
+    // Before Linux 6.7, the kernel clears the rest of the loader's last page by writing to it, which fails if that is code.
+    segment.resize(segment.len().next_multiple_of(PAGE), TRAP);
+    store_zeroes(&mut file).ok_or_else(unknown)?;
+
     // The kernel looks at the program's header about the stack, and never at the loader's. Segments must stay in order.
     let offset = file.len().next_multiple_of(PAGE);
     let (_, segments) = headers(&mut file).ok_or_else(unknown)?;
@@ -193,6 +197,27 @@ pub(crate) fn divert(mut file: Vec<u8>) -> io::Result<Vec<u8>> {
     file.resize(offset, 0);
     file.extend(segment);
     Ok(file)
+}
+
+/// Moves each segment that ends in zeroes to the end of the file, and stores the zeroes with it.
+///
+/// Before Linux 6.7, the kernel supplies them only for a loader's last segment, and that is now the added one.
+fn store_zeroes(file: &mut Vec<u8>) -> Option<()> {
+    for index in 0..headers(file)?.1.len() {
+        let it = headers(file)?.1[index];
+        let [from, stored, len] = [it.p_offset, it.p_filesz, it.p_memsz].map(|it| it.get(LE) as usize);
+        if it.p_type.get(LE) == PT_LOAD && stored < len {
+            let bytes = file.get(from..from.checked_add(stored)?)?.to_vec();
+            let to = file.len().next_multiple_of(PAGE) + from % PAGE;
+            file.resize(to, 0);
+            file.extend(bytes);
+            file.resize(to + len, 0);
+            let moved = &mut headers(file)?.1[index];
+            moved.p_offset.set(LE, to as u64);
+            moved.p_filesz.set(LE, len as u64);
+        }
+    }
+    Some(())
 }
 
 /// For each system call that may name a file, the instructions that make way for a jump. The call is the last.
@@ -273,4 +298,23 @@ pub unsafe fn set_hook(hook: unsafe extern "C" fn()) -> bool {
             mprotect(segment.cast(), PAGE, runnable).is_ok()
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kept_loader_needs_no_zeroes_from_the_kernel() {
+        let mut kept = divert(std::fs::read("/lib64/ld-linux-x86-64.so.2").unwrap()).unwrap();
+        let len = kept.len() as u64;
+        let loaded =
+            Vec::from_iter(headers(&mut kept).unwrap().1.iter().filter(|it| it.p_type.get(LE) == PT_LOAD));
+        for it in &loaded {
+            assert_eq!(it.p_filesz.get(LE), it.p_memsz.get(LE));
+            assert!(it.p_offset.get(LE) + it.p_filesz.get(LE) <= len);
+        }
+        let last = loaded.last().unwrap();
+        assert_eq!((last.p_vaddr.get(LE) + last.p_memsz.get(LE)) % PAGE as u64, 0);
+    }
 }
