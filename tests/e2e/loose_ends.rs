@@ -623,7 +623,7 @@ fn a_script_that_may_act_beside_its_rank_does_not_run_its_exit_trap_twice() {
 fn a_rank_is_restored_once_its_script_has_come_back_from_a_trap() {
     let mut job = signalled_within("noted", Signal::USR1);
     job.wait_for_file("noted");
-    let mark = job.path("job/claims/unrecorded-trap-0");
+    let mark = job.path("job/claims/fences/trap-0.0");
     job.wait("the script to wait again", |_| (!mark.exists()).then_some(()));
     job.kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().read("log"), "done\n");

@@ -133,8 +133,7 @@ fn signalled(options: &str) -> Job {
     let mut job = Job::run(options, &Program::new("loose_ends.c", "signal"));
     let rank = job.wait_for_file("ready").status().ranks[0].pid.and_then(Process::find).unwrap();
     rank.signal(rustix::process::Signal::USR1);
-    job.wait_for_file("job/claims/unrecorded-signal-0")
-        .wait_for_growth_from("job/claims/unrecorded-signal-0", 0);
+    job.wait_for_file("job/claims/fences/signal-0.0").wait_for_growth_from("job/claims/fences/signal-0.0", 0);
     job
 }
 
@@ -354,7 +353,7 @@ fn a_thread_that_waits_in_popen_is_not_taken_for_a_child_of_vfork() {
     let is_marked = |what| {
         let job = shared_children(what);
         let mut find = std::process::Command::new("find");
-        let marks = regrow_tests::succeed(find.arg(job.path("job")).args(["-name", "unrecorded-vfork-0"]));
+        let marks = regrow_tests::succeed(find.arg(job.path("job")).args(["-name", "vfork-0.*"]));
         job.stop();
         !marks.is_empty()
     };
@@ -454,7 +453,7 @@ fn a_hangup_or_an_interrupt_leaves_a_daemon_that_gets_it_too_the_time_to_end_the
         let mut job = loose_end("handlers");
         let (rank, start) = (job.wait_for_file("ready").process_of(0), Instant::now());
         rank.signal(signal);
-        job.wait_for_file("job/claims/unrecorded-signal-0");
+        job.wait_for_file("job/claims/fences/signal-0.0");
         assert!(start.elapsed() >= Duration::from_secs(2), "the mark came at once");
         job.wait_for_line("told");
         job.stop();

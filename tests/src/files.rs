@@ -57,6 +57,11 @@ impl Job {
         self.tell("stop");
         self.finish()
     }
+
+    pub fn stop_with_doubt(mut self, words: &str) -> Outcome {
+        self.tell("stop");
+        self.finish_with_doubt(words)
+    }
 }
 
 impl Outcome {

@@ -223,6 +223,15 @@ impl Job {
         outcome
     }
 
+    /// Waits for the program to succeed, and for the job to end with 1 because of a doubt that has these words.
+    pub fn finish_with_doubt(self, words: &str) -> Outcome {
+        let outcome = self.finish_with(1);
+        let listed = outcome.stderr.rsplit_once("its answer may be wrong:").map_or("", |(_, listed)| listed);
+        assert!(listed.contains(words), "no doubt says \"{words}\": {}", outcome.stderr);
+        assert!(outcome.status.doubts.iter().any(|doubt| doubt.text.contains(words)));
+        outcome
+    }
+
     /// Waits for the job to end with `code`, leaving nothing running.
     pub fn finish_with(mut self, code: i32) -> Outcome {
         self.delay = Duration::ZERO;

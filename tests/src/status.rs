@@ -11,8 +11,16 @@ pub struct Status {
     pub archive: Option<Archive>,
     pub archiving: Option<u64>,
     pub resumes: u32,
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
     pub machines: Vec<Machine>,
     pub ranks: Vec<Rank>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Doubt {
+    pub rank: usize,
+    pub text: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]

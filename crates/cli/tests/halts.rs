@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 /// What halts a job, when it is called or constructed.
 const HALTS: [&str; 4] = ["halt", "Halt", "Hopeless", "complain"];
 /// Functions that compose a message for a halt elsewhere. All of their sentences count.
-const COMPOSERS: [&str; 10] = [
+const COMPOSERS: [&str; 11] = [
+    "why_fenced",
     "obstacle",
     "report_damaged_message",
     "report_no_connections",
@@ -47,10 +48,12 @@ impl Found {
                 continue;
             };
             let (name, before) = (word(at.wrapping_sub(1)), word(at.wrapping_sub(2)));
+            let is_halt =
+                HALTS.contains(&&*name) || name == "raise" && group.to_string().starts_with("(Fence");
             let body_of = next_function.take_if(|_| group.delimiter() == Delimiter::Brace);
             if body_of.as_deref().is_some_and(|name| COMPOSERS.contains(&name)) {
                 self.messages.extend(sentences(group.stream()));
-            } else if HALTS.contains(&&*name) && before != "fn" && !function.is_empty() {
+            } else if is_halt && before != "fn" && !function.is_empty() {
                 let (said, is_composed) = (sentences(group.stream()), group.to_string().contains("diverged"));
                 if said.is_empty() && !is_composed {
                     self.relays.insert(function.to_owned());

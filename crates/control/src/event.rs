@@ -2,7 +2,7 @@
 
 use crate::rules::{list, name_ranks};
 use bytesize::ByteSize;
-use regrow_protocol::roster::{Archived, End, StoppedBy};
+use regrow_protocol::roster::{Archived, Doubt, End, StoppedBy};
 use regrow_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -85,6 +85,7 @@ pub enum What {
         rank: Rank,
         text: String,
     },
+    Doubt(Doubt),
     RedundancyRestored {
         can_lose: u32,
     },
@@ -188,6 +189,9 @@ impl fmt::Display for What {
             What::RankContinued { rank } => write!(f, "rank {rank} runs again"),
             What::RankGivenUp { rank, .. } => write!(f, "rank {rank} has died, and is not restarted"),
             What::Warning { rank, text } => write!(f, "warning: rank {rank} {text}"),
+            What::Doubt(doubt) => {
+                write!(f, "the answer may be wrong, so the job will not exit with 0: {doubt}")
+            }
             What::CopiesLost { rank, machines, .. } => write!(
                 f,
                 "the checkpoint of rank {rank} is missing, damaged or unreadable in the store of {}, and is being copied again",

@@ -207,7 +207,10 @@ fn write_parts(job: &JobDir, number: u64) {
 fn archive(job: &JobDir, number: u64) -> Archived {
     write_parts(job, number);
     let archived = Archived { number, unix_ms: 0, bytes: 0 };
-    let bytes = job.own_archive(number).publish(Index { archived, cpu: 0, events: Vec::new() }).unwrap();
+    let bytes = job
+        .own_archive(number)
+        .publish(Index { archived, cpu: 0, events: Vec::new(), doubts: Vec::new() })
+        .unwrap();
     Archived { bytes, ..archived }
 }
 

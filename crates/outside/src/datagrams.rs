@@ -4,7 +4,8 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::handlers::{Deed, count_datagram, mark_deed};
+use crate::fence::{self, Fence};
+use crate::files::handlers::count_datagram;
 use crate::route::is_server;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
@@ -135,7 +136,11 @@ fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
     let own = threads::thread();
     let sender = || SECOND_SENDER.compare_exchange(0, own, Relaxed, Relaxed).err().unwrap_or(own);
     if threads::is_inside() || sender() != own {
-        mark_deed(Deed::Datagram);
+        fence::raise(
+            Fence::Datagram,
+            "it had sent datagrams from several threads besides the main one, or from a signal handler, which \
+             replay would send again. Send them from one thread",
+        );
         return None;
     }
     let former = count_datagram(own, SENT_BY_SECOND.fetch_add(1, Relaxed) + 1)?;

@@ -14,7 +14,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::files::handlers::{Deed, mark_deed};
+use crate::fence::{self, Fence};
 use crate::syscall::{Returned, Syscall};
 use crate::{children, script, threads};
 use libc::*;
@@ -120,7 +120,13 @@ fn mark(signal: c_int, sender: Option<Sender>) {
                 }
             });
         }
-        with_room(|| mark_deed(Deed::Signal));
+        with_room(|| {
+            fence::raise(
+                Fence::Signal,
+                "it had handled a signal from another process, which cannot be replayed. Have the program look for \
+                     a file instead",
+            )
+        });
     }
 }
 

@@ -65,6 +65,8 @@ struct Layout {
     regrow: [u8; LONGEST_PATH],
     code_server: [u8; LONGEST_PATH],
     complaint: [u8; LONGEST_COMPLAINT],
+    doubt: [u8; LONGEST_COMPLAINT],
+    fences: [u8; FENCE_KINDS],
     /// Each of the latest families has room here for the words of its command.
     words: [[u8; 1024]; FAMILIES as usize],
     /// Two tables of processes, in which the id decides the slot.
@@ -83,6 +85,7 @@ macro_rules! at {
 /// The kept dynamic loader reads this field by itself.
 pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
+pub const FENCE_KINDS: usize = 16;
 pub const MOST_WORDS: usize = 63;
 const FAMILIES: u64 = 16;
 const PROCESSES: u64 = 1024;
@@ -658,16 +661,54 @@ impl<F: AsFd> Board<F> {
 
     /// Why the job has to halt. The daemon looks once the first process has ended.
     pub fn complaint(&self) -> Option<String> {
-        let mut text = [0; LONGEST_COMPLAINT];
-        let len = rustix::io::pread(&self.0, &mut text[..], at!(complaint)).ok().filter(|_| text[0] != 0)?;
-        Some(String::from_utf8_lossy(&text[..len]).trim_end_matches('\0').to_owned())
+        self.text(at!(complaint))
     }
 
     pub fn complain(&self, text: &str) {
-        // One write of the whole room, so that two complaints cannot mix.
+        self.set_text(at!(complaint), text);
+    }
+
+    /// Returns once the consensus group has a doubt of the job's: this one, unless another was noted in the same instant.
+    /// `text` continues a sentence that starts with the rank's name. The daemon's event loop must not call it.
+    pub fn note_doubt(&self, text: &str) {
+        let await_daemon = || {
+            while self.doubt().is_some() && !self.is_dismissed() {
+                let _ = rustix::thread::nanosleep(&rustix::time::Timespec { tv_sec: 0, tv_nsec: 5_000_000 });
+            }
+        };
+        await_daemon();
+        self.set_text(at!(doubt), text);
+        await_daemon();
+    }
+
+    pub fn doubt(&self) -> Option<String> {
+        (self.word(at!(doubt)) != 0).then(|| self.text(at!(doubt))).flatten()
+    }
+
+    pub fn take_doubt(&self) {
+        self.set_text(at!(doubt), "");
+    }
+
+    /// Whether this incarnation's fence of that kind stands.
+    pub fn has_fence(&self, kind: usize) -> bool {
+        self.word(at!(fences) + kind as u64).to_ne_bytes()[0] != 0
+    }
+
+    pub fn set_fence(&self, kind: usize, stands: bool) {
+        self.write_despite_limit(&[stands.into()], at!(fences) + kind as u64);
+    }
+
+    fn text(&self, at: u64) -> Option<String> {
+        let mut text = [0; LONGEST_COMPLAINT];
+        let len = rustix::io::pread(&self.0, &mut text[..], at).ok().filter(|_| text[0] != 0)?;
+        Some(String::from_utf8_lossy(&text[..len]).trim_end_matches('\0').to_owned())
+    }
+
+    /// One write of the whole room, so that two texts cannot mix.
+    fn set_text(&self, at: u64, text: &str) {
         let mut padded = text.as_bytes().to_vec();
         padded.resize(LONGEST_COMPLAINT, 0);
-        self.write_despite_limit(&padded, at!(complaint));
+        self.write_despite_limit(&padded, at);
     }
 
     /// What a child has noted of each word of its command, unless a later family has taken its room.

@@ -26,6 +26,6 @@ impl Sim {
 impl Scenario {
     pub(crate) fn past(&self) -> Option<Past> {
         let kept = vec![Archived { number: 1, unix_ms: 0, bytes: 0 }];
-        self.origin.is_some().then(|| Past { kept, begun: 1, events: Vec::new() })
+        self.origin.is_some().then(|| Past { kept, begun: 1, ..Past::default() })
     }
 }

@@ -173,6 +173,10 @@ impl Cluster {
         self.conclude(Job::stop)
     }
 
+    pub fn stop_with_doubt(self, words: &str) -> Outcome {
+        self.conclude(|job| job.stop_with_doubt(words))
+    }
+
     pub fn finish_with(self, code: i32) -> Outcome {
         self.conclude(|job| job.finish_with(code))
     }

@@ -7,7 +7,7 @@ use crate::words::{Result, answer, count, say, spans, story, tuning, way_on};
 use bytesize::ByteSize;
 use regrow_control::{JobState, What};
 use regrow_job::{Costs, Delays, Description, JobDir, Lateness, Pauses};
-use regrow_protocol::roster::{Archived, End, Stop};
+use regrow_protocol::roster::{Archived, Doubt, End, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, Rank};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -19,6 +19,7 @@ struct Status<'a> {
     can_lose: u32,
     k: u32,
     end: Option<&'a End>,
+    doubts: &'a [Doubt],
     /// The newest, which `regrow resume` would go on from.
     archive: Option<Archived>,
     /// The number of the one that is being made.
@@ -95,6 +96,7 @@ pub fn status(question: &Question) -> Result<i32> {
         can_lose: survey.view.can_lose,
         k: job.description().k,
         end: survey.end.as_ref(),
+        doubts: &survey.view.roster.doubts,
         archive: job.newest_archive(),
         archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
         stopping: archives.is_stopping && survey.end.is_none(),
@@ -230,6 +232,9 @@ impl Status<'_> {
         let archiving = self.archiving.map(|number| {
             format!("\nwriting archive {number}{}", if self.stopping { ", and then stopping" } else { "" })
         });
+        let doubts = self.doubts.iter().map(|doubt| format!("\nthe answer may be wrong: {doubt}"));
+        // The report of an end with code 1 has them already.
+        let doubts = doubts.filter(|_| self.end.is_none_or(|end| end.code != 1));
         let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
         let slow = lateness::summary(&self.delays).into_iter().map(|line| format!("\n{line}"));
         let costs = || self.machines.iter().filter(|it| it.state != "lost").map(|machine| &machine.costs);
@@ -239,7 +244,14 @@ impl Status<'_> {
             [tuning::shortest(costs()).map(tuning::interval), pool.and_then(|it| tuning::logs(budgets, it))];
         let chosen = chosen.into_iter().flatten().map(|line| format!("\n{line}"));
         let headline = String::from_iter(
-            [headline].into_iter().chain(archive).chain(archiving).chain(chosen).chain(stops).chain(slow),
+            [headline]
+                .into_iter()
+                .chain(doubts)
+                .chain(archive)
+                .chain(archiving)
+                .chain(chosen)
+                .chain(stops)
+                .chain(slow),
         );
         let pid = |pid: Option<u32>| pid.map_or("-".to_owned(), |pid| pid.to_string());
         let mut ranks_on = BTreeMap::<_, Vec<_>>::new();

@@ -2,7 +2,7 @@
 
 use super::{EVENTS_KEPT, Ledger};
 use crate::{Event, What};
-use regrow_protocol::roster::{Archived, Archives, Attempt, End, Phase, Step};
+use regrow_protocol::roster::{Archived, Archives, Attempt, Doubt, End, Phase, Step};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ pub struct Past {
     /// No earlier archive has a greater number.
     pub begun: u64,
     pub events: Vec<Event>,
+    /// Those of the archive that it goes on from.
+    pub doubts: Vec<Doubt>,
 }
 
 impl Ledger {
@@ -33,6 +35,7 @@ impl Ledger {
             is_resumed: true,
             ..Archives::default()
         };
+        Arc::make_mut(&mut self.roster).doubts = Arc::new(past.doubts.clone());
         self.events = Arc::new(past.events[past.events.len().saturating_sub(EVENTS_KEPT - 1)..].to_vec());
         self
     }

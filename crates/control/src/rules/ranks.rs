@@ -49,6 +49,7 @@ impl Ledger {
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
+            Proposal::Doubt(doubt) => self.roster.lacks(doubt),
             Proposal::Archive(step) => self.is_step_open(step),
             Proposal::Order(order) => order.number == self.roster.orders.next,
             Proposal::Movable { incarnation_id, order, set } => holds(incarnation_id, &|_| {
@@ -130,6 +131,10 @@ impl Ledger {
             }
             Proposal::Warn { incarnation_id, ref text } => {
                 self.record(What::Warning { rank: incarnation_id.rank, text: text.clone() })
+            }
+            Proposal::Doubt(ref doubt) => {
+                Arc::make_mut(&mut self.revise().doubts).push(doubt.clone());
+                self.record(What::Doubt(doubt.clone()));
             }
             Proposal::Copies { incarnation_id, report, ref shortage } => {
                 self.note_shortage(incarnation_id, report, shortage)
@@ -218,6 +223,10 @@ impl Ledger {
                 "rank {rank} had been sent SIGTERM from outside the job, or its script another signal, so the program may have \
                  ended before it was done, though its code was 0.\nSee from its output how far it got."
             )),
+            None if code == 0 && !self.roster.doubts.is_empty() => {
+                let doubts = String::from_iter(self.roster.doubts.iter().map(|doubt| format!("\n  {doubt}")));
+                self.end(1, format!("the program has ended with code 0, but its answer may be wrong:{doubts}"))
+            }
             None => self.end(code, report),
         }
     }

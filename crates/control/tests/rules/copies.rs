@@ -91,7 +91,7 @@ fn a_silent_machine_that_has_the_last_copy_is_waited_for() {
 #[test]
 fn a_damaged_archive_no_longer_counts_and_the_newest_is_replaced_at_once() {
     let kept = [4, 5].map(|number| Archived { number, unix_ms: 0, bytes: 1 }).to_vec();
-    let ledger = Ledger::new(3, true).going_on_from(&Past { kept, begun: 5, events: Vec::new() });
+    let ledger = Ledger::new(3, true).going_on_from(&Past { kept, begun: 5, ..Past::default() });
     let mut job = Job::of(ledger, (0..5).map(|id| machine(id, id)));
     let mut take = |step| job.decide(Command::Propose(Proposal::Archive(step))).0.roster().archives.clone();
     let archives = take(Step::Damaged { number: 5, reason: "it is".into() });

@@ -2,7 +2,7 @@
 
 use super::*;
 use regrow_control::What;
-use regrow_protocol::roster::{Finish, Stop, StoppedBy};
+use regrow_protocol::roster::{Doubt, Finish, Stop, StoppedBy};
 
 #[test]
 fn a_crash_that_repeats_at_one_point_ends_the_job() {
@@ -179,4 +179,18 @@ fn news_of_a_stop_is_void_once_later_news_has_overtaken_it() {
     }
     let told = Vec::from_iter(job.0.events().iter().skip(1).map(|event| &event.what));
     assert!(matches!(told[..], [What::RankContinued { .. }, What::RankStopped { .. }]), "{told:?}");
+}
+
+#[test]
+fn a_doubt_turns_0_into_1_though_its_rank_was_replaced_and_leaves_other_codes_alone() {
+    for (code, expected) in [(0, 1), (3, 3)] {
+        let mut job = Job::on(5);
+        job.silence([1]);
+        for rank in [2, 3] {
+            job.propose(0, |_| Proposal::Doubt(Doubt { rank, text: "has seen a ghost".into() }));
+        }
+        job.propose(0, |incarnation_id| Proposal::Abort { incarnation_id, code, finish: Finish::default() });
+        assert_eq!((job.end().code, job.end().halted, job.0.roster().doubts.len()), (expected, false, 1));
+        assert_eq!(job.end().report.contains("rank 2 has seen a ghost"), code == 0);
+    }
 }

@@ -15,7 +15,7 @@ pub use part::Label;
 use crate::{JobDir, files};
 use regrow_control::Event;
 use regrow_protocol::Rank;
-use regrow_protocol::roster::Archived;
+use regrow_protocol::roster::{Archived, Doubt};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -41,6 +41,7 @@ pub struct Index {
     pub cpu: u64,
     /// The job's history so far, in case no machine lives to leave a farewell.
     pub events: Vec<Event>,
+    pub doubts: Vec<Doubt>,
 }
 
 /// The directory of one archive, which need not exist or be whole.

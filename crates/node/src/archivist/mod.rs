@@ -88,7 +88,7 @@ impl Archivist {
     pub fn publish(&self, number: u64, view: &View) {
         let archived = Archived { number, unix_ms: view.roster.archives.cut_unix_ms, bytes: 0 };
         let (cpu, events) = (regrow_snapshot::platform(), view.events.to_vec());
-        self.assign(Chore::Publish(Index { archived, cpu, events }));
+        self.assign(Chore::Publish(Index { archived, cpu, events, doubts: view.roster.doubts.to_vec() }));
     }
 
     pub fn discard(&mut self, archive: u64, all: bool) {

@@ -1,5 +1,6 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
+mod doubts;
 mod input;
 mod lingering;
 mod listening;
@@ -25,7 +26,7 @@ use mio::Registry;
 use regrow_job::Pauses;
 use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
-use regrow_protocol::roster::Proposal;
+use regrow_protocol::roster::{Doubt, Proposal};
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank, Time};
 use regrow_shm::{Board, DaemonEnd, Setup, Turn};
 use regrow_undo::outage::outlast;
@@ -116,6 +117,7 @@ pub struct RankProcess {
     /// What the board says, once that has been proposed.
     pub is_terminated: bool,
     has_lost_log: bool,
+    proposed_doubt: Option<Doubt>,
     /// Between `Paused` and `Captured`. Output from then on is not part of the capture.
     is_capturing: bool,
     /// What the rank has said so far of that capture.
@@ -248,6 +250,7 @@ impl RankProcess {
             is_exiting: false,
             is_terminated: false,
             has_lost_log: false,
+            proposed_doubt: None,
             is_capturing: false,
             taken: Vec::new(),
             misses: Misses::default(),

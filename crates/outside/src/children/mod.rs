@@ -24,7 +24,7 @@ pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
-use crate::files::handlers::{Deed, mark_deed};
+use crate::fence::{self, Fence};
 use crate::files::trail::Trail;
 use crate::files::{Intent, Lent};
 use crate::session::Question;
@@ -222,7 +222,11 @@ pub fn started(result: Returned) {
         let has_given_up = HAS_GIVEN_UP.swap(false, Acquire);
         if has_given_up && !HAS_TRIED_EXEC.load(Acquire) || stores.as_ref().is_some_and(|it| it.are_elsewhere)
         {
-            mark_deed(Deed::Vfork);
+            fence::raise(
+                Fence::Vfork,
+                "a child of `vfork` had exited without calling `exec` or had changed the rank's memory, and \
+                 what it stored cannot be replayed. Use `fork`",
+            );
         }
         let changes = stores.map(|it| it.in_frames).or_else(|| has_given_up.then(|| frames.changes()));
         let (words, found) = match session.outside.children.words.take() {

@@ -1,12 +1,12 @@
 //! File calls by a signal handler that has interrupted Regrow. The receipts are in use then, so these go unrecorded.
 //!
-//! Such a call is made all the same, but first the rank leaves a *mark* in the job directory. The mark is the number of
-//! its *epoch*, which each capture advances. A successor halts unless its checkpoint is from a later epoch than the mark.
+//! Such a call is made all the same, behind a fence that the next checkpoint ends.
 
 use super::child_claims::claims_of_call;
 use super::claims::Log;
 use super::table::is_listed;
 use super::{concerns_us, flags_of, paths, sync_for_others};
+use crate::fence::{self, Fence};
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::{complaint, others};
@@ -18,9 +18,6 @@ use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-static EPOCH: AtomicU64 = AtomicU64::new(1);
-/// The latest epoch that this process has marked for each [`Deed`].
-static MARKED: [AtomicU64; DEEDS.len()] = [const { AtomicU64::new(0) }; DEEDS.len()];
 /// Whether a handler has made a call that no session has heard of yet.
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 /// How often a session has heard of such calls, and ended their claims.
@@ -32,39 +29,10 @@ static IS_TABLE_STALE: AtomicBool = AtomicBool::new(false);
 
 const DEED: &str = "used a file or started a process in a signal handler that interrupted Regrow";
 
-/// What a mark stands for. That of an exit is made by the script, which knows no epoch, and no capture follows it.
-#[derive(Clone, Copy)]
-pub enum Deed {
-    Call,
-    Exit,
-    Signal,
-    Vfork,
-    /// The script makes this too, and removes it when it waits for the rank again.
-    Trap,
-    Datagram,
-}
-
-const DEEDS: [Deed; 6] = [Deed::Call, Deed::Exit, Deed::Signal, Deed::Vfork, Deed::Trap, Deed::Datagram];
-
-fn mark_name(rank: u32, deed: Deed) -> Vec<u8> {
-    let kind = ["", "-exit", "-signal", "-vfork", "-trap", "-datagram"][deed as usize];
-    format!("unrecorded{kind}-{rank}").into()
-}
-
-/// Needs no session.
-pub fn mark_deed(deed: Deed) {
-    let board = Board(borrow(fd::BOARD));
-    if let Err(errno) = patiently(|_| mark(&Log::of_rank(&board), deed)) {
-        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"));
-    }
-}
-
-/// Removes this process's mark, if it has made one. One that stays can only halt the job.
-pub fn unmark_deed(deed: Deed) {
-    if MARKED[deed as usize].swap(0, SeqCst) != 0 {
-        let log = Log::of_rank(&Board(borrow(fd::BOARD)));
-        let _ = patiently(|_| rustix::fs::unlink(log.path(&mark_name(log.rank, deed))));
-    }
+fn why_fenced() -> String {
+    "it used a file or started a process in a signal handler that interrupted Regrow, which cannot be \
+                      replayed. Have the handler set a flag, and the program act on that"
+        .into()
 }
 
 /// Notes that a second thread is about to send its `number`th datagram, unless a predecessor has got as far. The result
@@ -92,16 +60,6 @@ fn holder(rank: u32, reports: u64) -> String {
     format!("{rank}.handler-{reports}")
 }
 
-fn mark(log: &Log, deed: Deed) -> rustix::io::Result<()> {
-    let epoch = EPOCH.load(SeqCst);
-    if MARKED[deed as usize].load(SeqCst) < epoch {
-        let file = log.open(&mark_name(log.rank, deed), OFlags::APPEND | OFlags::SYNC)?;
-        log.write(&file, &epoch.to_le_bytes())?;
-        MARKED[deed as usize].store(epoch, SeqCst);
-    }
-    Ok(())
-}
-
 /// Whether a capture makes up for the lack of a record of this call. `None` if none is needed.
 fn is_transient(call: Syscall) -> Option<bool> {
     match (call.number, route::place_of(call)) {
@@ -125,10 +83,8 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     let board = Board(borrow(fd::BOARD));
     let mut log = Log::new((board.rank(), 0));
     log.directory = board.claims();
-    let announce = |_| {
-        mark(&log, Deed::Call)?;
-        log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?)
-    };
+    fence::raise(Fence::Handler, &why_fenced());
+    let announce = |_| log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?);
     if let Err(errno) = patiently(announce) {
         crate::script::halt_by(&board, &complaint(errno));
     }
@@ -184,53 +140,26 @@ impl Session<'_> {
 
     pub(super) fn require_no_handler_news(&mut self) {
         if has_news() {
-            self.halt_for(Deed::Call);
+            self.recorder.halt(why_fenced());
         }
     }
 
     /// Call as a later incarnation begins.
-    pub(super) fn require_no_mark(&mut self) {
+    pub(super) fn require_no_fence(&mut self) {
         crate::signals::carry_termination();
-        for deed in DEEDS {
-            MARKED[deed as usize].store(0, SeqCst);
-            let mark = self.in_job_directory(|log| log.read(&mark_name(log.rank, deed), 8));
-            let epoch = |bytes: Vec<u8>| bytes.try_into().map_or(u64::MAX, u64::from_le_bytes);
-            if mark.is_some_and(|(bytes, _)| {
-                matches!(deed, Deed::Exit | Deed::Trap) || epoch(bytes) >= EPOCH.load(SeqCst)
-            }) {
-                self.halt_for(deed);
-            }
-        }
+        fence::forget_raised();
+        Fence::AT_RESTART.into_iter().for_each(|fence| self.require_down(fence));
     }
 
-    /// Live, before a capture. The epoch advances first, so that a handler which interrupts this marks the new one.
+    /// Live, before a capture. The epoch advances first, so that a handler which interrupts this fences the new one.
     pub(super) fn begin_epoch(&mut self) {
         crate::signals::carry_termination();
-        if EPOCH.fetch_add(1, SeqCst) <= MARKED[Deed::Call as usize].load(SeqCst) {
+        if fence::begin_epoch() {
             self.outside.has_had_helpers = true;
             sync_for_others();
             if flaw().is_some() {
-                self.in_job_directory(|log| mark(log, Deed::Call));
+                fence::raise(Fence::Handler, &why_fenced());
             }
         }
-    }
-
-    fn halt_for(&mut self, deed: Deed) -> ! {
-        self.recorder.halt(match deed {
-            Deed::Call => format!(
-                "it {DEED}, which cannot be replayed. Have the handler set a flag, and the program act on that"
-            ),
-            Deed::Signal => "it had handled a signal from another process, which cannot be replayed. Have the program \
-                             look for a file instead".into(),
-            Deed::Vfork => "a child of `vfork` had exited without calling `exec` or had changed the rank's memory, and \
-                            what it stored cannot be replayed. Use `fork`".into(),
-            Deed::Trap => "its script had begun to act on a signal, and had not gone back to waiting for the program, \
-                           so how far it got cannot be known".into(),
-            Deed::Datagram => "it had sent datagrams from several threads besides the main one, or from a signal handler, \
-                               which replay would send again. Send them from one thread".into(),
-            Deed::Exit => "it failed after the program had exited from a signal handler or beside a busy thread, so \
-                           how far its script got cannot be known"
-                .into(),
-        })
     }
 }

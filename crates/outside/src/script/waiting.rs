@@ -3,7 +3,7 @@
 
 use super::sharing::descriptors;
 use super::{TURN, board, end_incarnation, family, kills, witness};
-use crate::files::handlers::{Deed, mark_deed, unmark_deed};
+use crate::fence::{self, Fence};
 use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
 use libc::*;
@@ -76,7 +76,7 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
         return;
     }
     if board().is_script_ending_rank() {
-        return mark_deed(Deed::Trap);
+        return fence_trap();
     }
     if has_trap() {
         let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
@@ -86,7 +86,7 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
             return;
         } else if board().rank_process().is_some_and(is_below) {
             // This may still be the trap for `EXIT`, which a restored script would run again.
-            return mark_deed(Deed::Trap);
+            return fence_trap();
         }
     }
     end_incarnation(&board())
@@ -231,7 +231,7 @@ fn leave_image() -> bool {
             let ids = [&[rank], &ancestors[..]].concat();
             let image = capture(child as i32, &ids, ProcessLocks::own(place, descriptors(own)));
             if child == above_rank && image.is_some() {
-                unmark_deed(Deed::Trap);
+                fence::lower(Fence::Trap);
                 CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
             }
             image
@@ -284,4 +284,12 @@ fn capture(child: i32, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
             None
         }
     }
+}
+
+fn fence_trap() {
+    fence::raise(
+        Fence::Trap,
+        "its script had begun to act on a signal, and had not gone back to waiting for the program, so how far it \
+         got cannot be known",
+    );
 }

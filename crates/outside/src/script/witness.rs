@@ -5,7 +5,7 @@
 //! that before its first change. A successor that does not find it halts.
 
 use super::{board, halt};
-use crate::files::handlers::{Deed, mark_deed};
+use crate::fence::{self, Fence};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
@@ -30,7 +30,11 @@ pub fn exists(incarnation: u32) -> bool {
 
 pub fn remove(incarnation: u32) {
     if incarnation == UNRECORDED {
-        mark_deed(Deed::Exit);
+        fence::raise(
+            Fence::Exit,
+            "it failed after the program had exited from a signal handler or beside a busy thread, so how far its \
+             script got cannot be known",
+        );
     }
     remove_file(&path(incarnation));
     board().set_witness(None);

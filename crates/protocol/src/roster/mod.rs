@@ -39,6 +39,8 @@ pub struct Roster {
     pub recounts: Arc<BTreeMap<MachineId, u64>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
+    /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
+    pub doubts: Arc<Vec<Doubt>>,
     pub end: Option<End>,
     /// Of the ranks that had exited or aborted by the end. Empty until then.
     pub finishes: Arc<BTreeMap<Rank, Finish>>,
@@ -118,6 +120,24 @@ pub struct End {
     pub report: String,
 }
 
+/// A reason why the job's answer may be wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The first rank that it was true of.
+    pub rank: Rank,
+    /// It continues a sentence that starts with the rank's name.
+    pub text: String,
+}
+
+impl std::fmt::Display for Doubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "rank {} {}", self.rank, self.text)
+    }
+}
+
+/// Thousands of ranks may each have their own variant of one doubt.
+const MOST_DOUBTS: usize = 20;
+
 /// How far a rank got before it exited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Finish {
@@ -164,6 +184,8 @@ pub enum Proposal {
     Halt { incarnation_id: IncarnationId, reason: String },
     /// The user should know this about the rank. `text` completes a sentence that starts with its name.
     Warn { incarnation_id: IncarnationId, text: String },
+    /// The answer may be wrong. That stays so if the rank has been replaced.
+    Doubt(Doubt),
     /// The rank is kept from running, or runs again. Void if one with a greater `number` has overtaken it.
     Stopped { incarnation_id: IncarnationId, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
@@ -255,6 +277,11 @@ impl Roster {
     /// Whether the job has ended with an archive of all that it did.
     pub fn is_stopped(&self) -> bool {
         self.end.is_some() && self.archives.attempt.is_some()
+    }
+
+    /// Whether it has room for this doubt, and none with the same words.
+    pub fn lacks(&self, doubt: &Doubt) -> bool {
+        self.doubts.len() < MOST_DOUBTS && self.doubts.iter().all(|known| known.text != doubt.text)
     }
 
     /// Whether a rank aborted, or left without `MPI_Finalize`. Even a code of 0 then leaves it open whether the work is done.

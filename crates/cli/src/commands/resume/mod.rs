@@ -239,7 +239,7 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     let begun = choice.greatest_number.max(survey.view.roster.archives.begun);
     // The last leg may never have run, and what it did not inherit has been deleted.
     let begun = begun.max(last.description().resumed.as_ref().map_or(0, |resumed| resumed.past.begun));
-    let past = Past { kept, begun, events: survey.view.events.to_vec() };
+    let past = Past { kept, begun, events: survey.view.events.to_vec(), doubts: choice.index.doubts.clone() };
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
 }
 
