@@ -39,6 +39,7 @@ mod own_disks;
 mod patterns;
 mod promises;
 mod random_files;
+mod rank_variables;
 mod recovery;
 mod scripts;
 mod semaphores;

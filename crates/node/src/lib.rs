@@ -53,6 +53,7 @@ mod oom;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 mod rank_process;
+mod rank_variables;
 #[expect(unsafe_code, reason = "sets a kernel timer")]
 mod rehearsal;
 mod relay;

@@ -37,6 +37,7 @@ pub struct Launcher {
 
 /// The files that a rank inherits, apart from its doorbell.
 pub struct Inherited<'a> {
+    pub rank: regrow_protocol::Rank,
     pub link: &'a RankFiles,
     pub staging: &'a File,
     pub receipts: &'a File,
@@ -112,6 +113,8 @@ impl Launcher {
         token: Token,
         _: &Blocking,
     ) -> io::Result<Process> {
+        let mut rank = self.command(job, &job.program);
+        crate::rank_variables::set(&mut rank, job, files.rank);
         let mut command = match files.image {
             Some(_) => {
                 let mut command = Command::new(OWN_EXECUTABLE);
@@ -119,7 +122,7 @@ impl Launcher {
                 command
             }
             None if job.protection => {
-                let (rank, mut command) = (self.command(job, &job.program), Command::new(OWN_EXECUTABLE));
+                let mut command = Command::new(OWN_EXECUTABLE);
                 command.arg0("regrow").arg("__start").arg(&job.program).args(&job.args).current_dir(&job.cwd);
                 command.envs(rank.get_envs().filter_map(|(name, value)| {
                     Some((format!("{RANK_VARIABLE}{}", name.display()), value?))
@@ -127,9 +130,8 @@ impl Launcher {
                 command
             }
             None => {
-                let mut command = self.command(job, &job.program);
-                command.args(&job.args);
-                command
+                rank.args(&job.args);
+                rank
             }
         };
         let doorbell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;

@@ -7,11 +7,11 @@ use std::time::Duration;
 /// The code for bad usage.
 const REFUSED: i32 = 2;
 
-/// Each launcher, with its variables for the number of copies and for which of them this is.
-const LAUNCHERS: [(&str, &str, &str); 3] = [
-    ("srun", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID"),
-    ("another MPI's mpiexec", "PMI_SIZE", "PMI_RANK"),
-    ("another MPI's mpiexec", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK"),
+/// Each launcher, with its variables for the number of copies and for which of them this is, and one that no rank has.
+const LAUNCHERS: [(&str, &str, &str, &str); 3] = [
+    ("srun", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_TASK_PID"),
+    ("another MPI's mpiexec", "PMI_SIZE", "PMI_RANK", "PMI_FD"),
+    ("another MPI's mpiexec", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
 ];
 
 /// Ends this process if it is one of several such copies.
@@ -19,8 +19,10 @@ pub fn refuse() {
     let number = |name| std::env::var(name).ok()?.parse::<u32>().ok();
     // In `srun --pty bash`, it is the user who starts programs.
     let launchers = &LAUNCHERS[usize::from(number("SLURM_PTY_PORT").is_some())..];
-    for &(launcher, copies, index) in launchers {
-        let Some(copies @ 2..) = number(copies) else { continue };
+    for &(launcher, copies, index, mark) in launchers {
+        // The child of a rank inherits the rank's numbers, and is a job of one all the same.
+        let is_inherited = number("REGROW_RANK").is_some() && number(mark).is_none();
+        let Some(copies @ 2..) = number(copies).filter(|_| !is_inherited) else { continue };
         if number(index).unwrap_or(0) == 0 {
             let command: Vec<_> = std::env::args_os().collect();
             eprintln!(

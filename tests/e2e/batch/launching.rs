@@ -91,3 +91,16 @@ fn so_is_one_that_slurm_gives_up_on_during_the_start() {
     let said = slurm.shell(&job, &format!("install -m 755 draft srun; PATH=$PWD:$PATH salloc -k -N3 {run}"));
     assert!(said.contains("2 ranks on 2 nodes") && said.contains("RESULT coast"), "{said}");
 }
+
+#[test]
+fn a_ranks_script_is_told_what_srun_tells_a_task() {
+    let slurm = Slurm::start(3);
+    let job = slurm.prepare(5);
+    let script = "echo $SLURM_{PROCID,LOCALID,NODEID,GTIDS,NTASKS,NPROCS,NNODES,TASKS_PER_NODE} $SLURMD_NODENAME \
+                  $SLURM_STEP_{NUM_TASKS,NUM_NODES,TASKS_PER_NODE} $(scontrol show hostnames $SLURM_STEP_NODELIST)";
+    fs::write(job.path("tell"), script).unwrap();
+    let both = "srun bash tell | sort >srun; regrow run -k 2 --protection off bash tell | sort >regrow";
+    slurm.shell(&job, &format!("sbatch --wait --no-kill --nodes=3 --ntasks=5 --wrap '{both}'"));
+    let [srun, regrow] = ["srun", "regrow"].map(|name| fs::read_to_string(job.path(name)).unwrap());
+    assert_eq!((srun.lines().count(), regrow), (5, srun.clone()));
+}

@@ -190,6 +190,7 @@ impl RankProcess {
                 let input =
                     if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
+                    rank: incarnation_id.rank,
                     link: &link_files,
                     staging: staging.file(),
                     receipts: &receipts,

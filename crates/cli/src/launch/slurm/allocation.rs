@@ -37,6 +37,8 @@ impl Allocation {
         // `srun --pty bash` has several tasks too, but only the first has a terminal to take commands from.
         if let Some(copies @ 2..) = number("SLURM_STEP_NUM_TASKS")
             && variable("SLURM_PTY_PORT").is_none()
+            // A rank is given that number too, but no task's id.
+            && (variable("REGROW_RANK").is_none() || variable("SLURM_TASK_PID").is_some())
         {
             return Err(refusal!(
                 "srun has started {copies} copies of Regrow, and each would start a job of its own. Leave out srun: Regrow calls it by itself."
