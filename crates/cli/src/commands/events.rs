@@ -6,7 +6,6 @@ use crate::words::{Result, answer, say, story, units};
 use regrow_control::{Event, What};
 use regrow_job::JobDir;
 use serde_json::{Value, json};
-use std::time::{Duration, UNIX_EPOCH};
 
 pub fn events(question: &Question) -> Result<i32> {
     let job = JobDir::open(&question.job)?;
@@ -45,7 +44,7 @@ pub fn events(question: &Question) -> Result<i32> {
 
 /// For programs, which should not have to know this machine's zone.
 fn utc(event: &Event) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(event.unix_ms)).to_string()
+    format!("{:.3}", crate::words::units::local(event.unix_ms).timestamp())
 }
 
 /// One object, in which `kind` says which other fields there are.

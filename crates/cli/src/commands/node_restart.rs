@@ -79,7 +79,7 @@ impl Restart {
     pub fn after_failing(&mut self, name: &str, mut cause: Refusal) -> Refusal {
         let patience = self.state.patience.unwrap_or(DEFAULT_PATIENCE);
         if self.state.failed_tries == 0 {
-            let patience = humantime::format_duration(patience);
+            let patience = crate::words::units::as_option(patience);
             say(format_args!("machine {name} cannot start yet, and tries for {patience}: {cause}"));
         }
         while TRY_EVERY * self.state.failed_tries < patience {

@@ -136,7 +136,7 @@ impl Verdict {
         let lone = self.lone.as_ref().filter(|(version, _)| *version >= self.view.roster.version);
 
         let halt = |report: String| End { code: HALTED, halted: true, report };
-        let waited = humantime::format_duration(self.wait_for_machines);
+        let waited = crate::words::units::as_option(self.wait_for_machines);
         let mut is_from_silence = false;
         let end = match lone {
             Some((_, end)) if all_gone || leaderless >= SEARCH_FOR => end.clone(),

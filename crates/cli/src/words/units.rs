@@ -1,8 +1,8 @@
 //! Times and numbers as a person would write them. Times of day are in this machine's zone, like a batch log's others.
 
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, Zoned};
-use std::time::{SystemTime, UNIX_EPOCH};
+use jiff::{SignedDuration, Timestamp, Zoned};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 pub fn now_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
@@ -37,6 +37,11 @@ pub fn duration(ms: u64) -> String {
         3600..172_800 => both(hours, "h", minutes % 60, "min"),
         _ => both(hours / 24, "d", hours % 24, "h"),
     }
+}
+
+/// "500ms" or "1h 30m": as an option would give it.
+pub fn as_option(time: Duration) -> String {
+    format!("{:#}", SignedDuration::try_from(time).unwrap_or(SignedDuration::MAX))
 }
 
 /// "940", "40.2k" or "164M".

@@ -137,3 +137,18 @@ fn a_rack_that_is_too_large_to_lose_is_warned_of() {
         assert_eq!(outcome.stderr.contains("the loss of rack big would halt"), is_too_large, "{outcome:?}");
     }
 }
+
+#[test]
+fn a_time_or_a_size_without_a_unit_is_refused_by_every_command_with_the_fix() {
+    let sandbox = Sandbox::new();
+    for (line, fix) in [
+        ("regrow run --archive-every 30 -- true", "30m for minutes"),
+        ("regrow resume job --archive-every 30", "30m for minutes"),
+        ("regrow top job --every 30", "30s for seconds"),
+        ("regrow init job --log-spill 4000 -- true", "4000MiB"),
+        ("regrow doctor --rank-memory 4000 -- true", "4000MiB"),
+    ] {
+        let outcome = sandbox.run(line);
+        assert!(outcome.code == Some(2) && outcome.stderr.contains(fix), "{line}: {outcome:?}");
+    }
+}

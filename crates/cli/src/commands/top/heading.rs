@@ -231,7 +231,7 @@ fn checkpoint(picture: &Picture) -> Option<Spans> {
             Span::styled(format!("the oldest is {} old, on {}", duration(ms), machine.name), style)
         }
     };
-    Some(vec![age, format!("; due every {}", humantime::format_duration(every)).into()])
+    Some(vec![age, format!("; due every {}", crate::words::units::as_option(every)).into()])
 }
 
 fn archive(picture: &Picture) -> Option<Spans> {
