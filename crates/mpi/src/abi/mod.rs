@@ -7,6 +7,7 @@
 mod buffer;
 mod callback;
 mod cxx;
+mod descriptor;
 mod entry;
 mod extensions;
 mod fortran;

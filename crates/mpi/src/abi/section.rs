@@ -1,37 +1,13 @@
-//! Array sections such as `a(1:n:2, :)`, which `mpi_f08` passes by gfortran's descriptor:
-//!
-//! ```text
-//!  0      8        16            24        28     29     32     40
-//!  | base | offset | element len | version | rank | .... | span | then rank times: stride, lower, upper
-//! ```
+//! Array sections such as `a(1:n:2, :)`, which `mpi_f08` passes by [descriptor](super::descriptor).
 //!
 //! MPI treats a section as if its elements were contiguous. So the call works on a contiguous copy,
 //! which lives until the operation completes. The operation may use only a part of that, while the program or another
 //! operation changes the rest of the array. So only the bytes that have changed in the copy are copied back.
 
 use super::Slot;
+use super::descriptor::Array;
 use crate::request::{self, Request};
 use crate::scratch::Scratch;
-
-#[repr(C)]
-struct Descriptor {
-    base: *mut u8,
-    offset: isize,
-    element_len: usize,
-    version: i32,
-    rank: u8,
-    kind: u8,
-    attribute: i16,
-    /// The bytes that a stride of one stands for.
-    span: isize,
-}
-
-#[repr(C)]
-struct Dimension {
-    stride: isize,
-    lower: isize,
-    upper: isize,
-}
 
 pub struct Section {
     base: *mut u8,
@@ -47,29 +23,21 @@ impl Section {
     /// The address of the first element.
     ///
     /// # Safety
-    /// `descriptor` is one of gfortran's.
+    /// `descriptor` is a Fortran compiler's.
     pub unsafe fn start(descriptor: *mut u8) -> *mut u8 {
         // SAFETY: the caller's promise.
-        unsafe { (*descriptor.cast::<Descriptor>()).base }
+        unsafe { Array::described_by(descriptor).base }
     }
 
     /// The address for the call to use, and the copy behind it if the array is not contiguous.
     ///
     /// # Safety
-    /// `descriptor` is one of gfortran's, and its array outlives the operation.
+    /// `descriptor` is a Fortran compiler's, and its array outlives the operation.
     pub unsafe fn of(descriptor: *mut u8, written: bool) -> (*mut u8, Option<Self>) {
-        let descriptor = descriptor.cast::<Descriptor>();
-        // SAFETY: the caller's promise. The dimensions follow the fixed part.
-        let (array, dimensions) = unsafe {
-            let rank = (*descriptor).rank.into();
-            (&*descriptor, std::slice::from_raw_parts(descriptor.add(1).cast::<Dimension>(), rank))
-        };
-        let element_len = array.element_len as isize;
-        // gfortran leaves the span unset in some descriptors of whole elements.
-        let span = array.span.max(element_len);
-        let dimensions = dimensions.iter().map(|d| ((d.upper - d.lower + 1).max(0), d.stride * span));
-        let (mut len, mut contiguous) = (element_len, true);
-        for (count, distance) in dimensions.clone() {
+        // SAFETY: the caller's promise.
+        let array = unsafe { Array::described_by(descriptor) };
+        let (mut len, mut contiguous) = (array.element_len as isize, true);
+        for (count, distance) in array.dimensions() {
             contiguous &= count == 1 || distance == len;
             len *= count;
         }
@@ -80,7 +48,7 @@ impl Section {
         let mut section = Self {
             base: array.base,
             element_len: array.element_len,
-            dimensions: dimensions.collect(),
+            dimensions: array.dimensions().collect(),
             copy: Scratch::zeroed(len as usize),
             original: Scratch::zeroed(if written { len as usize } else { 0 }),
         };
