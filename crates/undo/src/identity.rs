@@ -3,7 +3,7 @@
 //! An inode number is not enough, since it is given out again as soon as its file is gone. Device numbers are left out,
 //! since they differ between machines. So only two files of one file system can be told apart.
 
-use rustix::fs::{self, AtFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -46,6 +46,19 @@ pub fn system_of(file: BorrowedFd) -> Result<i64> {
         fs::statfs(&path[..=path.iter().rposition(|&byte| byte == b'/').ok_or(errno)?])
     });
     Ok(system?.f_type)
+}
+
+/// On NFS, sends this description's reads and writes straight to the server. Those need no alignment there.
+///
+/// A client that has a page in its cache widens any write to the whole page, and so writes stale copies of other machines'
+/// bytes. Dropping pages after a read is not enough, since some are still being read ahead.
+pub fn bypass_nfs_cache(file: BorrowedFd) -> Result<()> {
+    let flags = fs::fcntl_getfl(file)?;
+    // The kernel takes `O_DIRECT` with neither.
+    if flags.intersects(OFlags::APPEND | OFlags::PATH) || system_of(file)? != libc::NFS_SUPER_MAGIC {
+        return Ok(());
+    }
+    fs::fcntl_setfl(file, flags | OFlags::DIRECT)
 }
 
 /// The length of a regular file, as its server has it. GlusterFS answers from its cache until the file has been synced,

@@ -1,13 +1,17 @@
 //! One rank's descriptor for a file, and MPI's names for what can go wrong with it.
 //!
 //! `std::fs` calls the C library, which is what lets these calls be recorded.
+//!
+//! An NFS client's cache would break MPI's consistency: it widens a write to a whole page, over other machines' bytes, and
+//! answers reads from what it saw earlier. So on NFS the cache is not used at all. Locks would do too, but NFS 3 keeps
+//! those of a lost machine. journal/mpi-io.md has the options.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::ffi::OsStr;
+use std::ffi::{CStr, CString, OsStr};
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -15,7 +19,7 @@ use std::path::{Path, PathBuf};
 use crate::constants::*;
 use crate::error::{Error, Result};
 
-/// MPICH takes these before a colon, in either case, to name a kind of file system. Here all kinds are treated alike.
+/// MPICH takes these before a colon, in either case, to name a kind of file system. Here the file itself says which it is on.
 const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
 
 pub struct Disk {
@@ -23,6 +27,7 @@ pub struct Disk {
     file: RefCell<Option<fs::File>>,
     path: PathBuf,
     is_unsynced: Cell<bool>,
+    is_direct: bool,
 }
 
 impl Disk {
@@ -36,8 +41,10 @@ impl Disk {
         };
         let mut options = OpenOptions::new();
         options.read(!has(MODE_WRONLY)).write(!has(MODE_RDONLY)).custom_flags(creation);
-        let file = options.open(path).map_err(|error| failure(path, "opened", &error))?;
-        Ok(Self { file: Some(file).into(), path: path.into(), is_unsynced: Cell::new(false) })
+        refresh_directory_of(path);
+        let opened = options.open(path).and_then(|file| Ok((bypass_nfs_cache(&file)?, file)));
+        let (is_direct, file) = opened.map_err(|error| failure(path, "opened", &error))?;
+        Ok(Self { file: Some(file).into(), path: path.into(), is_unsynced: Cell::new(false), is_direct })
     }
 
     pub fn delete(name: &Path) -> Result<()> {
@@ -58,8 +65,14 @@ impl Disk {
         &self.path
     }
 
+    /// Whether each read and each write is a round trip to the file server.
+    pub fn is_direct(&self) -> bool {
+        self.is_direct
+    }
+
     pub fn size(&self) -> Result<u64> {
-        self.explain("measured", self.file()?.metadata().map(|metadata| metadata.len()))
+        let status = fresh_status(self.file()?.as_raw_fd(), c"");
+        self.explain("measured", status.map(|status| status.stx_size))
     }
 
     /// Fills less than all of `buffer` only at the end of the file.
@@ -134,6 +147,41 @@ impl Disk {
     fn explain<T>(&self, done: &str, result: io::Result<T>) -> Result<T> {
         result.map_err(|error| failure(&self.path, done, &error))
     }
+}
+
+/// What the file server says, and not what its client remembers. An empty `path` means `directory` itself.
+fn fresh_status(directory: RawFd, path: &CStr) -> io::Result<libc::statx> {
+    let flags = libc::AT_EMPTY_PATH | libc::AT_STATX_FORCE_SYNC;
+    // SAFETY: zeroes are a valid `statx`, and the call reads one string and fills one of those.
+    unsafe {
+        let mut status = std::mem::zeroed();
+        checked(libc::statx(directory, path.as_ptr(), flags, libc::STATX_SIZE, &mut status)).map(|()| status)
+    }
+}
+
+/// An NFS client believes what it last saw of a name, even that there was none, until it has asked about the directory.
+/// If that fails, the open will say why.
+fn refresh_directory_of(path: &Path) {
+    if let Some(Ok(directory)) = path.parent().map(|it| CString::new(it.as_os_str().as_bytes())) {
+        let _ = fresh_status(libc::AT_FDCWD, &directory);
+    }
+}
+
+/// Returns whether `file` is on NFS.
+fn bypass_nfs_cache(file: &fs::File) -> io::Result<bool> {
+    // SAFETY: zeroes are a valid `statfs`, which the first call fills. The second takes no pointer.
+    unsafe {
+        let mut system: libc::statfs = std::mem::zeroed();
+        checked(libc::fstatfs(file.as_raw_fd(), &mut system))?;
+        if system.f_type != libc::NFS_SUPER_MAGIC {
+            return Ok(false);
+        }
+        checked(libc::fcntl(file.as_raw_fd(), libc::F_SETFL, libc::O_DIRECT)).map(|()| true)
+    }
+}
+
+fn checked(result: i32) -> io::Result<()> {
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 fn path_in(name: &Path) -> &Path {

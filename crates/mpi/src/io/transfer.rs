@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use super::File;
+use super::{Disk, File};
 use crate::constants::*;
 use crate::datatype::{Data, external};
 use crate::error::{Result, ensure};
 use crate::scratch::Scratch;
+
+/// What is read goes into a receipt, gaps and all, so only short ones are bridged.
+const WIDEST_GAP: u64 = 1 << 10;
+const LONGEST_GROUP: u64 = 1 << 20;
 
 pub struct Reading;
 pub struct Writing;
@@ -33,17 +37,7 @@ impl Direction for Reading {
 
     fn copy(file: &File, positions: Range<u64>, data: &Data) -> Result<usize> {
         let view = file.view.borrow();
-        let fill = |bytes: &mut [u8]| {
-            let mut done = 0;
-            for (offset, len) in view.tiling.stretches(positions) {
-                let found = file.disk.read(&mut bytes[done..][..len], offset)?;
-                done += found;
-                if found < len {
-                    break;
-                }
-            }
-            Ok(done)
-        };
+        let fill = |bytes: &mut [u8]| read_stretches(&file.disk, view.tiling.stretches(positions), bytes);
         if data.contiguous().is_some() && !view.is_external() {
             return fill(&mut data.room());
         }
@@ -59,6 +53,47 @@ impl Direction for Reading {
         data.unpack(&bytes[..done]);
         Ok(done)
     }
+}
+
+/// Fills `bytes` from each offset and length in turn, until the file ends, and returns how many it found.
+fn read_stretches(
+    disk: &Disk,
+    stretches: impl Iterator<Item = (u64, usize)>,
+    bytes: &mut [u8],
+) -> Result<usize> {
+    let (mut stretches, mut group, mut done) = (stretches.peekable(), Vec::new(), 0);
+    while let Some((start, len)) = stretches.next() {
+        let mut end = start + len as u64;
+        group.clear();
+        group.push((start, len));
+        // With no cache to read ahead, short stretches that are close together share a round trip.
+        while let Some((offset, len)) = stretches.next_if(|&(offset, len)| {
+            disk.is_direct()
+                && (end..end + WIDEST_GAP).contains(&offset)
+                && offset + len as u64 - start <= LONGEST_GROUP
+        }) {
+            group.push((offset, len));
+            end = offset + len as u64;
+        }
+        let span = (end - start) as usize;
+        let found = if group.len() == 1 {
+            disk.read(&mut bytes[done..][..span], start).inspect(|found| done += found)?
+        } else {
+            let mut all = Scratch::zeroed(span);
+            let found = disk.read(&mut all, start)?;
+            for &(offset, len) in &group {
+                let rest = all[..found].get((offset - start) as usize..).unwrap_or_default();
+                let own = &rest[..len.min(rest.len())];
+                bytes[done..][..own.len()].copy_from_slice(own);
+                done += own.len();
+            }
+            found
+        };
+        if found < span {
+            break;
+        }
+    }
+    Ok(done)
 }
 
 impl Direction for Writing {

@@ -308,6 +308,9 @@ impl Session<'_> {
         }
         let opened =
             self.open_despite_mode(file.as_fd(), found.at.key(), flags).map_err(|errno| errno.to_string())?;
+        if found.flags & libc::O_DIRECT != 0 {
+            self.set_flags(opened.as_fd(), found.flags);
+        }
         let digest = |own_disk: &mut own_disk::OwnDisk| {
             own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
         };

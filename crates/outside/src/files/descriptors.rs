@@ -221,7 +221,7 @@ impl Session<'_> {
                     let flags = &mut self.outside.files.table[fd].found.flags;
                     *flags = *flags & !SETTABLE | call.int(2) & SETTABLE;
                     // Replay really writes a scratch file.
-                    call.with(2, (call.int(2) & !O_DIRECT) as usize).execute();
+                    self.set_flags(borrow(fd), call.int(2));
                 }
                 result
             }

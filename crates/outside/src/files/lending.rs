@@ -16,7 +16,7 @@ use std::time::Duration;
 /// More than the longest step in which the kernel moves the times of files.
 const JIFFY: Duration = Duration::from_millis(12);
 
-/// The flags that the table and the kernel both hold. Only the table has `O_DIRECT`, since our buffers are not aligned.
+/// The flags that the table and the kernel both hold. The kernel may lack `O_DIRECT`: see `set_flags`.
 const SHARED: i32 = SETTABLE & !O_DIRECT;
 
 /// An open file's offset, its size, and those of its flags that can be changed.
@@ -174,9 +174,10 @@ impl Session<'_> {
             let file = &mut self.outside.files.table[fd];
             file.found.flags = file.found.flags & !SHARED | flags;
             if file.state != State::Detached {
-                let _ =
-                    rustix::fs::fcntl_setfl(borrow(fd), OFlags::from_bits_retain((flags & SHARED) as u32));
+                let flags = file.found.flags;
+                self.set_flags(borrow(fd), flags);
             }
+            let file = &mut self.outside.files.table[fd];
             if file.state == State::Scratch {
                 self.outside.children.outdate_lent();
                 self.take_back_scratch(question, fd, size, lent.is_none());

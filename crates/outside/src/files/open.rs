@@ -317,12 +317,18 @@ impl Session<'_> {
         )
     }
 
+    /// Our own buffers are not aligned, so only NFS is given `O_DIRECT`. The program still sees it, in the table.
+    pub(super) fn set_flags(&mut self, file: BorrowedFd, flags: i32) {
+        let _ = rustix::fs::fcntl_setfl(file, OFlags::from_bits_retain((flags & !O_DIRECT) as u32));
+        if flags & O_DIRECT != 0 {
+            self.persist("bypass a file's cache", |_| regrow_undo::identity::bypass_nfs_cache(file));
+        }
+    }
+
     /// `inode` is `None` in replay.
     fn list(&mut self, fd: RawFd, found: Found, inode: Option<Inode>) {
-        // Our own buffers are not aligned. The program still sees the flag, in the table.
         if found.flags & O_DIRECT != 0 && inode.is_some() && fd != AT_FDCWD {
-            let flags = OFlags::from_bits_retain((found.flags & !O_DIRECT) as u32);
-            let _ = rustix::fs::fcntl_setfl(borrow(fd), flags);
+            self.set_flags(borrow(fd), found.flags);
         }
         let files = &mut self.outside.files;
         files.is_detached |= inode.is_none();

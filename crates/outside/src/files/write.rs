@@ -22,7 +22,7 @@ use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::identity::{true_size, true_size_where};
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -573,10 +573,7 @@ impl Session<'_> {
                 let (first, last) = ((0..bytes.len()).find(differs)?, (0..bytes.len()).rfind(differs)?);
                 Some((position, start + first as u64, bytes[first..=last].to_vec()))
             });
-        let missing = missing.collect();
-        // NFS writes back the whole of a page that it has read, and with it stale copies of other ranks' bytes.
-        let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
-        missing
+        missing.collect()
     }
 
     pub(super) fn write_leased(
