@@ -27,6 +27,37 @@ fn mpifort_builds_against_our_own_modules() {
 }
 
 #[test]
+fn array_sections_from_gfortran_are_read_and_written_in_place() {
+    Job::run("-n 3", &Program::new("sections.F90", "")).finish().assert_passed();
+}
+
+/// As a site would build it: the installed modules are gfortran's, so their source is compiled too.
+#[test]
+fn array_sections_from_flang_are_read_and_written_in_place() {
+    let (scratch, flang) = (tempfile::tempdir().unwrap(), "flang-new-19");
+    if Command::new(flang).arg("--version").output().is_err() {
+        return eprintln!("skipped: this computer has no {flang}");
+    }
+    let (build, lib) = (staged_build(), staged_build().join("lib"));
+    let mut compile = Command::new(flang);
+    compile.args([build.join("include/mpi_f08.f90"), repository().join("tests/programs/sections.F90")]);
+    compile.args([format!("-L{}", lib.display()), format!("-Wl,-rpath,{}", lib.display())]);
+    succeed(compile.args(["-O2", "-lmpi", "-o", "sections"]).current_dir(&scratch));
+    assert_linked_to_regrow_and_passes(&scratch.path().join("sections"));
+}
+
+#[test]
+fn an_array_section_in_intels_layout_is_read_and_written_in_place() {
+    Job::run("-n 2", &Program::new("array_descriptors.c", "intel")).finish().assert_passed();
+}
+
+#[test]
+fn an_array_descriptor_of_an_unknown_kind_ends_the_job_whatever_the_handler() {
+    let outcome = Job::run("-n 2", &Program::new("array_descriptors.c", "unknown")).finish_with(1);
+    assert!(outcome.stderr.contains("a descriptor that Regrow does not know"), "{}", outcome.stderr);
+}
+
+#[test]
 fn cmake_finds_regrow_on_the_path_though_another_mpi_is_installed() {
     let scratch = tempfile::tempdir().unwrap();
     std::fs::write(scratch.path().join("CMakeLists.txt"), PROJECT).unwrap();
