@@ -1,6 +1,7 @@
-# make [MPIFORT=mpifort] [OUT=DIR]    builds OUT/coast with any MPI's compiler wrapper
+# make [MPIFORT=mpifort] [NF_CONFIG=nf-config] [OUT=DIR]    builds OUT/coast with any MPI's compiler wrapper
 
 MPIFORT ?= mpifort
+NF_CONFIG ?= nf-config
 OUT ?= .
 
 # Fusing a multiplication with an addition would make the answer depend on the processor.
@@ -11,4 +12,4 @@ SOURCES = bay.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 history.
 
 $(OUT)/coast: $(SOURCES) Makefile
 	@mkdir -p $(OUT)
-	$(MPIFORT) $(FFLAGS) $$(nf-config --fflags) -J$(OUT) $(SOURCES) $$(nf-config --flibs) -o $@
+	$(MPIFORT) $(FFLAGS) $$($(NF_CONFIG) --fflags) -J$(OUT) $(SOURCES) $$($(NF_CONFIG) --flibs) $(LDFLAGS) -o $@

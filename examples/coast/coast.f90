@@ -10,7 +10,7 @@ program coast
 
   integer, parameter :: reports_per_tide = 12, reports_per_map = 6
   integer :: tides = 2, cells = 384, threads = 1
-  character(4096) :: history_directory = '', until = ''
+  character(4096) :: history_directory = '', until = '', writers = 'one'
   integer :: rank, ranks, provided, reports, step, ierror
   type(ocean) :: sea
   type(archive) :: files
@@ -22,7 +22,7 @@ program coast
   call omp_set_num_threads(threads)
 
   sea = ocean_at_rest(grid_of(cells), rank, ranks)
-  if (history_directory /= '') files = open_archive(trim(history_directory), sea%grid, rank)
+  if (history_directory /= '') files = open_archive(trim(history_directory), sea%grid, rank, writers == 'all')
   do reports = 1, huge(reports) - 1
     do step = 1, sea%steps_per_tide / reports_per_tide
       call advance(sea)
@@ -59,10 +59,12 @@ contains
       case ('--cells'); cells = count_in(text)
       case ('--threads'); threads = count_in(text)
       case ('--history'); history_directory = text
+      case ('--writers'); writers = text
       case ('--until'); until = text
       case default; call stop_with_usage()
       end select
     end do
+    if (writers /= 'one' .and. writers /= 'all') call stop_with_usage()
   end subroutine
 
   integer function count_in(text)
@@ -75,7 +77,8 @@ contains
 
   subroutine stop_with_usage()
     call say('usage: coast [--tides 2] [--cells 384 (along the bay)] [--threads 1 (per rank)]')
-    call say('             [--history DIRECTORY (for netCDF files)] [--until FILE (instead of --tides)]')
+    call say('             [--history DIRECTORY (for netCDF files)] [--writers one|all (ranks that write them)]')
+    call say('             [--until FILE (instead of --tides)]')
     call MPI_Finalize(ierror)
     stop 2, quiet=.true.
   end subroutine

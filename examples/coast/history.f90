@@ -1,8 +1,10 @@
-! The model's netCDF files, which rank 0 writes into one directory:
+! The model's netCDF files, in one directory:
 !
 !   history.nc   netCDF-4, kept open: the surface and the current at every report
 !   gauge.nc     classic, opened and closed again at every report: the water level at the mouth
 !   restart.nc   netCDF-4, written under another name and then renamed: the latest state
+!
+! Rank 0 writes them all, or else each rank writes its own part of the two netCDF-4 files, through MPI-IO.
 module history
   use mpi
   use netcdf
@@ -16,104 +18,151 @@ module history
 
   type :: archive
     character(:), allocatable :: directory
-    logical :: is_writer
+    logical :: is_parallel, is_first, writes_fields
     integer :: history, records = 0
   end type
 
 contains
 
-  type(archive) function open_archive(directory, g, rank) result(a)
+  ! Every rank calls this, and the two that follow.
+  type(archive) function open_archive(directory, g, rank, is_parallel) result(a)
     character(*), intent(in) :: directory
     type(grid), intent(in) :: g
     integer, intent(in) :: rank
-    integer :: gauge, time, variable
+    logical, intent(in) :: is_parallel
+    integer :: gauge, time, variable, ierror
 
     a%directory = directory
-    a%is_writer = rank == 0
-    if (.not. a%is_writer) return
-    call execute_command_line("mkdir -p '" // directory // "'")
-    a%history = new_fields_file(directory // '/history.nc', g)
+    a%is_parallel = is_parallel
+    a%is_first = rank == 0
+    a%writes_fields = a%is_first .or. is_parallel
+    if (a%is_first) call execute_command_line("mkdir -p '" // directory // "'")
+    if (is_parallel) call MPI_Barrier(MPI_COMM_WORLD, ierror)
+    if (a%writes_fields) a%history = new_fields_file(a, 'history.nc', g)
+    if (.not. a%is_first) return
     call check(nf90_create(directory // '/gauge.nc', nf90_clobber, gauge))
     call check(nf90_def_dim(gauge, 'time', nf90_unlimited, time))
     call check(nf90_def_var(gauge, 'level', nf90_double, [time], variable))
     call check(nf90_close(gauge))
   end function
 
-  ! Every rank calls this.
   subroutine add_record(a, o)
     type(archive), intent(inout) :: a
     type(ocean), intent(in) :: o
     real(dp), allocatable :: fields(:, :, :)
+    real(dp) :: level
     integer :: file, variable
 
-    call gather(o, fields)
-    if (.not. a%is_writer) return
+    if (a%is_parallel) then
+      call take_own(o, fields)
+      level = level_at_mouth(o)
+    else
+      call gather(o, fields)
+      if (.not. a%is_first) return
+      level = fields(1, o%grid%ny / 2, 1)
+    end if
     a%records = a%records + 1
     call put_fields(a%history, a%records, o%step * o%dt, fields)
     call check(nf90_sync(a%history))
 
-    ! The file itself says where the next value goes.
-    call check(nf90_open(a%directory // '/gauge.nc', nf90_write, file))
-    call check(nf90_inq_varid(file, 'level', variable))
-    call check(nf90_put_var(file, variable, fields(1, o%grid%ny / 2, 1), [records_in(file) + 1]))
-    call check(nf90_close(file))
+    if (a%is_first) then
+      ! The file itself says where the next value goes.
+      call check(nf90_open(a%directory // '/gauge.nc', nf90_write, file))
+      call check(nf90_inq_varid(file, 'level', variable))
+      call check(nf90_put_var(file, variable, level, [records_in(file) + 1]))
+      call check(nf90_close(file))
+    end if
 
-    file = new_fields_file(a%directory // '/restart.new', o%grid)
+    file = new_fields_file(a, 'restart.new', o%grid)
     call put_fields(file, 1, o%step * o%dt, fields)
     call check(nf90_close(file))
-    call rename(a%directory // '/restart.new', a%directory // '/restart.nc')
+    if (a%is_first) call rename(a%directory // '/restart.new', a%directory // '/restart.nc')
   end subroutine
 
   subroutine close_archive(a)
     type(archive), intent(in) :: a
-    if (a%is_writer) call check(nf90_close(a%history))
+    if (a%writes_fields) call check(nf90_close(a%history))
+  end subroutine
+
+  ! The result is indexed by grid cell.
+  subroutine take_own(o, fields)
+    type(ocean), intent(in) :: o
+    real(dp), allocatable, intent(out) :: fields(:, :, :)
+
+    associate (w => o%own%west, e => o%own%east, s => o%own%south, n => o%own%north)
+      allocate (fields(w:e, s:n, size(field_names)))
+      fields(:, :, 1) = o%eta(w:e, s:n)
+      fields(:, :, 2) = o%u(w:e, s:n)
+      fields(:, :, 3) = o%v(w:e, s:n)
+    end associate
   end subroutine
 
   ! Each cell has one owner, and adding the others' zeroes changes no value.
   subroutine gather(o, fields)
     type(ocean), intent(in) :: o
     real(dp), allocatable, intent(out) :: fields(:, :, :)
-    real(dp), allocatable :: own(:, :, :)
+    real(dp), allocatable :: own(:, :, :), padded(:, :, :)
     integer :: ierror
 
-    allocate (own(o%grid%nx, o%grid%ny, size(field_names)), source=0.0_dp)
-    allocate (fields, mold=own)
-    associate (w => o%own%west, e => o%own%east, s => o%own%south, n => o%own%north)
-      own(w:e, s:n, 1) = o%eta(w:e, s:n)
-      own(w:e, s:n, 2) = o%u(w:e, s:n)
-      own(w:e, s:n, 3) = o%v(w:e, s:n)
-    end associate
-    call MPI_Reduce(own, fields, size(own), MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, ierror)
+    call take_own(o, own)
+    allocate (padded(o%grid%nx, o%grid%ny, size(field_names)), source=0.0_dp)
+    allocate (fields, mold=padded)
+    padded(o%own%west:o%own%east, o%own%south:o%own%north, :) = own
+    call MPI_Reduce(padded, fields, size(padded), MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, ierror)
   end subroutine
 
-  integer function new_fields_file(path, g) result(file)
-    character(*), intent(in) :: path
+  ! Likewise, for one cell.
+  real(dp) function level_at_mouth(o) result(level)
+    type(ocean), intent(in) :: o
+    integer :: j, ierror
+
+    j = o%grid%ny / 2
+    level = 0
+    if (o%own%west == 1 .and. o%own%south <= j .and. j <= o%own%north) level = o%eta(1, j)
+    call MPI_Allreduce(MPI_IN_PLACE, level, 1, MPI_DOUBLE_PRECISION, MPI_SUM, MPI_COMM_WORLD, ierror)
+  end function
+
+  integer function new_fields_file(a, name, g) result(file)
+    type(archive), intent(in) :: a
+    character(*), intent(in) :: name
     type(grid), intent(in) :: g
     integer :: x, y, time, variable, n
 
-    call check(nf90_create(path, nf90_netcdf4, file))
+    if (a%is_parallel) then
+      call check(nf90_create_par(a%directory // '/' // name, nf90_netcdf4, MPI_COMM_WORLD, MPI_INFO_NULL, file))
+    else
+      call check(nf90_create(a%directory // '/' // name, nf90_netcdf4, file))
+    end if
     call check(nf90_def_dim(file, 'x', g%nx, x))
     call check(nf90_def_dim(file, 'y', g%ny, y))
     call check(nf90_def_dim(file, 'time', nf90_unlimited, time))
     call check(nf90_def_var(file, 'time', nf90_double, [time], variable))
     call check(nf90_put_att(file, variable, 'units', 's'))
+    ! Ranks can lengthen a variable only together.
+    if (a%is_parallel) call check(nf90_var_par_access(file, variable, nf90_collective))
     do n = 1, size(field_names)
-      call check(nf90_def_var(file, trim(field_names(n)), nf90_double, [x, y, time], variable, deflate_level=1))
+      call check(nf90_def_var(file, trim(field_names(n)), nf90_double, [x, y, time], variable))
       call check(nf90_put_att(file, variable, 'units', trim(field_units(n))))
+      if (a%is_parallel) then
+        call check(nf90_var_par_access(file, variable, nf90_collective))
+      else
+        call check(nf90_def_var_deflate(file, variable, shuffle=0, deflate=1, deflate_level=1))
+      end if
     end do
     call check(nf90_enddef(file))
   end function
 
   subroutine put_fields(file, record, time, fields)
     integer, intent(in) :: file, record
-    real(dp), intent(in) :: time, fields(:, :, :)
+    real(dp), intent(in) :: time
+    real(dp), allocatable, intent(in) :: fields(:, :, :)
     integer :: variable, n
 
     call check(nf90_inq_varid(file, 'time', variable))
     call check(nf90_put_var(file, variable, time, [record]))
     do n = 1, size(field_names)
       call check(nf90_inq_varid(file, trim(field_names(n)), variable))
-      call check(nf90_put_var(file, variable, fields(:, :, n), [1, 1, record]))
+      call check(nf90_put_var(file, variable, fields(:, :, n), [lbound(fields, 1), lbound(fields, 2), record]))
     end do
   end subroutine
 
