@@ -143,13 +143,15 @@ fn handle_of(system: i64, file: BorrowedFd) -> Result<u64> {
             fs::getxattr(path, c"glusterfs.gfid", &mut id).map(|len| xxh3_64(&id[..len]))
         }
         // An overlay has no handle that a file can be opened by. Since Linux 6.6 it has one that can be compared.
-        libc::OVERLAYFS_SUPER_MAGIC => name_to_handle(file, libc::AT_HANDLE_FID),
-        _ if OWN_DISKS.contains(&system) || SHARED_WITH_HANDLES.contains(&system) => name_to_handle(file, 0),
+        libc::OVERLAYFS_SUPER_MAGIC => name_to_handle(system, file, libc::AT_HANDLE_FID),
+        _ if OWN_DISKS.contains(&system) || SHARED_WITH_HANDLES.contains(&system) => {
+            name_to_handle(system, file, 0)
+        }
         _ => Err(Errno::OPNOTSUPP),
     }
 }
 
-fn name_to_handle(file: BorrowedFd, flags: i32) -> Result<u64> {
+fn name_to_handle(system: i64, file: BorrowedFd, flags: i32) -> Result<u64> {
     #[repr(C)]
     struct Handle {
         len: u32,
@@ -161,5 +163,25 @@ fn name_to_handle(file: BorrowedFd, flags: i32) -> Result<u64> {
     let arguments = [file.as_raw_fd() as u64, path, &raw mut handle as u64, &raw mut mount as u64, flags];
     // SAFETY: the kernel reads the empty path, and writes the mount's number and no more of the handle than `len` allows.
     unsafe { crate::system_call(libc::SYS_name_to_handle_at, arguments) }?;
-    Ok(xxh3_64(&handle.bytes[..handle.len as usize]))
+    let bytes = &handle.bytes[..handle.len as usize];
+    Ok(xxh3_64(without_directory(bytes).filter(|_| system == libc::NFS_SUPER_MAGIC).unwrap_or(bytes)))
+}
+
+/// With `subtree_check`, Linux's NFS server ends a file's handle with that of its directory, so a move would make it another
+/// file. This is the server's part of a client's handle without that ending, if it has one.
+fn without_directory(handle: &[u8]) -> Option<&[u8]> {
+    let (len, rest) = handle.get(12..)?.split_first_chunk()?;
+    let served @ &[1, 0, volume_kind, file_kind, ..] = rest.get(..u16::from_ne_bytes(*len).into())? else {
+        return None;
+    };
+    let volume = *[8, 4, 12, 8, 8, 8, 16, 24].get(usize::from(volume_kind))?;
+    // Those of ext4 and most others, of XFS, and of Btrfs.
+    let (file, directory) = match file_kind {
+        0x02 => (8, 8),
+        0x82 => (12, 12),
+        0x4e => (20, 12),
+        _ => return None,
+    };
+    let kept = 4 + volume + file;
+    (served.len() == kept + directory).then(|| &served[..kept])
 }
