@@ -6,7 +6,7 @@
 use crate::{ArchiveName, Description, Error, JobDir, files};
 use regrow_control::Past;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -74,12 +74,8 @@ impl JobDir {
     pub fn lock_for_resuming(&self) -> Result<Option<File>, Error> {
         let failed = || Error::io("write in", self.path());
         let lock = File::options().create(true).append(true).open(self.path().join(LOCK)).map_err(failed())?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => Ok(None),
-            // Without locks, only one of two resumes can still begin the next leg.
-            Err(TryLockError::Error(error)) if error.kind() != ErrorKind::Unsupported => Err(failed()(error)),
-            _ => Ok(Some(lock)),
-        }
+        // Without locks, only one of two resumes can still begin the next leg.
+        Ok(files::try_lock(&lock).map_err(failed())?.then_some(lock))
     }
 
     /// Call with the lock.

@@ -59,6 +59,7 @@ pub use description::{Description, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_R
 pub use directory::JobDir;
 pub use error::Error;
 pub use farewell::Farewell;
+pub use files::try_lock;
 pub use headline::Headline;
 pub use input::InputCheck;
 pub use lateness::Lateness;

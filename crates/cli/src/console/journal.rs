@@ -193,11 +193,9 @@ impl Writer {
     pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
         let open = |name| OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(name));
         let lock = open(LOCK)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Ok(None),
-            // Lustre can be mounted without locks. The daemons still give their output to one console only.
-            Err(TryLockError::Error(error)) if error.kind() != ErrorKind::Unsupported => return Err(error),
-            _ => {}
+        // Without locks, the daemons still give their output to one console only.
+        if !regrow_job::try_lock(&lock)? {
+            return Ok(None);
         }
         let file = BufWriter::with_capacity(BUFFER, open(JOURNAL)?);
         let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
