@@ -118,11 +118,13 @@ fn a_layer_that_dlopen_loads_wraps_the_calls() {
     assert_size("2", &loaded("", "-DGLOBAL"), "");
 }
 
-/// A known issue. Each call would have to be told apart by the library that makes it.
+/// Each call would have to be told apart by the library that makes it.
 #[test]
-#[should_panic(expected = "the world has another size")]
-fn so_does_one_that_is_loaded_after_another_user_of_mpi() {
-    assert_size("2", &loaded(LINK, "-DEARLY"), "");
+fn a_layer_that_is_loaded_after_another_user_of_mpi_leaves_a_doubt() {
+    for options in ["", "--protection off"] {
+        let stderr = run(&loaded(LINK, "-DEARLY"), options, 1).stderr;
+        assert!(stderr.contains("liblayer.so, which wraps MPI's calls, apart from another user"), "{stderr}");
+    }
 }
 
 /// Every call has a wrapper in C, which only jumps on.

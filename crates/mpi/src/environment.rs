@@ -53,6 +53,7 @@ pub fn this_thread() -> u64 {
 fn start(thread_level: i32) -> Result<()> {
     ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
     let (rank, size, may_have_scripts) = regrow_rank::init();
+    crate::abi::layers::check_late_loads();
     // As under MPICH, so that no line is lost if another rank ends the job.
     // SAFETY: the C library's own stream, which is given no buffer of ours.
     unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0) };
@@ -108,6 +109,7 @@ pub fn finalize() -> Result<()> {
     // Programs and their scripts go on to read what other ranks wrote before this call, which MPICH makes safe.
     for_finalize(|link| progress::block_on(collective::part(link)))?;
     progress::poll_background();
+    crate::abi::layers::check_late_loads();
     regrow_rank::finalize();
     PHASE.store(Phase::Finalized as u8, Release);
     Ok(())

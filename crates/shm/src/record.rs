@@ -37,6 +37,8 @@ pub enum Record {
     RefusedLane,
     /// Something that the user should know.
     Warn(String),
+    /// From a rank that has no board to leave it on.
+    Doubt(String),
     /// The rank cannot be restored on this machine.
     Unfit(String),
     /// The rank cannot go on to a right answer anywhere.

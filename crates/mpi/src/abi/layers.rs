@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// In the loader's order. They are looked for at the program's first call.
 static LAYERS: OnceLock<Vec<Layer>> = OnceLock::new();
@@ -103,21 +103,62 @@ impl Order<'_> {
         let mpi = if in_c { c.into_iter().chain(implied).min() } else { fortran.or(c) };
         let object = &self.objects[index];
         let preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
-        let c_library = self.objects.iter().position(|it| it.is_called(b"libc.so.6")).unwrap_or(0);
         if preloaded.as_encoded_bytes().split(|byte| b": ".contains(byte)).any(|name| object.is_called(name))
-            || index < c_library && self.turn(index).is_none()
+            || index < self.c_library() && self.turn(index).is_none()
         {
             return true;
         }
         // What `dlopen` has loaded is seen by what came with it, and by the rest only if it was made global.
-        let root = |index| (c_library + 1..=index).rfind(|&index| self.turn(index).is_none());
-        // SAFETY: the name is from a table of strings, where a NUL follows it. `dlerror` only clears an error that the
-        // program must not find.
-        let is_global = || unsafe {
-            !(libc::dlsym(RTLD_NEXT, object.functions[0].0.as_ptr().cast()), libc::dlerror()).0.is_null()
-        };
         mpi.is_none_or(|mpi| self.turn(index).unwrap_or((index, 0)) < mpi)
-            && (mpi.is_some_and(|mpi| root(mpi.0) == root(index)) || is_global())
+            && (mpi.is_some_and(|mpi| self.root(mpi.0) == self.root(index)) || is_global(object))
+    }
+
+    fn c_library(&self) -> usize {
+        self.objects.iter().position(|it| it.is_called(b"libc.so.6")).unwrap_or(0)
+    }
+
+    /// The object that was named in the call to `dlopen` which loaded this one. `None` if it came with the program.
+    fn root(&self, index: usize) -> Option<usize> {
+        (self.c_library() + 1..=index).rfind(|&index| self.turn(index).is_none())
+    }
+}
+
+fn is_global(object: &Object) -> bool {
+    // SAFETY: the name is from a table of strings, where a NUL follows it. `dlerror` only clears an error that the
+    // program must not find.
+    unsafe { !(libc::dlsym(RTLD_NEXT, object.functions[0].0.as_ptr().cast()), libc::dlerror()).0.is_null() }
+}
+
+/// Under MPICH, each user of MPI that `dlopen` loads into a program that is not linked with MPI has its own order of search.
+/// This library cannot tell who makes a call, and keeps to the first. So it leaves a doubt where those orders may differ.
+pub fn check_late_loads() {
+    static CHECKED: AtomicU64 = AtomicU64::new(0);
+    let Some(layers) = LAYERS.get() else { return };
+    let loads = objects::loads();
+    if CHECKED.fetch_max(loads, Relaxed) >= loads {
+        return;
+    }
+    let objects = objects::loaded();
+    let order = Order { objects: &objects };
+    let is_user = |it: &Object| !it.is_mpi && it.needed.iter().any(|name| name.starts_with(b"libmpi"));
+    let users = (0..objects.len()).filter(|&index| is_user(&objects[index]));
+    let roots = Vec::from_iter(users.map(|index| order.root(index)));
+    if roots.contains(&None) {
+        return CHECKED.store(u64::MAX, Relaxed);
+    }
+    let is_call = |name| str::from_utf8(name).ok().and_then(super::exports::unwrapped).is_some();
+    for (index, object) in objects.iter().enumerate() {
+        let is_layer =
+            !object.is_mpi && object.passes_calls_on && object.functions.iter().any(|it| is_call(it.0));
+        let Some(root) = is_layer.then(|| order.root(index)).flatten() else { continue };
+        let wraps_all = layers.iter().any(|it| it.place == object.place) && is_global(object);
+        if !wraps_all && roots.iter().any(|&other| other != Some(root)) {
+            regrow_rank::doubt(&format!(
+                "has loaded {}, which wraps MPI's calls, apart from another user of MPI. It may not wrap the calls that it \
+                 would under MPICH. Name it in LD_PRELOAD",
+                object.path.to_string_lossy()
+            ));
+        }
     }
 }
 
@@ -168,6 +209,8 @@ unsafe extern "C" fn answer(handle: *mut c_void, name: *const c_char, caller: us
             NEXT.store(next.addr(), Relaxed);
         }
         let otherwise = std::mem::transmute::<usize, LookUp>(NEXT.load(Relaxed));
+        // A program that has loaded a library comes here to use it.
+        check_late_loads();
         let is_meant = handle != RTLD_DEFAULT && !name.is_null() && objects::is_of_mpi(name);
         let address = is_meant.then(|| for_a_layer(handle, CStr::from_ptr(name), caller, otherwise));
         Answer { address: address.flatten().unwrap_or(0), otherwise }

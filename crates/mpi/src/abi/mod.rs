@@ -12,7 +12,7 @@ mod entry;
 mod extensions;
 mod fortran;
 mod integers;
-mod layers;
+pub mod layers;
 mod objects;
 mod section;
 pub mod sentinel;

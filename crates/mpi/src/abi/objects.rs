@@ -35,6 +35,19 @@ pub fn loaded() -> Vec<Object> {
     objects
 }
 
+/// It grows with each object that is loaded, and reads no table.
+pub fn loads() -> u64 {
+    unsafe extern "C" fn note(info: *mut dl_phdr_info, _: usize, loads: *mut c_void) -> c_int {
+        // SAFETY: the loader has filled `info`, and the argument is the number below.
+        unsafe { *loads.cast::<u64>() = (*info).dlpi_adds };
+        1
+    }
+    let mut loads = 0u64;
+    // SAFETY: `note` takes its argument for what it is here.
+    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut loads).cast()) };
+    loads
+}
+
 /// Whether the address is in this library.
 pub fn is_own(address: usize) -> bool {
     unsafe extern "C" {

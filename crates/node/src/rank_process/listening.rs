@@ -7,7 +7,7 @@ use mio::Registry;
 use regrow_protocol::machine::{Exit, RankEvent, TICK, diverged};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Deliveries;
-use regrow_protocol::roster::{Circumstance, Proposal};
+use regrow_protocol::roster::{Circumstance, Doubt, Proposal};
 use regrow_protocol::{Destination, Rank, Time};
 use regrow_shm::{Corrupt, Record, Span, Turn};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -256,6 +256,9 @@ impl RankProcess {
             }
             Record::Exiting => self.is_exiting = true,
             Record::Warn(text) => news.proposals.push(Proposal::Warn { incarnation_id, text }),
+            Record::Doubt(text) => {
+                news.proposals.push(Proposal::Doubt(Doubt { rank: incarnation_id.rank, text }))
+            }
             Record::Halt(reason) => news.events.push(RankEvent::Halt(reason)),
             Record::Unfit(reason) => {
                 self.enter(Phase::Accounted);
