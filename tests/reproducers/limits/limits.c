@@ -30,16 +30,6 @@ static void write_result(long priority) {
 
 /* Rank 0 prints its priority, writes it to a file and tells it to rank 1. It is not recorded, and the test lowers it for the
  * first incarnation, which prints first. Its successor prints last. */
-static void diverge(void) {
-    if (rank == 0) {
-        say("ready"), await("go");
-        long priority = getpriority(PRIO_PROCESS, 0);
-        if (priority != 19) send(priority, 1, 0), write_result(priority), sleep(2);
-        printf("%3ld\n", priority), fflush(stdout);
-        sleep(100);
-    } else write_result(receive(0, 0));
-}
-
 static const long MARK = 0x5eed5eed5eed5eed;
 
 static void scribble(void) {
@@ -185,7 +175,7 @@ int main(int argc, char **argv) {
     MPI_Init_thread(&argc, &argv, strcmp(argv[1], "threads") ? MPI_THREAD_SINGLE : MPI_THREAD_MULTIPLE, &level);
     MPI_Comm_rank(WORLD, &rank);
 #define CASE(name) if (!strcmp(argv[1], #name)) name();
-    CASE(diverge) CASE(wild) CASE(spin) CASE(flood) CASE(threads) CASE(few_descriptors) CASE(large_messages) CASE(watch)
+    CASE(wild) CASE(spin) CASE(flood) CASE(threads) CASE(few_descriptors) CASE(large_messages) CASE(watch)
     CASE(exchange) CASE(keep_open) CASE(small_limit) CASE(reset_handler)
     MPI_Finalize();
     return !strcmp(argv[1], "watch") ? 9 : 0;

@@ -5,7 +5,7 @@ use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use crate::What;
-use regrow_protocol::machine::{HAS_WAITED, MAY_BE_WRONG};
+use regrow_protocol::machine::{DIVERGED, HAS_WAITED, MAY_BE_WRONG};
 use regrow_protocol::roster::{Finish, Placement, Proposal, SEE_TO_SERVER, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
@@ -338,7 +338,12 @@ impl Ledger {
             "rank {rank} on {} cannot go on: {}.\n{}",
             self.roster.name(self.home(rank)),
             reason.trim_end_matches('.'),
-            if reason.contains(MAY_BE_WRONG) { "Check that file." } else { NOTHING_WRONG },
+            match reason {
+                _ if reason.contains(MAY_BE_WRONG) => "Check that file.",
+                // A replay is compared only now and then, and may have gone on to write before that.
+                _ if reason.contains(DIVERGED) => "Files that were written since its restart may be wrong.",
+                _ => NOTHING_WRONG,
+            },
         ))
     }
 

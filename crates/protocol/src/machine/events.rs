@@ -68,6 +68,9 @@ pub struct RankStatus {
 /// In a reason to halt, it keeps the report from saying that nothing wrong was written.
 pub const MAY_BE_WRONG: &str = "so the file may be wrong";
 
+/// Begins each reason of [`diverged`].
+pub const DIVERGED: &str = "its replay diverged";
+
 /// The reason to halt with, when replay does not repeat the first execution.
 pub fn diverged(how: &str) -> String {
     format!(
