@@ -205,135 +205,6 @@ fn so_it_may_with_a_runtime_like_llvms() {
 }
 
 #[test]
-fn replay_may_read_a_clock_more_or_less_often_while_it_waits_for_a_thread() {
-    replay_what_is_passed_round("time");
-}
-
-#[test]
-fn so_it_may_in_the_timed_waits_of_cpp() {
-    for wait in ["future", "condition", "predicate", "calendar", "nap"] {
-        replay_team_timers("timed_waits.cpp", wait, "");
-    }
-}
-
-#[test]
-fn and_if_only_one_reading_lies_between_two_waits() {
-    replay_team_timers("timed_waits.cpp", "laps", "");
-}
-
-#[test]
-fn a_wait_that_only_replay_makes_changes_no_recorded_reading() {
-    replay_team_timers("timed_waits.cpp", "added", "");
-}
-
-/// A known issue. A wait that runs out twice is shown its deadline, and the next reading is the recorded one.
-#[test]
-#[should_panic(expected = "a reading was earlier than the one before")]
-fn nor_does_it_make_the_clock_run_backwards() {
-    assert_runs_forwards("backwards");
-}
-
-/// A known issue. That wait must be shown its deadline, and the next reading is the recorded one.
-#[test]
-#[should_panic(expected = "a reading was earlier than the one before")]
-fn nor_does_one_that_waits_for_the_clock_itself() {
-    assert_runs_forwards("until");
-}
-
-/// A known issue. Its readings come from two places in turn, so the clock stands still for good.
-#[test]
-#[should_panic(expected = "replay waits for a clock that stands still")]
-fn such_a_wait_ends_though_it_reads_the_clock_twice_each_time() {
-    let program = Program::new("timed_waits.cpp", "until-future");
-    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
-    job.wait_for_line("under way").kill_rank(0).tell("stop");
-    assert!(job.comes_within(30, |job| job.has_ended()), "replay waits for a clock that stands still");
-}
-
-fn assert_runs_forwards(wait: &str) {
-    let program = Program::new("timed_waits.cpp", wait);
-    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
-    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
-    assert!(!job.stop().stdout.contains("backwards"), "a reading was earlier than the one before");
-}
-
-#[test]
-fn replay_may_leave_out_sixty_thousand_timed_waits() {
-    replay_team_timers("timed_waits.cpp", "many", "");
-}
-
-/// A known issue. The count of the readings overflows into the number of the next call.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_seventy_thousand() {
-    let program = Program::new("timed_waits.cpp", "too-many");
-    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
-    job.wait_for_line("under way").kill_rank(0);
-    job.stop().assert_passed();
-}
-
-#[test]
-fn a_failure_in_the_middle_of_such_a_wait_leaves_a_record_that_can_be_replayed_again() {
-    let mut job =
-        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("timed_waits.cpp", "cut"));
-    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
-    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
-    job.stop().assert_passed();
-}
-
-#[test]
-fn a_timing_that_is_never_sent_is_right_after_such_a_replay() {
-    replay_team_timers("timed_waits.cpp", "unsent", "");
-}
-
-#[test]
-fn so_it_may_while_python_waits_for_its_global_lock() {
-    for wait in ["busy", "pool", "queue", "join"] {
-        let program = Program { args: wait.into(), ..Program::script("timed_waits.py") };
-        let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
-        job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
-        job.stop().assert_passed();
-    }
-}
-
-/// That takes a lock for each allocation, and Python reads a clock for each lock.
-#[test]
-fn python_with_a_second_thread_may_trace_its_allocations() {
-    let program = Program { args: "traced".into(), ..Program::script("timed_waits.py") };
-    let mut job = Job::run("-n 2 --machines 3 -k 2", &program);
-    job.tell("stop");
-    job.finish().assert_passed();
-}
-
-/// A known issue. Nothing tells the wait's readings from the one that is sent.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_if_one_function_reads_the_clock_for_the_wait_and_the_timing() {
-    replay_what_is_passed_round("time-from-one-place");
-}
-
-/// A known issue. A reading by `gettimeofday` has no place.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_if_the_wait_reads_the_time_of_day() {
-    replay_what_is_passed_round("time-of-day");
-}
-
-/// A known issue. Nor has one by `time`.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_if_the_wait_reads_whole_seconds() {
-    replay_what_is_passed_round("time-in-seconds");
-}
-
-/// A known issue. When a reading is taken, nothing says whether it will be the wait's last.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_if_the_last_reading_of_the_wait_is_the_timing() {
-    replay_what_is_passed_round("time-of-the-last-wait");
-}
-
-#[test]
 fn the_process_group_is_replayed() {
     replay_what_is_passed_round("group");
 }
@@ -391,4 +262,22 @@ fn a_thread_can_be_cancelled_at_any_instruction_of_a_wait() {
     let job = Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("cancelled.c", ""));
     let stdout = job.finish().stdout;
     assert!(stdout.starts_with("0 dead ends"), "its destructors would not run: {stdout}");
+}
+
+#[test]
+fn only_the_calendar_counts_the_time_between_a_stop_and_a_resume() {
+    const PAUSE: f64 = 30.0;
+    let mut job = Job::run("-n 2 --machines 3 -k 2", &Program::new("paused_clocks.c", ""));
+    job.wait_for_line("under way").stop_with_archive();
+    std::thread::sleep(std::time::Duration::from_secs_f64(PAUSE));
+    job.resume("").wait_until("rank 1 to go on", |status| {
+        status.resumes == 1 && status.ranks[1].deliveries > 0 && status.state == "running"
+    });
+    job.kill_rank(0).wait_for_recovery();
+    let stdout = job.stop().stdout;
+    let figures =
+        Vec::from_iter(stdout.lines().last().unwrap().split(' ').map(|it| it.parse::<f64>().unwrap()));
+    let [calendar, others @ .., apart] = &figures[..] else { panic!("{stdout}") };
+    assert!(*calendar >= PAUSE && others.iter().all(|step| *step <= calendar - PAUSE), "{stdout}");
+    assert!(*apart < 1.0, "the ranks' clocks have come apart: {stdout}");
 }

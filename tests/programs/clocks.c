@@ -83,12 +83,6 @@ static void wait_for_deadlines(void) {
     REQUIRE(now(CLOCK_REALTIME) + MILLISECOND / 10 >= end, "sem_timedwait ended early");
 }
 
-/* As a lock does when it has to wait for another thread: how often is up to timing, and the readings
- * go nowhere. */
-static void glance_idly(void) {
-    for (unsigned count = __builtin_ia32_rdtsc() >> 8 & 3; count > 0; count--) now(CLOCK_MONOTONIC);
-}
-
 static void draw_at_random(void) {
     uint64_t drawn[3] = {0, 0, arc4random()};
     FILE *device = fopen("/dev/urandom", "r");
@@ -145,7 +139,6 @@ int main(int argc, char **argv) {
         wait_for_deadlines();
         draw_at_random();
         be_itself(first);
-        glance_idly();
         digest = pass_round(digest);
         if (rank == 0 && round == 20) puts("under way"), fflush(stdout);
         goes_on = access("stop", F_OK) != 0;

@@ -30,11 +30,6 @@ static uint64_t read_clocks(uint64_t digest) {
     return mix(digest, usage.ru_nvcsw);
 }
 
-/* How often is up to timing, and the readings go nowhere. But the clock may advance at one that replay leaves out. */
-static void glance_idly(void) {
-    for (unsigned count = __builtin_ia32_rdtsc() >> 8 & 3; count > 0; count--) omp_get_wtime();
-}
-
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
     uint64_t digest = 0;
@@ -47,7 +42,6 @@ int main(int argc, char **argv) {
     for (int round = 0; round < 2 || !is_told("stop"); round++) {
         for (int step = 0; step < STEPS; step++) {
             digest = read_clocks(digest);
-            glance_idly();
             digest = pass_round(digest);
         }
 #pragma omp parallel num_threads(2)

@@ -269,6 +269,7 @@ impl RankProcesses for DaemonIo<'_> {
         let spawn_config = SpawnConfig {
             undo: undo.directory(),
             writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),
+            pause: state.roster.archives.pause,
             job: &state.job,
             machine: &state.name,
             store: &state.store,

@@ -56,10 +56,21 @@ pub fn first_placement() -> FirstPlacement {
 pub fn finalize() {
     with(|runtime| {
         runtime.call(|engine, link| engine.poll_finish(link));
+        runtime.session(|session| session.check_readings());
         runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
         regrow_outside::note_finalized();
     });
+}
+
+/// The job's answer may be wrong. `text` follows the words "rank N".
+pub fn doubt(text: &str) {
+    if regrow_shm::Board::inherited().is_some() {
+        regrow_outside::doubt::note(text);
+    } else if !runtime::is_ranks_child() {
+        // With protection off, which has no board.
+        try_with(Patience::Brief, |runtime| runtime.tell(Record::Doubt(text.into())));
+    }
 }
 
 /// Tells the user of something that this rank did. `text` follows the words "rank N".

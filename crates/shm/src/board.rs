@@ -67,6 +67,7 @@ struct Layout {
     complaint: [u8; LONGEST_COMPLAINT],
     doubt: [u8; LONGEST_COMPLAINT],
     fences: [u8; FENCE_KINDS],
+    pause: [u64; 2],
     /// Each of the latest families has room here for the words of its command.
     words: [[u8; 1024]; FAMILIES as usize],
     /// Two tables of processes, in which the id decides the slot.
@@ -687,6 +688,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn take_doubt(&self) {
         self.set_text(at!(doubt), "");
+    }
+
+    /// When the archive that this leg goes on from was cut, and when the leg began, in milliseconds. Zeros in the first leg.
+    pub fn pause(&self) -> [u64; 2] {
+        [0, 8].map(|within| self.long_word(at!(pause) + within))
+    }
+
+    pub fn set_pause(&self, pause: [u64; 2]) {
+        self.write_despite_limit(pause.map(u64::to_ne_bytes).as_flattened(), at!(pause));
     }
 
     /// Whether this incarnation's fence of that kind stands.

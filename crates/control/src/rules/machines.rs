@@ -65,6 +65,8 @@ impl Ledger {
         self.repair_partners();
         self.append_sets();
         let (ranks, machines) = (count, present as u32);
+        let archives = &mut Arc::make_mut(&mut self.roster).archives;
+        archives.pause = archives.kept.last().map_or([0; 2], |from| [from.unix_ms, self.unix_ms]);
         self.record(match self.roster.archives.kept.last() {
             Some(&from) => What::Resumed { ranks, machines, from },
             None => What::Started { ranks, machines },

@@ -59,6 +59,8 @@ pub struct SpawnConfig<'a> {
     pub undo: &'a Path,
     /// See [`Board::writes_made`].
     pub writes_made: [u64; 2],
+    /// See [`Board::pause`].
+    pub pause: [u64; 2],
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
@@ -166,6 +168,7 @@ impl RankProcess {
         if checkpoint.is_some() {
             board.note_checkpoint();
         }
+        board.set_pause(spawn_config.pause);
         board.set_writes_made(spawn_config.writes_made);
         let has_real_address = job.hosts.iter().any(|host| !host.address.ip().is_loopback());
         board.set_real_address(job.protection && has_real_address);

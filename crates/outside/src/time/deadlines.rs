@@ -22,13 +22,6 @@ static LAG: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 /// Counts the recorded thread's sleeps, and its waits that ran to their deadlines. The next reading must show each in full.
 static SLEEPS: AtomicU64 = AtomicU64::new(0);
 
-/// For each source: the deadline of that thread's latest wait for another that ran out, in nanoseconds.
-static MISSED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
-
-pub fn latest_missed(source: Source) -> u64 {
-    MISSED[source as usize].load(Relaxed)
-}
-
 /// `lag` is `None` if the reading was replayed.
 pub fn note_reading(source: Source, time: u64, lag: Option<u64>) {
     REPLAYED[source as usize].store(if lag.is_none() { time } else { 0 }, Relaxed);
@@ -59,9 +52,9 @@ pub fn wait(call: Syscall) -> Option<Returned> {
     // thread must last as long as it could the first time.
     let now = || match REPLAYED[source as usize].load(Relaxed) {
         replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
-        _ if is_recorded => timeline::now_for_any_thread()
+        _ if is_recorded => timeline::now_for_any_thread(source)
             .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
-        _ => timeline::now_for_any_thread(),
+        _ => timeline::now_for_any_thread(source),
     };
     let left = || deadline.saturating_sub(zero + now());
     let (whole, began) = (left(), running_time());
@@ -78,7 +71,6 @@ pub fn wait(call: Syscall) -> Option<Returned> {
     }
     if is_recorded && result == -Returned::from(libc::ETIMEDOUT) {
         SLEEPS.fetch_add(1, Relaxed);
-        MISSED[source as usize].store(deadline.saturating_sub(zero).as_nanos() as u64, Relaxed);
     }
     Some(result)
 }
@@ -94,7 +86,7 @@ fn set_timer(call: Syscall) -> Option<Returned> {
     let now = zero
         + match REPLAYED.get(source as usize).map(|replayed| replayed.load(Relaxed)) {
             Some(replayed @ 1..) if threads::is_recorded_thread() => Duration::from_nanos(replayed),
-            Some(_) => timeline::now_for_any_thread(),
+            Some(_) => timeline::now_for_any_thread(source),
             None => unrecorded::read(source)?,
         };
     let (flags, time) = if deadline > now {
@@ -202,7 +194,8 @@ mod tests {
                 std::thread::spawn(move || {
                     CALENDAR_ERROR.set(error);
                     let (began, word) = (Instant::now(), std::sync::atomic::AtomicI32::new(owner));
-                    let end = timespec(timeline::created() + timeline::now_for_any_thread() + WAIT);
+                    let end =
+                        timespec(timeline::created() + timeline::now_for_any_thread(Source::Calendar) + WAIT);
                     let (word, end) = (word.as_ptr() as usize, &raw const end as usize);
                     let call = match operation {
                         None => Syscall {

@@ -1,10 +1,11 @@
 //! The clocks that a program sees.
 //!
 //! The calendar and the monotonic clocks all show the job's own time, each plus a constant. So none
-//! runs backwards, on whichever machine the rank finds itself.
+//! runs backwards, on whichever machine the rank finds itself. Only the calendar counts the time from an archive to a resume.
 
 mod children;
 mod clock;
+mod count;
 mod deadlines;
 mod places;
 mod python;
@@ -19,7 +20,7 @@ pub use children::Used;
 pub use deadlines::wait;
 pub use places::note_thread;
 pub use readings::Clocks;
-pub use timeline::{freeze, now_for_any_thread, thaw};
+pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::{length_of_wait, wait_through_checkpoints};
 
@@ -46,12 +47,17 @@ const OF_PROCESS: c_int = 2;
 const OF_THREAD: c_int = 6;
 const TICKS_PER_SECOND: u128 = 100;
 
+/// What `MPI_Wtime` shows where it cannot be recorded.
+pub fn now_for_any_thread() -> Duration {
+    timeline::now_for_any_thread(Source::Job)
+}
+
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
     pub fn job_time(&mut self) -> Duration {
         if self.is_out_of_glances() {
             unrecorded::note_ahead(Source::Job);
-            return timeline::now_for_any_thread();
+            return now_for_any_thread();
         }
         self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
     }
@@ -61,7 +67,7 @@ impl Session<'_> {
         let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
             let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Boottime];
             let [monotonic, raw, boot] = clocks.map(|clock| {
-                let now = timeline::now();
+                let now = timeline::now(Source::Job);
                 machine_clock(clock).saturating_sub(now)
             });
             // That is a whole number of seconds.
@@ -215,7 +221,8 @@ unsafe extern "C" fn read_for(clock: c_int, time: *mut Timespec, caller: usize, 
         .flatten()
         .map(|(source, zero)| {
             deadlines::note_reading(source, 0, Some(0));
-            zero + timeline::now_for_any_thread()
+            places::set_waits_exempt(true);
+            zero + timeline::now_for_any_thread(source)
         });
     let Some(now) = for_wait.or_else(|| read_from(Place::new(caller, stack), clock, Duration::ZERO)) else {
         // SAFETY: the caller passes what the system call expects.

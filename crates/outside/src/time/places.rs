@@ -4,6 +4,8 @@
 //! Once a rank has made a thread, receipts therefore say from which place in the program a reading was taken, and whether a wait
 //! came just before. Where replay is at another place than the record, it passes over readings that belong to waits, or keeps
 //! the recorded one for its own place. Where no wait explains the difference, readings are given in their order.
+//!
+//! That is a guess, which only spares the job a halt. Any difference from the record leaves a doubt.
 
 use super::readings::{Change, Glance};
 use crate::Session;
@@ -18,6 +20,7 @@ const LONGEST_RUN: usize = 16;
 static HAS_THREADS: AtomicBool = AtomicBool::new(false);
 /// Whether the recorded thread has made a timed wait for another since its last recorded reading.
 static HAS_WAITED: AtomicBool = AtomicBool::new(false);
+static IS_WAIT_EXEMPT: AtomicBool = AtomicBool::new(false);
 
 /// A digest of the caller's address and its stack pointer. The default is that of every function which no wait calls.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +34,7 @@ impl Place {
 }
 
 /// Where a reading was taken. One with no such note is from the same place as the one before, with no wait between them.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Note {
     place: Place,
     is_after_wait: bool,
@@ -51,12 +54,11 @@ pub(super) struct Places {
     roles: BTreeMap<Place, Role>,
     /// Places that follow a wait, each with one whose reading has come next, with no wait between them.
     sequels: BTreeSet<(Place, Place)>,
-    /// The program's latest reading, and whether the one before was the same in both respects.
+    /// The program's latest reading.
     latest: Note,
-    is_repeated: bool,
-    /// The place of the latest reading in the record, and the latest glance that has an outcome there.
+    /// The place of the latest reading in the record, and whether a wait came before it.
     recorded: Place,
-    pub found: Call,
+    has_recorded_wait: bool,
     /// A glance that replay has taken for a reading from another place.
     held: Option<Call>,
 }
@@ -92,7 +94,7 @@ impl Places {
     /// Takes in a note of the record's.
     pub fn follow(&mut self, note: Note) {
         self.learn(self.recorded, note);
-        self.recorded = note.place;
+        (self.recorded, self.has_recorded_wait) = (note.place, note.is_after_wait);
     }
 
     /// What a live glance has to record.
@@ -110,7 +112,14 @@ pub(super) fn has_threads() -> bool {
 }
 
 pub(super) fn note_wait() {
-    HAS_WAITED.store(true, Relaxed);
+    if !IS_WAIT_EXEMPT.load(Relaxed) && !super::teams::is_in_region() {
+        HAS_WAITED.store(true, Relaxed);
+    }
+}
+
+/// Says whether the latest reading was one that the program never sees, so that the waits for it are none of the program's.
+pub(super) fn set_waits_exempt(are_exempt: bool) {
+    IS_WAIT_EXEMPT.store(are_exempt, Relaxed);
 }
 
 impl Session<'_> {
@@ -120,9 +129,8 @@ impl Session<'_> {
         let places = &mut self.outside.clocks.places;
         let note = Note { place, is_after_wait: HAS_WAITED.load(Relaxed) && HAS_WAITED.swap(false, Relaxed) };
         places.learn(places.latest.place, note);
-        places.is_repeated =
-            note.is_after_wait && places.latest.is_after_wait && places.latest.place == place;
-        places.latest = note;
+        (places.latest, places.has_recorded_wait) = (note, false);
+        set_waits_exempt(false);
         if places.held.take() == Some(latest) {
             if let Some(glance) = self.pass_on_to(place) {
                 return glance;
@@ -133,27 +141,24 @@ impl Session<'_> {
         if self.glance_in_order() == Glance::Live {
             return Glance::Live;
         }
+        let (call, clocks) = (self.recorder.position().0, &mut self.outside.clocks);
+        let is_added = has_threads() && clocks.count.lacks(call);
+        if is_added
+            || note
+                != (Note { place: clocks.places.recorded, is_after_wait: clocks.places.has_recorded_wait })
+        {
+            clocks.count.doubt();
+        }
         match self.pass_on_to(place) {
             None => self.hold(),
-            Some(Glance::Replayed)
-                if note.is_after_wait && self.outside.clocks.places.found != self.recorder.position().0 =>
-            {
-                self.added()
-            }
+            Some(Glance::Replayed) if is_added && self.recorder.position().0 == call => Glance::Added,
             Some(glance) => glance,
         }
     }
 
     fn hold(&mut self) -> Glance {
         self.outside.clocks.places.held = Some(self.recorder.position().0);
-        self.added()
-    }
-
-    /// For a reading that has none of its own in the record.
-    fn added(&self) -> Glance {
-        let places = &self.outside.clocks.places;
-        let is_stuck = places.is_repeated && places.latest.place != Place::default();
-        if is_stuck { Glance::WaitingAgain } else { Glance::Replayed }
+        Glance::Added
     }
 
     /// Goes on to the record's reading from `place`, or to a live one if the predecessor failed in a wait. `None` if something

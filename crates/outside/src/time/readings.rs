@@ -1,7 +1,8 @@
 //! Recorded readings of clocks. Each one at which a clock advances is a receipt.
 
 use super::clock::{Advance, Clock, Look};
-use super::places::{Note, Place, Places};
+use super::count::Count;
+use super::places::{self, Note, Place, Places};
 use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
@@ -14,7 +15,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     Job,
-    /// The job's time too.
+    /// The job's time too, with the pauses between its legs.
     Calendar,
     // The rest measure processor time.
     Process,
@@ -44,6 +45,8 @@ pub(super) enum Change {
     InRegion(Option<Box<Change>>),
     /// So has one from another place than the last, or after a timed wait. See [`places`](super::places).
     Placed(Note, Option<Box<Change>>),
+    /// So have some that found nothing new, in a rank with threads. See [`Count`].
+    Unchanged,
 }
 
 impl Change {
@@ -73,8 +76,8 @@ impl Change {
 pub(super) enum Glance {
     Live,
     Replayed,
-    /// Replay has added it, and has waited twice in a row for a time that the clock does not reach.
-    WaitingAgain,
+    /// The record has no such reading.
+    Added,
 }
 
 pub struct Clocks {
@@ -82,6 +85,7 @@ pub struct Clocks {
     /// A glance that replay has taken too soon, in a parallel region, and how many more it has been asked for there.
     overrun: Option<(Call, u64)>,
     pub(super) places: Places,
+    pub(super) count: Count,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -95,6 +99,7 @@ impl Clocks {
             clocks: Default::default(),
             overrun: None,
             places: Places::default(),
+            count: Count::default(),
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -111,7 +116,7 @@ impl Clocks {
 
     /// Says whether the glance was taken in a parallel region.
     fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
-        self.places.found = call;
+        self.count.note_outcome(call);
         let change = Change::decode(outcome);
         let was_in_region = matches!(change, Some(Change::InRegion(_)));
         change.into_iter().for_each(|change| self.apply(change));
@@ -120,7 +125,11 @@ impl Clocks {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Clock(source, advance) => self.clocks[source as usize].apply(advance),
+            Change::Clock(source, advance) => {
+                self.count.source = Some(source);
+                self.clocks[source as usize].apply(advance)
+            }
+            Change::Unchanged => self.count.note_unchanged(),
             Change::Counters(counters) => self.counters = counters,
             Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
             Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(*change)),
@@ -161,14 +170,21 @@ impl Session<'_> {
     /// Says whether a predecessor took it in a parallel region. `None` if it is live.
     pub(super) fn take_glance(&mut self) -> Option<bool> {
         let recalled = self.recorder.glance();
-        for (call, outcome) in self.recorder.take_skipped_glances() {
-            self.outside.clocks.replay(call, &outcome);
-        }
+        self.check_readings();
         match recalled {
             Recalled::Live => None,
             Recalled::Missed => Some(false),
             Recalled::Found(outcome) => {
                 Some(self.outside.clocks.replay(self.recorder.position().0, &outcome))
+            }
+        }
+    }
+
+    /// Applies the readings that replay has left out. Later ones may build on them.
+    pub fn check_readings(&mut self) {
+        for (call, outcome) in self.recorder.take_skipped_glances() {
+            if !self.outside.clocks.replay(call, &outcome) {
+                self.outside.clocks.count.doubt();
             }
         }
     }
@@ -182,14 +198,19 @@ impl Session<'_> {
 
     /// Ends a live glance.
     pub(super) fn note_change(&mut self, change: Option<Change>) {
-        let change = match self.outside.clocks.places.news() {
+        let (call, clocks) = (self.recorder.position().0, &mut self.outside.clocks);
+        let change = match clocks.places.news() {
             _ if teams::is_in_region() => Some(Change::InRegion(change.map(Box::new))),
             Some(note) => Some(Change::Placed(note, change.map(Box::new))),
+            None if change.is_none() && places::has_threads() && !clocks.count.may_lack_outcome(call) => {
+                Some(Change::Unchanged)
+            }
             None => change,
         };
         self.recorder.note(change.as_ref().map(Change::encode));
         if let Some(change) = change {
-            self.outside.clocks.apply(change);
+            clocks.count.note_outcome(call);
+            clocks.apply(change);
         }
     }
 
@@ -205,11 +226,15 @@ impl Session<'_> {
         zero: Duration,
         grain: Duration,
     ) -> Duration {
+        self.outside.clocks.count.source = None;
         let glance = self.glance(place);
+        if !teams::is_in_region() {
+            self.outside.clocks.count.require_source(source);
+        }
         let clock = &mut self.outside.clocks.clocks[source as usize];
         let has_slept = clock.note_sleeps(deadlines::sleeps());
         let has_left_region = clock.note_region(teams::is_in_region());
-        let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now()));
+        let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now(source)));
         if let Some(now) = live_at {
             let advance = clock.decide(Look {
                 now,
@@ -223,12 +248,10 @@ impl Session<'_> {
         }
         let mut time = self.outside.clocks.clocks[source as usize].shown().time;
         if source.is_elapsed_time() {
-            if glance == Glance::WaitingAgain {
-                time = time.max(deadlines::latest_missed(source));
-            }
+            time += self.outside.clocks.count.time_in_added(glance == Glance::Added);
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
-                timeline::reach(Duration::from_nanos(time));
+                timeline::reach(source, Duration::from_nanos(time));
             }
         }
         Duration::from_nanos(time)

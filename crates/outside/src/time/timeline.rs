@@ -1,6 +1,7 @@
 //! The job's own time: this machine's clock plus an offset, which any thread may read.
 
 use super::machine_clock;
+use super::readings::Source;
 use rustix::time::ClockId;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -15,8 +16,13 @@ static OFFSET: AtomicI64 = AtomicI64::new(FROZEN);
 static OFFSET_BEFORE_FREEZING: AtomicI64 = AtomicI64::new(0);
 /// How far the job's time is ahead of the process's running time, which it follows while the offset is frozen.
 static LEAD_WHILE_FROZEN: AtomicI64 = AtomicI64::new(i64::MIN);
-/// The latest time that an unrecorded thread has seen.
-static LATEST: AtomicI64 = AtomicI64::new(0);
+/// For each source: the latest time that an unrecorded thread has seen.
+static LATEST: [AtomicI64; 2] = [const { AtomicI64::new(0) }; 2];
+/// The time between the job's legs, which [`Source::Job`] leaves out, and what that was as the offset was frozen.
+static PAUSED: AtomicI64 = AtomicI64::new(0);
+static PAUSED_WHILE_FROZEN: AtomicI64 = AtomicI64::new(0);
+/// When the latest leg that this includes was resumed.
+static RESUMED: AtomicU64 = AtomicU64::new(0);
 
 pub fn start(created: Option<Duration>) {
     CREATED.store(created.unwrap_or_else(|| machine_clock(ClockId::Realtime)).as_nanos() as u64, SeqCst);
@@ -28,30 +34,37 @@ pub fn created() -> Duration {
     Duration::from_nanos(CREATED.load(SeqCst))
 }
 
-/// For the thread that has the receipts, and so cannot be interrupted by a capture.
-pub fn now() -> Duration {
-    Duration::from_nanos((machine() + OFFSET.load(SeqCst)) as u64)
+fn left_out(source: Source, paused: &AtomicI64) -> i64 {
+    if source == Source::Job { paused.load(SeqCst) } else { 0 }
 }
 
-pub fn now_for_any_thread() -> Duration {
+/// For the thread that has the receipts, and so cannot be interrupted by a capture.
+pub fn now(source: Source) -> Duration {
+    Duration::from_nanos((machine() + OFFSET.load(SeqCst) - left_out(source, &PAUSED)) as u64)
+}
+
+pub fn now_for_any_thread(source: Source) -> Duration {
     let now = loop {
         let offset = OFFSET.load(SeqCst);
-        let now =
-            if offset == FROZEN { running() + LEAD_WHILE_FROZEN.load(SeqCst) } else { machine() + offset };
+        let now = match offset {
+            FROZEN => running() + LEAD_WHILE_FROZEN.load(SeqCst) - left_out(source, &PAUSED_WHILE_FROZEN),
+            _ => machine() + offset - left_out(source, &PAUSED),
+        };
         if offset == OFFSET.load(SeqCst) {
             break now;
         }
     };
-    Duration::from_nanos(LATEST.fetch_max(now, SeqCst).max(now) as u64)
+    Duration::from_nanos(LATEST[usize::from(source == Source::Job)].fetch_max(now, SeqCst).max(now) as u64)
 }
 
 /// Moves the time on to `time`, if it is earlier.
-pub fn reach(time: Duration) {
-    OFFSET.fetch_max(time.as_nanos() as i64 - machine(), SeqCst);
+pub fn reach(source: Source, time: Duration) {
+    OFFSET.fetch_max(time.as_nanos() as i64 + left_out(source, &PAUSED) - machine(), SeqCst);
 }
 
 pub fn freeze() {
-    LEAD_WHILE_FROZEN.store(now_for_any_thread().as_nanos() as i64 - running(), SeqCst);
+    LEAD_WHILE_FROZEN.store(now_for_any_thread(Source::Calendar).as_nanos() as i64 - running(), SeqCst);
+    PAUSED_WHILE_FROZEN.store(PAUSED.load(SeqCst), SeqCst);
     OFFSET_BEFORE_FREEZING.store(OFFSET.swap(FROZEN, SeqCst), SeqCst);
 }
 
@@ -61,8 +74,16 @@ pub fn thaw(has_moved: bool) {
     }
     // The calendar is all that machines have in common, and it may be wrong.
     let by_calendar = || machine_clock(ClockId::Realtime).saturating_sub(created()).as_nanos() as i64;
-    let not_backwards = now_for_any_thread().as_nanos() as i64 - machine();
-    OFFSET.fetch_max(lead(by_calendar, machine).max(not_backwards), SeqCst);
+    let not_backwards = now_for_any_thread(Source::Calendar).as_nanos() as i64 - machine();
+    let offset = lead(by_calendar, machine).max(not_backwards);
+    // Every rank leaves out the same pause, so their clocks still agree. Only one that was captured late leaves out less.
+    if let Some([archived, resumed]) = regrow_shm::Board::inherited().map(|board| board.pause())
+        && RESUMED.swap(resumed, SeqCst) != resumed
+    {
+        let pause = Duration::from_millis(resumed.saturating_sub(archived)).as_nanos() as i64;
+        PAUSED.fetch_add(pause.min(offset - not_backwards), SeqCst);
+    }
+    OFFSET.fetch_max(offset, SeqCst);
 }
 
 /// How far `clock` is ahead of `base`. A page fault or an interruption between two readings would pass for a

@@ -46,7 +46,7 @@ pub fn note_ahead(source: Source) {
 pub fn read(source: Source) -> Option<Duration> {
     note_reading(source);
     match source {
-        Source::Job | Source::Calendar => Some(timeline::now_for_any_thread()),
+        Source::Job | Source::Calendar => Some(timeline::now_for_any_thread(source)),
         _ if !threads::is_open() => None,
         Source::Thread => Some(of_thread(0, measure(source, 0)[0])),
         Source::Process | Source::Usage => Some(of_process(0)),

@@ -25,6 +25,8 @@ pub struct Archives {
     pub is_overdue: bool,
     /// Whether the job went on from an archive. That is where a rank without a checkpoint starts.
     pub is_resumed: bool,
+    /// If so: when that archive was cut, and when this leg began, in milliseconds since the Unix epoch.
+    pub pause: [u64; 2],
     /// How many attempts in a row have been given up, since the latest order to stop.
     pub failures: u32,
     /// The user has asked for the job to stop.
