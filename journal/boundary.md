@@ -1,0 +1,44 @@
+# Recorded, fenced or doubted
+
+## The problem
+
+At 6e84a789 the README listed 35 ways to a wrong answer with code 0. Twelve hours of mending them one by one had taken `crates/outside` from 14,000 lines
+to 25,142, and most fixes brought new cases. Of 14 ocean and climate codes whose sources were read, none did most of what that code emulated.
+
+## The choice
+
+Whatever a job does outside messages is *recorded*, or *fenced* (a failure during it halts the job), or leaves a *doubt* (the job ends with 1).
+A fence suits a danger that passes soon, and a doubt one that lasts. With 84 losses in three weeks, the chance of a halt is 1 - exp(-84 f), where f is the share of the
+time for which an average machine is fenced: 0.3% for a start of 60 s, and 2.3% for a command of 1 s in every hour (calculated).
+
+## Where a doubt is kept
+
+| Option | For | Against |
+|---|---|---|
+| A file in the job directory | any process can write it | a copy of the directory, or a lost mount, hides it from the console, and the job exits with 0 |
+| A record from the rank, like a warning | no wait | scripts and commands have no link, and the rank's machine may be lost before it is passed on |
+| **The board, and from there the consensus group** | needs no file system, and reaches `status`, events and archives as all else does | the process waits for the daemon's next tick (25 to 100 ms) and a commit |
+
+Doubts are rare, so the wait does not matter. Two that are noted in one instant may lose one's words, but never the code. The roster holds 20.
+With protection off there is no board, and the one doubt that needs no failure goes as a record.
+
+## Fences
+
+A fence is a synced file, as the marks of signal handlers were. Each incarnation has its own, since a paused predecessor could otherwise remove its successor's.
+
+## Readings that replay adds or leaves out
+
+Readings between two other calls are handed out in order, so one more or fewer shifts the rest. [Matching them by their places](bug-readings-in-a-timed-wait.md) guessed wrong in
+ordinary programs, with code 0. Any difference from the record now leaves a doubt. A reading that replay leaves out shows by its outcome. One that it adds looks
+just like one that found nothing new, which had no outcome.
+
+| Option | Result |
+|---|---|
+| Put the count of readings into the next receipt | misses the last interval before the failure, which has no next receipt |
+| Give every reading an outcome | exact, but a spin on a clock would make ten times the receipts (calculated) |
+| **In a rank with threads, give one to the first 16 unchanged readings of an interval, and then to the first of each run** | misses only readings that are added at the end of such a run, all of which show the same time |
+| Delete the matching by places | 195 lines fewer, but a C++ program that sends timings around `wait_for` would halt where it now finishes with 1. It stays |
+
+Two test programs took a random number of idle readings on purpose, and now ended with 1. Nothing tells those from a reading that matters, so that is given up.
+Python's wait for its global lock would look like a difference too, since it is a timed wait between two recorded readings. Waits that follow an unrecorded reading are exempt.
+Clocks now run through added readings. That ended a hang, and replaced the code that showed such a wait its deadline.
