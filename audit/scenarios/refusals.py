@@ -76,7 +76,7 @@ class Errand:
         self.archived = described(self.side)
         prepare(self.side)
         # With the job directory on a disk of its own, the load's links would be refused as well.
-        self.legs = Legs(job, SPARES + " --env LEAVE_LINKS=1", archive_every=None)
+        self.legs = Legs(job, SPARES + " --env LEAVE_LINKS=1 --trust tee --trust unwatched", archive_every=None)
         self.legs.stop()
         self.legs.resume(SPARES)
         (job.folder / "draft").write_text(f"cd side\necho later >> other\n{script}\n")

@@ -210,8 +210,10 @@ fn a_rank_that_a_static_launcher_starts_is_kept_too_and_one_that_cannot_be_says_
     job.assert_halts(&["nothing proves"]);
 
     let args = format!("{} {}/bin/model", launcher.display(), model.prefix.display());
-    let mut job =
-        Job::run(&model.options("--checkpoint-every 500ms"), &Program { path: "/usr/bin/env".into(), args });
+    let mut job = Job::run(
+        &model.options("--checkpoint-every 500ms --trust launcher"),
+        &Program { path: "/usr/bin/env".into(), args },
+    );
     job.wait_for_checkpoints(1);
     model.overwrite();
     job.kill_rank(1).wait_for_recovery();

@@ -222,7 +222,7 @@ fn nor_is_one_that_bypasses_the_c_library() {
 fn children_that_wrote_earlier_or_elsewhere_or_not_at_all_halt_nothing() {
     let mut job = writing("child_writes.c", "ordered");
     job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
-    job.stop().assert_passed();
+    job.stop_with_doubt("/bin/sh, which cannot be watched").assert_passed();
 }
 
 #[test]

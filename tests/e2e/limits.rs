@@ -91,62 +91,10 @@ fn a_file_that_the_rank_has_renamed_on_that_disk_halts_the_job_though_another_wr
 }
 
 #[test]
-fn so_does_one_that_an_unwatched_program_was_told_to_make() {
-    for how in ["unwatched-named", "unwatched-option"] {
-        let mut job = moved_while_doing(how);
-        job.tell("stop");
-        job.assert_halts(&["/left to the own disk of a lost machine"]);
+fn the_loss_of_a_disk_to_which_an_unwatched_program_may_have_written_leaves_a_doubt() {
+    for how in ["unwatched", "unwatched-elsewhere"] {
+        moved_while_doing(how).stop_with_doubt("which cannot be watched");
     }
-}
-
-#[test]
-fn a_file_that_an_unwatched_program_has_left_on_that_disk_halts_the_job() {
-    let mut job = moved_while_doing("unwatched");
-    job.tell("stop");
-    job.assert_halts(&["own disk of a lost machine"]);
-}
-
-#[test]
-fn so_does_one_below_its_directory_or_one_that_it_was_given() {
-    for how in ["unwatched-below", "unwatched-directory", "unwatched-changed", "unwatched-output"] {
-        let mut job = moved_while_doing(how);
-        job.tell("stop");
-        job.assert_halts(&["/left to the own disk of a lost machine"]);
-    }
-}
-
-#[test]
-fn so_does_one_whose_name_begins_like_regrows_own() {
-    let mut job = moved_while_doing("unwatched-namesake");
-    job.tell("stop");
-    job.assert_halts(&["/regrow-run/left to the own disk of a lost machine"]);
-}
-
-/// The command stands in for a daemon that writes a checkpoint while it runs.
-#[test]
-fn a_checkpoint_in_a_store_that_lies_there_does_not() {
-    moved_while_doing("unwatched-store").stop();
-}
-
-#[test]
-fn one_that_it_has_only_read_does_not() {
-    moved_while_doing("unwatched-reader").stop();
-}
-
-/// A known issue. Nothing shows which other files such a program makes.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 0")]
-fn a_file_that_an_unwatched_program_has_left_anywhere_else_on_that_disk_halts_the_job() {
-    let mut job = moved_while_doing("unwatched-elsewhere");
-    job.tell("stop");
-    job.assert_halts(&["own disk of a lost machine"]);
-}
-
-/// A known issue. Nothing shows that it has not kept the file under another name, as `gzip` does.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn one_that_such_a_program_has_deleted_does_not() {
-    moved_while_doing("unwatched-clear").stop();
 }
 
 #[test]

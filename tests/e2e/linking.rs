@@ -152,7 +152,7 @@ fn a_program_with_the_address_sanitizer_runs() {
 fn ranks_that_load_the_real_mpich_do_not_run_as_jobs_of_one() {
     let build = format!(
         "mpicc.mpich $S/world_size.c -Wl,--disable-new-dtags,-rpath,{MPICH} -o model
-        printf '#!/bin/sh\\nLD_PRELOAD=libm.so.6 exec %s/model\\n' $PWD >program; chmod +x program"
+        printf '#!/bin/sh\\nexec env -u LD_PRELOAD %s/model\\n' $PWD >program; chmod +x program"
     );
     let outcome = run(&build, "", 15);
     assert!(outcome.stderr.contains("regrow-cannot-run-a-rank-that-loads-another-MPI"), "{}", outcome.stderr);

@@ -54,5 +54,6 @@ mod toolchains;
 mod tuning;
 mod undoing;
 mod unrecorded;
+mod unwatched;
 mod watching;
 mod wrappers;

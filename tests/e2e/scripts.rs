@@ -326,7 +326,7 @@ fn a_static_launcher_does_not_run_again_after_mpi_init() {
     let directory = tempfile::tempdir().unwrap();
     let mut job = launched_unwatched(directory.path());
     job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
-    assert_eq!(job.stop().read("launches"), "launched\n");
+    assert_eq!(job.stop_with_doubt("which cannot be watched").read("launches"), "launched\n");
 }
 
 #[test]
@@ -949,25 +949,15 @@ fn a_rank_that_watches_a_script_by_its_id_waits_for_its_end() {
 }
 
 #[test]
-fn so_does_a_program_that_cannot_be_watched() {
-    assert!(watched_by("watched-unseen").stop().file("found").exists(), "it was told too early");
-}
-
-#[test]
-fn and_it_is_told_once_that_script_has_ended() {
-    assert_eq!(watched_by("watched-unseen-to-its-end").stop().read("all"), "part\n");
+fn an_unwatched_program_that_asks_after_a_restarted_script_leaves_a_doubt() {
+    for watcher in ["watched-unseen", "watched-unseen-to-its-end", "watched-unseen-in-proc"] {
+        watched_by(watcher).stop_with_doubt("which cannot be watched");
+    }
 }
 
 #[test]
 fn a_look_at_every_process_does_not_halt_the_job_for_such_a_script() {
     watched_by("census").stop();
-}
-
-/// A known issue. `/proc` shows that what has the script's id is a zombie.
-#[test]
-#[should_panic(expected = "it was told too early")]
-fn so_does_one_that_looks_at_the_scripts_process() {
-    assert!(watched_by("watched-unseen-in-proc").stop().file("found").exists(), "it was told too early");
 }
 
 #[test]
@@ -1056,17 +1046,21 @@ fn a_script_that_is_watched_by_its_id_is_not_taken_to_have_ended_when_its_rank_h
     job.assert_halts(&["asks after process"]);
 }
 
-/// The stranger has been given the id of a rank that failed. False if that cannot be done here.
-fn assert_stranger_is_spared(case: &str) -> bool {
+/// What has ended a stranger that was given the id of a rank that failed.
+fn signal_of_stranger(case: &str) -> String {
     let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("loose_ends.c", "plain"));
     let mut command = Command::new(Program::script("strangers.py").path);
     command.arg(case).arg(staged_build().join("bin/regrow")).arg(program.path).arg(program.args);
-    let signal = succeed(command.current_dir(&directory));
-    match signal.trim() {
-        "skipped" => eprintln!("skipped: this system does not let a test choose process ids"),
-        signal => assert_eq!(signal, "SIGUSR1", "the stranger has been killed"),
+    let signal = succeed(command.current_dir(&directory)).trim().to_owned();
+    if signal == "skipped" {
+        eprintln!("skipped: this system does not let a test choose process ids");
     }
-    signal.trim() != "skipped"
+    signal
+}
+
+fn assert_stranger_is_spared(case: &str) {
+    let signal = signal_of_stranger(case);
+    assert!(["SIGUSR1", "skipped"].contains(&&*signal), "the stranger has been killed");
 }
 
 #[test]
@@ -1084,12 +1078,11 @@ fn nor_does_the_script_of_another_rank() {
     assert_stranger_is_spared("neighbour");
 }
 
-/// A known issue. Nothing sees the calls of such a program.
+/// Nothing sees the calls of such a program, so the signal is sent. The script demands the code 1 and the doubt.
 #[test]
-#[should_panic(expected = "the stranger has been killed")]
-fn nor_does_a_program_that_cannot_be_watched_kill_a_stranger() {
-    let was_run = assert_stranger_is_spared("unwatched");
-    assert!(was_run, "skipped, or else the stranger has been killed");
+fn an_unwatched_program_that_may_kill_a_stranger_leaves_a_doubt() {
+    let signal = signal_of_stranger("unwatched");
+    assert!(["SIGKILL", "skipped"].contains(&&*signal), "{signal}");
 }
 
 #[test]

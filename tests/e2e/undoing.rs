@@ -129,7 +129,7 @@ fn a_file_that_somebody_has_replaced_is_refused_and_a_program_that_cannot_be_wat
     job.cut_all_power().assert_refuses("resume job --check", unseen).assert_refuses("resume job", unseen);
     assert!(job.path("out/ended").exists(), "a refusal has taken something back");
     job.resume("--accept-wrong-files").wait_for_warning(unseen);
-    assert_rotation_is_right(&job.stop());
+    assert_rotation_is_right(&job.stop_with_doubt("/true, which cannot be watched"));
 }
 
 #[test]
@@ -494,11 +494,12 @@ fn assert_sees_the_same_time_of_change(way: &str) {
     assert!(first == second, "it sees the time of the resume");
 }
 
-/// A known issue. No call can set that time, so it can only be shown to a program whose calls are seen.
+/// No call can set that time, so it can only be shown to a program whose calls are seen.
 #[test]
-#[should_panic(expected = "it sees the time of the resume")]
-fn a_program_that_cannot_be_watched_sees_the_old_time_of_change_too() {
-    assert_sees_the_same_time_of_change("time-unwatched");
+fn an_unwatched_program_that_may_see_the_time_of_a_resume_leaves_a_doubt() {
+    let mut job = stopped("-n 1", "time-unwatched");
+    job.tell("go").resume("").wait_for_line("changed");
+    job.stop_with_doubt("stat, which cannot be watched");
 }
 
 /// A known issue, for the same reason.

@@ -545,7 +545,7 @@ fn nor_does_it_before_such_a_command() {
 fn but_such_a_command_may_change_a_file_just_after_a_recovery() {
     let mut job = loose_end("counter-by-a-command");
     job.wait_for_file("ready").kill_rank(0);
-    assert_eq!(job.stop().read("count"), "r");
+    assert_eq!(job.stop_with_doubt("which cannot be watched").read("count"), "r");
 }
 
 /// A known issue. The copy has the time of its source, as if an outsider had written it while the lock was free.

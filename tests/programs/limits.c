@@ -64,18 +64,8 @@ static void begin(const char *what) {
     static const char *const commands[][3] = {
         {"delegate-move", "mkdir d; echo result >d/draft; mv d left", "true"},
         {"delegate-clear", "echo result >draft; gzip draft", "mv draft.gz left; rm left"},
-        {"unwatched-named", AWAY "touch $HERE/left", "true"},
-        {"unwatched-option", AWAY "dd if=/dev/zero of=$HERE/left count=1", "true"},
         {"unwatched", "env -u LD_PRELOAD sh -c 'touch left'", "true"},
-        {"unwatched-below", AWAY "sh -c 'mkdir -p $HERE/d/out'", "cd d; env -u LD_PRELOAD sh -c 'touch out/left'"},
-        {"unwatched-directory", "mkdir d", AWAY "sh -c 'touch $0/left' $HERE/d"},
-        {"unwatched-changed", AWAY "sh -c 'touch $HERE/left'", AWAY "truncate -s 1 $HERE/left"},
-        {"unwatched-output", AWAY "sh -c 'touch $HERE/left'", AWAY "echo result >>$HERE/left"},
-        {"unwatched-reader", AWAY "sh -c 'mkdir $HERE/d; touch $HERE/d/input; sleep 0.1'", "cd d; env -u LD_PRELOAD cat input"},
-        {"unwatched-namesake", "mkdir d", AWAY "sh -c 'mkdir $0/regrow-run; touch $0/regrow-run/left' $HERE/d"},
-        {"unwatched-store", "mkdir -p d/m1", AWAY "sh -c 'touch $0/m1/rank-1-0-2-77.checkpoint' $HERE/d"},
         {"unwatched-elsewhere", AWAY "sh -c 'touch $HERE/left'", "true"},
-        {"unwatched-clear", "touch left", "env -u LD_PRELOAD rm left"},
         {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},
     };
     for (unsigned i = 0; i < sizeof commands / sizeof *commands; i++) {

@@ -77,6 +77,9 @@ if case == "orphan":
     helper = int(Path("helper").read_text())
     os.kill(helper, signal.SIGTERM)
     os.waitpid(helper, 0)
+elif case == "unwatched":
+    status = subprocess.run([regrow, "status", "job"], capture_output=True, text=True).stdout
+    assert job.returncode == 1 and "which cannot be watched" in status
 else:
     assert job.returncode == 0 and Path("end").exists()
 with contextlib.suppress(ProcessLookupError):

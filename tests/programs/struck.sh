@@ -60,7 +60,7 @@ neighbours)
         until [ -s idle ] && [ -s pid ] || [ ! -e job ]; do sleep 0.1; done; kill -9 "$(<pid)"
     fi 2>/dev/null
     "$1" plain ;;
-unwatched) exec env LD_PRELOAD=libm.so.6 sh -c '"$1" closing victim; true' - "$1" ;;
+unwatched) exec env -u LD_PRELOAD sh -c '"$1" closing victim; true' - "$1" ;;
 peeking) exec $PYTHON -c 'import os, sys
 os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "closing", "victim"), os.WEXITED)' "$1" ;;
 beside-busy)
@@ -69,7 +69,7 @@ beside-busy)
     "$1" plain; : >done.$$; wait ;;
 # As it starts, a Python that has the rank's place waits for two seconds for the end of a pipe that it has inherited.
 beside-starting) { sleep 1; "$1" plain; } | $PYTHON -c 'import sys; sys.stdin.read()' ;;
-early-unwatched) exec env LD_PRELOAD=libm.so.6 sh -c '"$1" early victim; true' - "$1" ;;
+early-unwatched) exec env -u LD_PRELOAD sh -c '"$1" early victim; true' - "$1" ;;
 early-peeking) exec $PYTHON -c 'import os, sys
 os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "early", "victim"), os.WEXITED)' "$1" ;;
 early-beside) "$1" early victim & env -i /bin/true; echo beside; wait $!; true ;;

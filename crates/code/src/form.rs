@@ -83,26 +83,6 @@ pub fn is_go(head: &[u8]) -> bool {
     head.windows(8).any(|part| part == b"\x04\0\0\0Go\0\0")
 }
 
-/// Whether the file, or the interpreter that it names, would run without Regrow's library whatever the environment says.
-pub fn ignores_preload(path: &[u8], interpreters: u32) -> bool {
-    let Ok(status) = rustix::fs::stat(path) else { return false };
-    let (user, group) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
-    let is_privileged = status.st_mode & libc::S_ISUID != 0 && status.st_uid != user
-        || status.st_mode & libc::S_ISGID != 0 && status.st_gid != group
-        || user != 0 && rustix::fs::getxattr(path, "security.capability", &mut [0; 0]).is_ok();
-    let Ok(file) = rustix::fs::open(path, rustix::fs::OFlags::CLOEXEC, rustix::fs::Mode::empty()) else {
-        return true;
-    };
-    let mut head = [0; 4096];
-    let len = rustix::io::read(file, &mut head[..]).unwrap_or(0);
-    if let Some(line) = head[..len].strip_prefix(b"#!") {
-        let interpreter = line.split(u8::is_ascii_whitespace).find(|word| !word.is_empty());
-        return interpreters > 0 && interpreter.is_some_and(|path| ignores_preload(path, interpreters - 1));
-    }
-    let is_static = !head[..len].windows(8).any(|part| part == b"ld-linux");
-    head.starts_with(b"\x7fELF") && (is_privileged || is_static || is_go(&head[..len]))
-}
-
 /// What the kernel starts in order to run a file.
 pub(crate) enum Interpreter {
     /// The GNU C library's dynamic loader.
@@ -119,7 +99,7 @@ pub(crate) fn interpreter(file: &File) -> io::Result<Option<Interpreter>> {
     failure.filter(regrow_undo::outage::may_pass).map_or(Ok(found), Err)
 }
 
-fn interpreter_in(mut read: impl FnMut(&mut [u8], u64) -> Option<usize>) -> Option<Interpreter> {
+pub(crate) fn interpreter_in(mut read: impl FnMut(&mut [u8], u64) -> Option<usize>) -> Option<Interpreter> {
     let path = |bytes: &[u8]| PathBuf::from(OsStr::from_bytes(bytes));
     let mut bytes = vec![0; HEAD as usize];
     let len = read(&mut bytes, 0)?;

@@ -13,6 +13,7 @@
 //! | `mapped` | says which copy of a library a process has already |
 //! | `server`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
+//! | `unwatched` | says which programs run without Regrow's library, and marks their computers |
 //!
 //! The loader still sees the original paths, so `$ORIGIN`, `dladdr` and the order of its search are as ever.
 #![deny(unsafe_code)]
@@ -27,9 +28,10 @@ mod probe;
 mod resolver;
 mod server;
 mod store;
+pub mod unwatched;
 
 pub use client::{Client, Launch};
-pub use form::{Form, ignores_preload, is_go};
+pub use form::{Form, is_go};
 pub use name::Name;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
 pub use server::{address, serve};

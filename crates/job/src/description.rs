@@ -68,6 +68,9 @@ pub struct Description {
     pub protection: bool,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
+    /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.
+    #[serde(default)]
+    pub trusted: Vec<String>,
     /// `None` in the first leg.
     pub resumed: Option<Resumed>,
     /// Where each daemon serves its metrics, on its own address.

@@ -40,6 +40,7 @@ fn description() -> Description {
         home: None,
         input: Default::default(),
         encrypt: false,
+        trusted: Vec::new(),
     }
 }
 

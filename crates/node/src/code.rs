@@ -1,7 +1,7 @@
 //! Keeps a job's build as the job is made, and starts ranks from the copies (`regrow_code`).
 
 use crate::process::{Launcher, give_up};
-use regrow_code::{Client, Form, Name, Resolver, Store};
+use regrow_code::{Client, Form, Name, Resolver, Store, unwatched};
 use regrow_job::JobDir;
 use regrow_shm::{Board, Turn};
 use regrow_undo::outage::outlast;
@@ -119,6 +119,11 @@ pub fn start() -> ! {
         let launch = runnable.as_ref().map(|it| outlast(|| Ok(it.prepare()?))).transpose()?;
         if launch.as_ref().is_none_or(|it| is_go(it.path.as_ref())) {
             run_unwatched_only_once(program.as_ref());
+        }
+        let path = launch.as_ref().map_or(&program, |it| &it.path).as_bytes();
+        if let Some(board) = Board::inherited().filter(|_| unwatched::ignores_preload(path)) {
+            let host = crate::rank_process::this_host();
+            outlast(|| Ok(unwatched::mark_computer(&board, host, program.as_bytes())?))?;
         }
         let mut command = Command::new(launch.as_ref().map_or(&program, |it| &it.path));
         match runnable.as_ref().and_then(|it| it.interpreter.split_first()) {

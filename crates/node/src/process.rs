@@ -158,9 +158,8 @@ impl Launcher {
         // session. A process that is watched wakes them first.
         let has_session = files.image.is_none()
             && (!job.protection
-                || regrow_code::ignores_preload(
+                || regrow_code::unwatched::ignores_preload(
                     job.cwd.join(&job.program).as_os_str().as_encoded_bytes(),
-                    4,
                 ));
         let prepare = move || {
             match has_session {
@@ -366,8 +365,7 @@ impl Drop for Process {
 /// tells any program that asks with `kill -0` that the script has not finished.
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
 fn keep_id(mut script: Child, claims: &Path, _: &Blocking) {
-    let host = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    let note = claims.join(regrow_shm::note_of_script(regrow_shm::host_of(host.trim_ascii()), script.id()));
+    let note = claims.join(regrow_shm::note_of_script(crate::rank_process::this_host(), script.id()));
     // A file server's error proves nothing.
     while !matches!(note.try_exists(), Ok(false)) {
         std::thread::sleep(std::time::Duration::from_millis(500));

@@ -97,7 +97,8 @@ pub fn before_kernel(call: Syscall) -> Option<Returned> {
         script::note_exec();
     }
     match call.number {
-        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call),
+        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call)
+            .or_else(|| Some(execute(call, call.path(0).into(), words(call, 1), environment(call, false)))),
         SYS_execve => run_child(call),
         _ if !script::is_watched() || threads::is_rank() => None,
         SYS_openat if is_at_cwd && call.int(2) & O_ACCMODE == O_RDONLY => open_script(call),
@@ -159,16 +160,18 @@ pub(crate) fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
     addresses.map(|address| call.with(0, address).path(0).to_vec()).collect()
 }
 
-/// Makes an `execve` with another path, and other words for one of its lists.
-fn execute(call: Syscall, path: Vec<u8>, argument: usize, mut words: Vec<Vec<u8>>) -> Returned {
+/// Makes an `execve` with another path and other lists.
+fn execute(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Returned {
     // It has no destructor, since to register one would use the program's heap.
     type Held = ManuallyDrop<(Vec<Vec<u8>>, Vec<usize>)>;
     thread_local!(static LATEST: Cell<Held> = const { Cell::new(ManuallyDrop::new((Vec::new(), Vec::new()))) });
-    words.push(path);
+    let (count, mut words) = (arguments.len(), [arguments, environment, vec![path]].concat());
     words.iter_mut().for_each(|word| word.push(0));
     let mut list = Vec::from_iter(words.iter().map(|word| word.as_ptr() as usize));
     let path = std::mem::take(list.last_mut().expect("the path is there"));
-    let call = call.with(0, path).with(argument, list.as_ptr() as usize);
+    list.insert(count, 0);
+    let call =
+        call.with(0, path).with(1, list.as_ptr() as usize).with(2, list[count + 1..].as_ptr() as usize);
     // A child of `vfork` has its parent's heap and thread, and does not come back. So the next child frees these.
     drop(ManuallyDrop::into_inner(LATEST.replace(ManuallyDrop::new((words, list)))));
     call.execute()
@@ -199,7 +202,7 @@ fn launch_kept(call: Syscall) -> Option<Returned> {
         arguments
             .splice(..arguments.len().min(1), runnable.interpreter.into_iter().map(OsStringExt::into_vec));
     }
-    Some(execute(call, launch.path.as_bytes().into(), 1, arguments))
+    Some(execute(call, launch.path.as_bytes().into(), arguments, environment(call, false)))
 }
 
 /// What cannot be kept may be run as it is, but only the first time.
@@ -207,26 +210,52 @@ fn unless_repeating<T>(answer: Result<Option<T>, String>) -> Option<T> {
     answer.unwrap_or_else(|reason| script::is_repeating().then(|| script::halt(&reason)))
 }
 
-/// A child must load the build of Regrow's library that its parent has, since the two share records.
-fn run_child(call: Syscall) -> Option<Returned> {
-    let origin = PROGRAM.get()?.origin().as_os_str().as_bytes();
-    let own = run_child as *const () as usize;
-    let (_, library) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
+fn entries(preload: &[u8]) -> impl Iterator<Item = &[u8]> {
+    preload.split(|byte| b": ".contains(byte)).filter(|entry| !entry.is_empty())
+}
+
+fn is_library(path: &[u8]) -> bool {
+    path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(b"libmpi.so.12"))
+}
+
+/// Whether this value of `LD_PRELOAD` has Regrow's library.
+pub fn names_library(preload: &[u8]) -> bool {
+    entries(preload).any(is_library)
+}
+
+/// The path from which this library was mapped, unless the loader would split that.
+pub fn library() -> Option<Vec<u8>> {
+    let own = library as *const () as usize;
+    let (_, path) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
+    (entries(&path).count() == 1).then_some(path)
+}
+
+/// That of an `execve`, with this library in its `LD_PRELOAD`, if it has one. Environment modules empty that for their
+/// helpers, and scripts set it to a profiler or an allocator. To remove the variable is the way to run a program unwatched.
+///
+/// A child must load the build that its parent has, since the two share records. A kept loader sees to that itself.
+fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
     let mut environment = words(call, 2);
     for variable in &mut environment {
         let Some(value) = variable.strip_prefix(b"LD_PRELOAD=") else { continue };
-        let swapped = value.split(|&byte| byte == b':').map(|path| {
-            if path.ends_with(b"/libmpi.so.12") && !path.contains(&b' ') { &library[..] } else { path }
-        });
-        // The loader would split the library's path at these.
-        if !library.iter().any(|byte| b": ".contains(byte)) {
-            *variable = [b"LD_PRELOAD=", &Vec::from_iter(swapped).join(&b':')[..]].concat();
+        let Some(own) = (is_swapped || !names_library(value)).then(library).flatten() else { continue };
+        let mut list = Vec::from_iter(entries(value));
+        match list.iter().position(|path| is_library(path)) {
+            Some(at) => list[at] = &own,
+            None if crate::unwatched::cannot_be_watched(call) => continue,
+            None => list.insert(0, &own),
         }
+        *variable = [b"LD_PRELOAD=", &list.join(&b':')[..]].concat();
     }
-    drop(library);
+    environment
+}
+
+fn run_child(call: Syscall) -> Option<Returned> {
+    let origin = PROGRAM.get().map(|name| name.origin().as_os_str().as_bytes());
+    (origin.is_some() || script::is_watched() || crate::undoing::others::is_lending()).then_some(())?;
     // The kept program cannot start without the descriptor of its loader.
-    let path = if is_own_executable(call.path(0)) { origin } else { call.path(0) };
-    Some(execute(call, path.into(), 2, environment))
+    let path = origin.filter(|_| is_own_executable(call.path(0))).unwrap_or(call.path(0));
+    Some(execute(call, path.into(), words(call, 1), environment(call, origin.is_some())))
 }
 
 /// An interpreter opens its script by the original path, and may go on reading it for weeks.

@@ -64,6 +64,9 @@ struct Layout {
     undo: [u8; LONGEST_PATH],
     regrow: [u8; LONGEST_PATH],
     code_server: [u8; LONGEST_PATH],
+    computers: [u8; LONGEST_PATH],
+    trusted: [u8; LONGEST_PATH],
+    unwatched: [u8; LONGEST_COMPLAINT],
     complaint: [u8; LONGEST_COMPLAINT],
     doubt: [u8; LONGEST_COMPLAINT],
     fences: [u8; FENCE_KINDS],
@@ -655,9 +658,37 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_paths(&self, claims: &Path, undo: &Path, regrow: &Path) {
         for (at, path) in [(at!(claims), claims), (at!(undo), undo), (at!(regrow), regrow)] {
-            let bytes = path.as_os_str().as_encoded_bytes();
-            let _ = rustix::io::pwrite(&self.0, &bytes[..bytes.len().min(LONGEST_PATH)], at);
+            self.set_path(at, path);
         }
+    }
+
+    /// The directory that says on which computers a program has run unwatched.
+    pub fn computers(&self) -> Vec<u8> {
+        self.path(at!(computers))
+    }
+
+    /// What `--trust` has named, a line for each.
+    pub fn trusted(&self) -> Vec<u8> {
+        self.path(at!(trusted))
+    }
+
+    pub fn set_computers(&self, computers: &Path, trusted: &[String]) {
+        self.set_path(at!(computers), computers);
+        self.set_path(at!(trusted), trusted.join("\n").as_ref());
+    }
+
+    /// The program for which this computer is marked, once a process of this rank has run any unwatched.
+    pub fn unwatched(&self) -> Option<String> {
+        (self.word(at!(unwatched)) != 0).then(|| self.text(at!(unwatched))).flatten()
+    }
+
+    pub fn set_unwatched(&self, program: &str) {
+        self.set_text(at!(unwatched), program);
+    }
+
+    fn set_path(&self, at: u64, path: &Path) {
+        let bytes = path.as_os_str().as_encoded_bytes();
+        let _ = rustix::io::pwrite(&self.0, &bytes[..bytes.len().min(LONGEST_PATH)], at);
     }
 
     /// Why the job has to halt. The daemon looks once the first process has ended.

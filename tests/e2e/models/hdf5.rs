@@ -90,7 +90,7 @@ fn so_does_one_whose_paused_process_is_out_of_reach() {
 /// Rank 1 fails with its history open, after rank 0's command has ended.
 fn assert_survives_beside_command(way: &str) {
     let user = User::with_regrow();
-    let options = "-n 2 --machines 5 --checkpoint-every 1h";
+    let options = "-n 2 --machines 5 --checkpoint-every 1h --trust sh";
     let mut job = user.run(options, &built(&user, "hdf5_history.c", way), &[]);
     job.wait_for_line("open").kill_rank(1).tell("go");
     assert_passes(&mut job);

@@ -297,6 +297,12 @@ pub struct JobOptions {
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     pub metrics_port: Option<u16>,
 
+    // Keeps the exit code 0 when a rank is restarted where such a program has run (a gain that has no figure). Nothing
+    // is trusted by default, since Regrow cannot see what the program does. Name one that leaves nothing on a machine's
+    // own disk, and goes by no process id or time of change. See journal/unwatched-programs.md.
+    /// Running this program, which Regrow cannot watch, leaves no doubt. A name or a path; may be repeated
+    #[arg(long = "trust", value_name = "PROGRAM")]
+    pub trusted: Vec<String>,
     /// Add to the environment of the ranks, which is otherwise this one
     #[arg(long = "env", value_name = "NAME=VALUE", value_parser = variable)]
     pub variables: Vec<(String, String)>,

@@ -100,11 +100,27 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         failure_timeout: options.failure_timeout,
         protection: options.protection,
         encrypt: options.encrypt,
+        trusted: trusted(&options.trusted)?,
         resumed: None,
         metrics_port: options.metrics_port,
         home: home_of(&absolute(job)?),
         input: Default::default(),
     })
+}
+
+fn trusted(programs: &[String]) -> Result<Vec<String>> {
+    let resolve = |program: &String| match program {
+        _ if program.is_empty() || program.contains('\n') => {
+            Err(refusal!("--trust needs the name of a program, or its path, on one line."))
+        }
+        _ if program.contains('/') => Ok(absolute(program.as_ref())?.display().to_string()),
+        _ => Ok(program.clone()),
+    };
+    let trusted = programs.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+    if trusted.join("\n").len() > libc::PATH_MAX as usize {
+        return Err(refusal!("--trust has room for 4096 bytes in all. Give names in place of paths."));
+    }
+    Ok(trusted)
 }
 
 /// The absolute path `job` without symbolic links. Its last parts need not exist yet.

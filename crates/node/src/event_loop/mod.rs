@@ -110,6 +110,7 @@ impl EventLoop {
                 .check_log(now, patience)
                 .into_iter()
                 .chain(rank_process.check_start(now))
+                .chain(rank_process.check_computers())
                 .chain(rank_process.check_doubt(&self.state.roster))
                 .for_each(|proposal| self.state.member.propose(proposal));
             rank_process.warm_staging(&self.state.vault, now, interval);

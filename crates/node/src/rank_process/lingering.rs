@@ -28,7 +28,9 @@ impl RankProcess {
         let may_be_closed = !self.lingering.is_protected;
         let traces = Traces { pipes: self.process.as_ref()?.pipes(), board: &self.board.0, may_be_closed };
         match death {
-            Some(exit @ Death::Exited(code)) if traces.are_held() || may_be_closed && code == 0 => {
+            Some(exit @ Death::Exited(code))
+                if traces.are_held() || may_be_closed && code == 0 || self.computers.is_looking() =>
+            {
                 match traces.watch(self.lingering.patience) {
                     Ok(reports) => self.lingering.watch = Some((exit, reports)),
                     Err(error) => news
@@ -40,7 +42,7 @@ impl RankProcess {
             Some(death) => return Some(death),
             None => {}
         }
-        let (death, reports) = self.lingering.watch.as_ref()?;
+        let (death, reports) = self.lingering.watch.as_ref().filter(|_| !self.computers.is_looking())?;
         let (death, incarnation_id) = (*death, self.incarnation_id);
         let mut warn = |text| news.proposals.push(Proposal::Warn { incarnation_id, text });
         match reports.try_iter().last()? {

@@ -1,5 +1,6 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
+mod computers;
 mod doubts;
 mod input;
 mod lingering;
@@ -7,6 +8,7 @@ mod listening;
 mod pacing;
 mod slow_start;
 
+pub use computers::this_host;
 pub use listening::News;
 pub use slow_start::GIVEN_UP_AFTER;
 
@@ -104,6 +106,7 @@ pub struct RankProcess {
     pub pacing: pacing::Pacing,
     process: Option<Process>,
     lingering: lingering::Lingering,
+    computers: computers::Computers,
     /// The process, until it has been started. That waits for the file systems that hold the program and its directory.
     starting: Option<Pending<Process>>,
     _parent: Option<Lifetime>,
@@ -165,6 +168,9 @@ impl RankProcess {
         board.set_code_server(&regrow_code::address());
         board.set_rank(incarnation_id.rank);
         board.set_incarnation(incarnation_id.incarnation);
+        board.set_computers(&spawn_config.job.path().join("computers"), &job.trusted);
+        let computers = job.protection.then(|| computers::Computers::mark(&board, spawn_config.workers));
+        let computers = computers.transpose()?.unwrap_or_default();
         if checkpoint.is_some() {
             board.note_checkpoint();
         }
@@ -245,6 +251,7 @@ impl RankProcess {
             warming: job.protection.then(Warming::default),
             process: None,
             lingering: lingering::Lingering::new(job.wait_for_machines, job.protection),
+            computers,
             starting,
             _parent,
             slow_start: slow_start::SlowStart::new(spawn_config.now),

@@ -30,7 +30,7 @@ use crate::files::{Intent, Lent};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
-use crate::undoing::others::{Loan, has_descendants, insist_on, is_alive};
+use crate::undoing::others::{Loan, has_descendants, is_alive};
 use inherited::{Frames, Offsets};
 use libc::*;
 use pipes::Given;
@@ -70,6 +70,8 @@ pub struct Children {
     has_left: bool,
     /// A process that descends from the rank was alive when it last looked.
     pub(crate) has_descendants: bool,
+    /// A computer on which its script or a child has run a program unwatched, and that program.
+    pub(crate) unwatched: Option<(u32, String)>,
 }
 
 struct Child {
@@ -271,6 +273,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program(call);
         } else {
+            regrow_shm::Board::inherited().inspect(|board| crate::unwatched::before(board, call));
             session.leave_to_script(call.int(0));
         }
     };
@@ -363,9 +366,6 @@ impl Session<'_> {
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
-            if is_a_copy {
-                insist_on(crate::files::claim_for_program);
-            }
             let family = self.outside.children.starting.1.family;
             self.outside.children.has_trail = trail.is_some();
             trail.and_then(|_| regrow_shm::Board::inherited()).inspect(|board| board.set_command(family));
@@ -449,11 +449,9 @@ impl Session<'_> {
         // `execvp` tries one path after another, and the loan for the last must not end this one.
         self.outside.children.loan = None;
         self.outside.children.loan = self.await_lease_for_child();
-        insist_on(|| crate::files::claim_before_exec(call));
-        crate::undoing::others::keep_for(
-            &regrow_shm::Board(crate::syscall::borrow(regrow_shm::fd::LENT_BOARD)),
-            call,
-        );
+        let board = regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD));
+        crate::unwatched::before(&board, call);
+        crate::undoing::others::keep_for(&board, call);
     }
 
     fn adopt_child(&mut self, result: Returned, child: Child) {

@@ -17,7 +17,6 @@ use super::names::Name;
 use super::own_disk::Listed;
 use super::table::Inode;
 use super::{Place, bytes_written_by, flags_of, parts, second_place};
-use crate::patch::program_bypasses_library;
 use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::{changed_through_descriptor, is_writable};
 use libc::*;
@@ -32,8 +31,6 @@ const MOST_EXACT: usize = 32;
 /// What is appended is not known, so any bytes there may be the child's.
 const ANY_APPEND: Action = Action::Append { len: u64::MAX, digest: 0 };
 const LONGEST_DIGESTED: usize = 16 << 10;
-/// The descriptors that a shell can redirect.
-const INHERITED: RawFd = 10;
 
 /// A thread's open claims on bytes.
 type Held = BTreeMap<Inode, Vec<Claim>>;
@@ -88,11 +85,7 @@ pub fn end_claims_of_thread(call: Syscall) {
 
 /// In a child: comes before each call, so that no successor makes a change again over one of the child's.
 pub fn claim_for_child(call: Syscall) -> Result<()> {
-    if matches!(call.number, SYS_execve | SYS_execveat) {
-        claim_before_exec(call)
-    } else if matches!(call.number, SYS_io_setup | SYS_io_uring_setup) {
-        claim_everything()
-    } else if let Some(place) = crate::route::place_of(call) {
+    if let Some(place) = crate::route::place_of(call) {
         let claims = claims_by_path(call, place)?;
         let name = |place: Place| Name::of(place.directory, call.path(place.argument));
         let has = |action| claims.iter().any(|claim| claim.action == action);
@@ -117,18 +110,6 @@ pub fn claim_for_child(call: Syscall) -> Result<()> {
 fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
     name.directory.host.map_or(Ok(()), |_| {
         list_for_rank(&name.path(), if is_made { Listed::Written } else { Listed::Deleted })
-    })
-}
-
-/// Tells the rank to look for changes in a file or a directory, if that is on the machine's own disk.
-fn note_place(path: &[u8]) -> Result<()> {
-    let flags = rustix::fs::OFlags::PATH | rustix::fs::OFlags::CLOEXEC;
-    let Ok(place) = rustix::fs::open(path, flags, rustix::fs::Mode::empty()) else { return Ok(()) };
-    let at = Location::of(std::os::fd::AsFd::as_fd(&place))?;
-    // Files get their times from this clock.
-    let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
-    at.host.map_or(Ok(()), |_| {
-        list_for_rank(&at.path, Listed::Place { since: (now.tv_sec, now.tv_nsec as u32) })
     })
 }
 
@@ -261,47 +242,12 @@ fn appended(call: Syscall) -> Option<Action> {
     (1..=LONGEST_DIGESTED).contains(&len).then(|| Action::Append { len: len as u64, digest: digest() })
 }
 
+/// In a child that is about to be unwatched, or in a rank that has lent the board to a program that will be.
 pub fn claim_everything() -> Result<()> {
     super::trail::end("run a program that cannot be watched")?;
-    let board = Board(borrow(fd::LENT_BOARD));
-    board.set_unseen_writes(true);
-    Log::of_children(board.claims())
-        .open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
-    let inherited = (0..INHERITED).filter(|&fd| is_writable(fd) && crate::script::is_named_file(fd));
-    inherited.chain([AT_FDCWD]).try_for_each(|fd| note_place(&path_of(fd)))?;
+    let (log, _) = family()?;
+    log.open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
-}
-
-/// In a child, or in a rank that has lent the board to the program that is to take its place.
-pub fn claim_before_exec(call: Syscall) -> Result<()> {
-    if call.number != SYS_execve {
-        claim_everything()
-    } else if crate::script::cannot_be_watched(call) {
-        claim_everything().and_then(|()| note_new_names(call))
-    } else {
-        Ok(())
-    }
-}
-
-/// A program that cannot be watched is mostly told what to make, as in `-o new` or `--out=new`. The rank counts what appears or changes.
-fn note_new_names(call: Syscall) -> Result<()> {
-    for word in crate::code::words(call, 1).iter().skip(1) {
-        let value = word.iter().position(|&byte| byte == b'=').map(|at| &word[at + 1..]);
-        for path in [Some(&word[..]), value].into_iter().flatten() {
-            let name = super::names::unless_absent(Name::of(AT_FDCWD, path))?;
-            match name {
-                Some(name) if name.file.is_none() => note_own_disk(&name, true)?,
-                Some(_) => note_place(path)?,
-                None => {}
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Call as a child's program starts, and in a rank that has lent the board to a copy of itself.
-pub fn claim_for_program() -> Result<()> {
-    if program_bypasses_library() { claim_everything() } else { Ok(()) }
 }
 
 /// In the rank: ends the claims of those of its families that `has_gone` picks.

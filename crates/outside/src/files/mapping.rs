@@ -161,8 +161,7 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
     }
     if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
-        others::insist_on(super::child_claims::claim_everything);
-        others::keep_for(&regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD)), call);
+        crate::unwatched::begin("made an inherited mapping writable");
     } else if threads::is_rank() {
         return threads::enter(Patience::Endless, |session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));

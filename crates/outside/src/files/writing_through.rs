@@ -16,9 +16,6 @@ fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
 
 /// Comes before each call, and tells the rank which file system it has to sync.
 pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
-    if call.number == SYS_execveat || call.number == SYS_execve && crate::script::cannot_be_watched(call) {
-        board.set_unseen_writes(true);
-    }
     let status = match crate::route::place_of(call) {
         Some(place) if crate::script::may_change(call, Some(place)) => {
             let (directory, path) = (super::change::at(place.directory), call.path(place.argument));

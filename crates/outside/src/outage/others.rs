@@ -188,7 +188,7 @@ impl FileCall {
             outage_of(result).filter(|&errno| match errno {
                 // That is the pipe's error.
                 Errno::PIPE => !is_copy,
-                Errno::IO if is_exec => !is_cut_short(&script::program_of(call)),
+                Errno::IO if is_exec => !is_cut_short(&crate::unwatched::program_of(call)),
                 _ => true,
             })
         };

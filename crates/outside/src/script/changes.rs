@@ -6,8 +6,8 @@ use super::{board, halt, history, lengths, turn};
 use crate::files::{Place, flags_of, path_of};
 use crate::outage::others::look_before;
 use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::unwatched::{cannot_be_watched, program_of};
 use libc::*;
-use regrow_code::ignores_preload;
 use regrow_shm::Turn;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use std::os::fd::RawFd;
@@ -83,11 +83,6 @@ pub fn is_a_file(path: &[u8]) -> bool {
 pub fn named_file(fd: RawFd) -> Option<Stat> {
     let asking = (fd >= 0).then_some(Syscall { number: SYS_fstat, args: [fd as usize, 0, 0, 0, 0, 0] })?;
     look_before(asking, || rustix::fs::fstat(borrow(fd))).ok().filter(|status| has_name(fd, status))
-}
-
-/// For one that the process merely has, which may have been stale for long.
-pub fn is_named_file(fd: RawFd) -> bool {
-    fd >= 0 && rustix::fs::fstat(borrow(fd)).is_ok_and(|status| has_name(fd, &status))
 }
 
 fn has_name(fd: RawFd, status: &Stat) -> bool {
@@ -172,48 +167,6 @@ fn check_write(call: Syscall) {
     lengths::extend(fd, at, bytes.len() as u64);
     if at + bytes.len() as u64 >= status.st_size as u64 {
         history::note_filled(fd);
-    }
-}
-
-/// A program is watched only if it loads this library.
-pub fn cannot_be_watched(call: Syscall) -> bool {
-    /// The kernel's limit on scripts that are each other's interpreters.
-    const MOST_INTERPRETERS: u32 = 5;
-    let through = (call.number == SYS_execveat).then(|| path_through_descriptor(call));
-    let path = through.as_deref().unwrap_or_else(|| call.path(0));
-    if look_before(call, || rustix::fs::access(path, rustix::fs::Access::EXEC_OK)).is_err() {
-        return false;
-    }
-    let call = if through.is_some() { call.with(2, call.args[3]) } else { call };
-    let variables = (0..).map_while(|index| {
-        let variable = call.with(2, call.args[2] + index * size_of::<usize>());
-        variable.input::<usize>(2).filter(|&address| address != 0).map(|address| call.with(2, address))
-    });
-    let preloads = |variable: Syscall| {
-        let value = variable.path(2).strip_prefix(b"LD_PRELOAD=").unwrap_or_default();
-        value.windows(6).any(|part| part == b"libmpi")
-    };
-    let is_preloaded = call.args[2] != 0 && variables.into_iter().any(preloads);
-    // Python finds libraries with `ldconfig -p`.
-    (!is_preloaded || ignores_preload(path, MOST_INTERPRETERS)) && !path.ends_with(b"bin/ldconfig")
-}
-
-/// What `execveat` is about to run, even if that has no name.
-fn path_through_descriptor(call: Syscall) -> Vec<u8> {
-    let (descriptor, path) = (format!("/proc/self/fd/{}", call.int(0)).into_bytes(), call.path(1));
-    match path {
-        [] => descriptor,
-        _ if path.starts_with(b"/") || call.int(0) == AT_FDCWD => path.to_vec(),
-        _ => [&descriptor, &b"/"[..], path].concat(),
-    }
-}
-
-/// The name of what `execve` or `execveat` is about to run.
-pub fn program_of(call: Syscall) -> Vec<u8> {
-    match call.number {
-        SYS_execve => call.path(0).to_vec(),
-        _ if call.path(1).is_empty() => path_of(call.int(0)),
-        _ => path_through_descriptor(call),
     }
 }
 

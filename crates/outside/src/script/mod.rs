@@ -26,7 +26,8 @@ mod tee;
 mod waiting;
 mod witness;
 
-pub use changes::{cannot_be_watched, is_a_file, is_named_file, may_change, named_file, program_of};
+pub use crate::unwatched::cannot_be_watched;
+pub use changes::{is_a_file, may_change, named_file};
 pub use family::{link, read};
 pub use history::{has_read_beside_rank, is_command, require_same_changes};
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
@@ -81,9 +82,6 @@ pub fn watch() {
     if let Some(board) = Board::inherited() {
         TURN.store(board.turn() as u8, Relaxed);
         IS_WATCHED.store(true, Relaxed);
-        if board.witness().is_some() && crate::patch::program_bypasses_library() {
-            last_lines::give_up();
-        }
     }
 }
 

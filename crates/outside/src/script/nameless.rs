@@ -4,7 +4,7 @@
 //! was captured. They are given a stand-in instead, and the job halts if the script uses that.
 //! The same stand-in takes the place of a named file that cannot be found again.
 
-use super::changes::cannot_be_watched;
+use super::cannot_be_watched;
 use super::sharing::{are_distinct, descriptors, flags_and_offset};
 use super::{family, halt};
 use crate::files::{Place, open_descriptors, path_of};

@@ -5,8 +5,8 @@ use super::{calls, complaint, with_keeper};
 use crate::files::pinned::Pinned;
 use crate::files::{trail, writing_through};
 use crate::outage::patiently;
-use crate::script::{cannot_be_watched, program_of};
 use crate::syscall::{Returned, Syscall, borrow, failure};
+use crate::unwatched::program_of;
 use libc::*;
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::{At, Keeper};
@@ -114,9 +114,6 @@ pub fn has_descendants() -> bool {
 /// Call as a program starts.
 pub fn watch() {
     note_loan();
-    if HAS_LOAN.load(Relaxed) {
-        insist_on(crate::files::claim_for_program);
-    }
     if let Some(board) = Board::lent().or_else(Board::inherited)
         && let cut @ 1.. = board.cut()
     {
@@ -182,6 +179,7 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     writing_through::note_system(board, call);
     // A record of how a file was must not come late either, and making one may take long.
     await_lease(board, call);
+    crate::unwatched::before(board, call);
     keep_for(board, call).or_else(|| {
         crate::files::inventory::before_call(board, call);
         await_lease(board, call);
@@ -243,29 +241,37 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
         return None;
     }
     let keep = |keeper: &mut Keeper| match call.number {
-        SYS_execve | SYS_execveat if cannot_be_watched(call) || acts_elsewhere(&program_of(call)) => {
+        SYS_execve | SYS_execveat if acts_elsewhere(&program_of(call)) => {
             let program = crate::files::show(&program_of(call)).into_owned();
             keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
         }
-        SYS_io_setup | SYS_io_uring_setup => keeper.before_unseen(format!(
-            "`{}` used asynchronous I/O, whose changes to files cannot be seen",
-            name()
-        )),
-        SYS_mprotect => keeper.before_unseen(format!(
-            "`{}` made an inherited mapping writable, whose changes to files cannot be seen",
-            name()
-        )),
         SYS_mremap => crate::files::shared_file_at(call.args[0]).map_or(Ok(()), |(path, start)| {
             keeper.before_writing_at(At(CWD, &path), start..start.saturating_add(call.args[2] as u64))
         }),
         _ => calls::keep_for(keeper, call),
     };
+    keep_patiently(board, cut, &keep);
+    None
+}
+
+/// Makes a resume from any archive so far refuse.
+pub fn keep_unseen(board: &Board<BorrowedFd>, what: &str) {
+    if board.cut() > 0 && !board.is_dismissed() {
+        keep_patiently(board, board.cut(), &|keeper| keeper.before_unseen(what.into()));
+    }
+}
+
+fn keep_patiently(
+    board: &Board<BorrowedFd>,
+    cut: u64,
+    keep: &impl Fn(&mut Keeper) -> rustix::io::Result<()>,
+) {
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
     let kept = patiently(|_| match KEEPER.try_lock() {
-        Ok(mut slot) => with_keeper(&mut slot, board, cut, &keep),
-        Err(_) => with_keeper(&mut None, board, cut, &keep),
+        Ok(mut slot) => with_keeper(&mut slot, board, cut, keep),
+        Err(_) => with_keeper(&mut None, board, cut, keep),
     });
-    kept.err().map(|errno| crate::script::halt_by(board, &complaint(errno)))
+    kept.unwrap_or_else(|errno| crate::script::halt_by(board, &complaint(errno)))
 }
 
 /// Whether this is one of the usual ways to run a command on another computer. A shell tries paths that do not exist.

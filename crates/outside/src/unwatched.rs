@@ -1,0 +1,125 @@
+//! Code that runs without this library, or that the library can no longer follow.
+//!
+//! It counts as a change to every file, makes a resume from an earlier archive refuse, and marks its computer
+//! ([`regrow_code::unwatched`]).
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::code::words;
+use crate::files::{path_of, show, this_host};
+use crate::outage::others::look_before;
+use crate::syscall::Syscall;
+use crate::undoing::others::{is_child, keep_unseen};
+use libc::*;
+use regrow_code::unwatched::{doubt_about, ignores_preload, mark_computer};
+use regrow_shm::{Board, fd};
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::ffi::OsStrExt;
+
+/// Whether the call starts a program that is not sure to load this library, and that may do more than list libraries.
+pub fn cannot_be_watched(call: Syscall) -> bool {
+    let (path, lists) = match call.number {
+        SYS_execve => (call.path(0).to_vec(), 1),
+        SYS_execveat => (path_through_descriptor(call), 2),
+        _ => return false,
+    };
+    if look_before(call, || rustix::fs::access(&path[..], rustix::fs::Access::EXEC_OK)).is_err() {
+        return false;
+    }
+    let (arguments, environment) = (words(call, lists), words(call, lists + 1));
+    let has = |options: &[&str]| arguments.get(1).is_some_and(|it| options.contains(&&*show(it)));
+    let variable = |name: &str| environment.iter().rev().find_map(|it| it.strip_prefix(name.as_bytes()));
+    // `code` puts the library back into a list that has lost it, though not for `execveat`.
+    let is_preloaded = variable("LD_PRELOAD=").is_some_and(|list| {
+        crate::code::names_library(list) || call.number == SYS_execve && crate::code::library().is_some()
+    });
+    match path.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
+        // That is how Python finds libraries, and what `ldd` runs.
+        b"ldconfig" | b"ldconfig.real" if has(&["-p", "--print-cache", "--version"]) => false,
+        name if name.starts_with(b"ld-linux") || name == b"ld.so" => {
+            let is_program =
+                |it: &&Vec<u8>| rustix::fs::stat(&it[..]).is_ok_and(|it| it.st_mode & S_IFMT == S_IFREG);
+            let only_lists = has(&["--verify", "--list", "--version", "--help"])
+                || variable("LD_TRACE_LOADED_OBJECTS=").is_some();
+            let program = arguments.iter().skip(1).find(is_program);
+            !only_lists
+                && arguments.len() > 1
+                && (!is_preloaded || program.is_none_or(|it| ignores_preload(it)))
+        }
+        _ => !is_preloaded || ignores_preload(&path),
+    }
+}
+
+/// What `execveat` is about to run, even if that has no name.
+fn path_through_descriptor(call: Syscall) -> Vec<u8> {
+    let (descriptor, path) = (format!("/proc/self/fd/{}", call.int(0)).into_bytes(), call.path(1));
+    match path {
+        [] => descriptor,
+        _ if path.starts_with(b"/") || call.int(0) == AT_FDCWD => path.to_vec(),
+        _ => [&descriptor, &b"/"[..], path].concat(),
+    }
+}
+
+/// The name of what `execve` or `execveat` is about to run.
+pub fn program_of(call: Syscall) -> Vec<u8> {
+    match call.number {
+        SYS_execve => call.path(0).to_vec(),
+        _ if call.path(1).is_empty() => path_of(call.int(0)),
+        _ => path_through_descriptor(call),
+    }
+}
+
+/// Comes before each call by a script or a child, and before the rank's own `exec`.
+pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
+    match call.number {
+        SYS_io_setup | SYS_io_uring_setup => begin("used asynchronous I/O"),
+        SYS_execve | SYS_execveat => {
+            // Without the board the library would be loaded, and do nothing.
+            let _ = rustix::io::fcntl_setfd(board.0, rustix::io::FdFlags::empty());
+            if cannot_be_watched(call) {
+                let program = program_of(call);
+                note(board, &program, &format!("the job ran {}", show(&program)));
+            }
+        }
+        _ => {}
+    }
+}
+
+/// This process is unwatched from now on, be it the rank, its script or a child. `deed` follows the program's name.
+pub fn begin(deed: &str) {
+    let Some(board) = Board::lent().filter(|_| is_child()).or_else(Board::inherited) else { return };
+    let path = crate::script::link(crate::threads::real_pid() as u32, "exe");
+    let kept = regrow_code::Name::in_path(&path);
+    let program = kept.as_ref().map_or(&path[..], |name| name.origin().as_os_str().as_bytes());
+    note(&board, program, &format!("{} {deed}", show(program)));
+}
+
+fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
+    let _lifted = crate::lift_limits();
+    board.set_unseen_writes(true);
+    let mark = |_| {
+        crate::files::require_own_directory()?;
+        if board.0.as_raw_fd() == fd::LENT_BOARD {
+            crate::files::claim_everything()?;
+        }
+        mark_computer(board, this_host(), program)
+    };
+    match crate::outage::patiently(mark) {
+        Err(errno) if !board.is_dismissed() => {
+            crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}"))
+        }
+        _ => keep_unseen(board, &format!("{what}, whose changes to files cannot be seen")),
+    }
+}
+
+/// What a rank that has run such a program takes along. A copy of the job directory lacks the marks of other computers.
+pub fn own_mark() -> Option<(u32, String)> {
+    Some((this_host(), Board::inherited()?.unwatched()?))
+}
+
+/// Call with that in a restored rank, and in replay.
+pub fn doubt_if_moved(mark: &Option<(u32, String)>) {
+    if let Some((_, program)) = mark.as_ref().filter(|mark| mark.0 != this_host()) {
+        crate::doubt::note(&doubt_about(program));
+    }
+}
