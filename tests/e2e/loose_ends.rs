@@ -151,15 +151,25 @@ fn what_it_changes_after_a_later_archive_refuses_a_resume_and_is_left_as_it_is()
     assert!(is_whole(&job));
 }
 
-/// A known issue. Nothing tells it from a server that never ends.
+/// To exit with 1 would fail every job that uses `ssh-agent`.
 #[test]
-#[should_panic(expected = "the file is not whole")]
-fn a_job_does_not_succeed_while_a_server_has_yet_to_finish_its_file() {
-    let mut job = leaving("-n 1", SERVER);
+fn a_detached_server_that_has_yet_to_finish_its_file_is_left_running_as_under_mpich() {
+    let server = SERVER.replace("' & until", "' >/dev/null 2>&1 & until");
+    let (directory, program) = (tempfile::tempdir().unwrap(), program("command"));
+    std::fs::write(directory.path().join("server"), &server).unwrap();
+    std::fs::write(directory.path().join("stop"), "").unwrap();
+    // It would otherwise have MPICH's own descriptors, which Python's `subprocess` and any daemon close.
+    let detached = "python3 -c 'import subprocess as s; s.run([\"sh\", \"server\"])'";
+    std::fs::write(directory.path().join("command"), detached).unwrap();
+    let mut mpich = Command::new("mpiexec.mpich");
+    succeed(mpich.args(["-n", "1"]).arg(&program.path).arg(&program.args).current_dir(&directory));
+    let expected = std::fs::read_to_string(directory.path().join("packed")).unwrap();
+
+    let mut job = leaving("-n 1", &server);
     let packed = std::fs::read_to_string(job.path("packed")).unwrap();
     job.tell("more");
     job.finish();
-    assert!(packed == "first\nsecond\n", "the file is not whole");
+    assert_eq!([packed, expected], ["first\n"; 2]);
 }
 
 #[test]
@@ -268,10 +278,8 @@ fn so_does_one_under_a_static_wrapper() {
     assert_it_finishes_under_a_wrapper("#!/bin/sh\nexec WRAPPER \"$@\"");
 }
 
-/// A known issue. A process cannot be given a session while others are in its group.
 #[test]
-#[should_panic(expected = "the job has succeeded without the file")]
-fn so_does_one_whose_script_had_started_another_before_that_wrapper() {
+fn a_paused_helper_finishes_its_file_under_a_static_wrapper_that_has_an_older_child() {
     assert_it_finishes_under_a_wrapper(
         "#!/bin/sh\nuntil [ -e stop ] || [ ! -e \"$PWD\" ]; do sleep 0.1; done &\nexec WRAPPER \"$@\"",
     );
@@ -293,11 +301,25 @@ fn a_helper_that_has_closed_all_descriptors_is_waited_for_with_protection_off() 
     assert_waits_for_popen("-n 1 --protection off", "python3");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the job has succeeded without the file")]
-fn so_is_one_that_a_program_which_cannot_be_watched_has_started() {
+fn a_helper_that_an_unwatched_program_has_started_with_no_descriptors_is_waited_for() {
     assert_waits_for_popen(ONE, "env -u LD_PRELOAD python3");
+}
+
+#[test]
+fn a_helper_that_has_left_the_ranks_group_too_is_waited_for() {
+    assert_waits_for_popen(ONE, "env -u LD_PRELOAD setsid python3");
+    assert_waits_for_popen("-n 1 --protection off", "setsid python3");
+}
+
+#[test]
+fn a_rank_does_not_wait_for_the_helper_of_another_on_its_machine() {
+    let mut job = Job::init("-n 2", &Program::new("errands.c", ""));
+    let helper = r#"until [ -e more ] || [ ! -e "$PWD" ]; do sleep 0.1; done &"#;
+    crate::unwatched::run_errand(job.start_nodes(1).attach(), helper).tell("stop");
+    job.wait("rank 1's exit to count", |job| job.regrow("status job").find("exited 0"));
+    job.wait_for_warning("rank 0 has exited, and the job waits for").tell("more");
+    assert!(!job.finish().stderr.contains("rank 1 has exited"));
 }
 
 /// Nothing tells it from a monitor that loops for ever, so it is not waited for without end, and it is not killed.

@@ -4,8 +4,13 @@
 //! for a process whose output goes elsewhere. But the wait has an end, and a process that is idle then may be a monitor, or
 //! may be waiting for a queue or a tape. Nothing tells which, so the job ends with 0 only if all that is left is
 //! known to have no work. A filter shows what it still has only at the end of its input, so it is given that first.
+//!
+//! Each such process is one of the daemon's [`orphans`], or descends from one. An orphan that shows no sign of any rank counts
+//! for all of them.
 
 use crate::blocking::{self, Blocking};
+use crate::orphans;
+use regrow_shm::{Board, fd};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::FlockOperation;
 use rustix::process::{Pid, PidfdFlags, Signal};
@@ -43,8 +48,6 @@ pub enum Report {
 pub struct Traces<F> {
     pub pipes: [F; 2],
     pub board: F,
-    /// Nothing keeps a process from closing them, so that only its group shows it.
-    pub may_be_closed: bool,
 }
 
 impl Traces<&File> {
@@ -62,9 +65,9 @@ impl Traces<&File> {
     pub fn watch(&self, patience: Duration) -> io::Result<Receiver<Report>> {
         let (pipes, board) =
             ([self.pipes[0].try_clone()?, self.pipes[1].try_clone()?], self.board.try_clone()?);
-        let ((sender, reports), may_be_closed) = (mpsc::channel(), self.may_be_closed);
+        let (sender, reports) = mpsc::channel();
         blocking::spawn("leftovers", move |blocking| {
-            let traces = Traces { pipes: pipes.each_ref(), board: &board, may_be_closed };
+            let traces = Traces { pipes: pipes.each_ref(), board: &board };
             let (idle, busy) = (patience.max(LEAST_PATIENCE), patience.max(LONGEST_WAIT));
             let _ = sender.send(traces.wait(idle, busy, &sender, blocking));
         })?;
@@ -98,8 +101,10 @@ impl Traces<&File> {
             let is_late = exited.elapsed() > longest;
             if is_late || !is_busy && began.elapsed() > patience {
                 if !is_busy && !has(Kind::Worker) {
+                    orphans::dismiss(&self.orphans(blocking));
                     return Report::Left(name);
                 } else if is_late || has_closed || !end_waiters(&found) {
+                    orphans::dismiss(&self.orphans(blocking));
                     return Report::Unfinished(name);
                 }
                 (has_closed, since) = (true, None);
@@ -116,7 +121,7 @@ impl Traces<&File> {
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
     fn are_gone_within(&self, time: Duration, blocking: &Blocking) -> bool {
         let began = Instant::now();
-        while self.are_held() || self.may_be_closed && self.has_group(blocking) {
+        while self.are_held() || !self.orphans(blocking).is_empty() {
             if began.elapsed() > time {
                 return false;
             }
@@ -125,33 +130,31 @@ impl Traces<&File> {
         true
     }
 
-    /// Whether any process of the rank's group still lives.
+    /// Those that are not known to be another rank's, or an earlier incarnation's.
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
-    #[expect(unsafe_code, reason = "the `getpgid` of `rustix` cannot give a group that is zero")]
-    fn has_group(&self, blocking: &Blocking) -> bool {
-        let Some(group) = regrow_shm::Board(self.board).first_process() else { return false };
-        let lives = |process: &fs::DirEntry| {
-            let pid = process.file_name().to_str()?.parse().ok()?;
-            // SAFETY: it is given no memory.
-            (unsafe { libc::getpgid(pid) } == group as i32).then_some(())?;
-            let stat = read(&process.path().join("stat"), blocking);
-            stat.rsplit(')').next()?.split_whitespace().next().filter(|&state| state != "Z").map(drop)
+    fn orphans(&self, blocking: &Blocking) -> Vec<u32> {
+        let is_ours = |&pid: &u32| {
+            let board = [fd::BOARD, fd::LENT_BOARD].map(|fd| PathBuf::from(format!("/proc/{pid}/fd/{fd}")));
+            let board =
+                board.into_iter().find(|link| fs::read_link(link).is_ok_and(|target| is_board(&target)));
+            match (board.and_then(|link| fs::metadata(link).ok()), field(pid, GROUP, blocking)) {
+                (Some(board), _) => board.ino() == inode(self.board),
+                (_, Some(group)) if orphans::is_ranks_group(group) => {
+                    Some(group) == Board(self.board).first_process()
+                }
+                _ => true,
+            }
         };
-        fs::read_dir("/proc").into_iter().flatten().flatten().any(|process| lives(&process).is_some())
+        orphans::list().into_iter().filter(is_ours).collect()
     }
 
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
     fn find(&self, blocking: &Blocking) -> Vec<Leftover> {
-        let inode = |file: &File| file.metadata().map_or(0, |status| status.ino());
         let pipes = self.pipes.map(|pipe| PathBuf::from(format!("pipe:[{}]", inode(pipe))));
         let list = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-        // These follow the name, which may contain anything. `getsid` cannot give a session that is zero.
-        let field = |process: &Path, at| {
-            let stat = read(&process.join("stat"), blocking);
-            stat.rsplit(')').next()?.split_whitespace().nth(at).map(str::to_owned)
-        };
-        let own_session = field("/proc/self".as_ref(), 3);
-        let group = regrow_shm::Board(self.board).first_process().map(|pid| pid.to_string());
+        let field = |pid, at| field(pid, at, blocking);
+        let (own_session, group) = (field(std::process::id(), SESSION), Board(self.board).first_process());
+        let orphans = self.orphans(blocking);
         let examine = |process: PathBuf| {
             let pid = process.file_name()?.to_str()?.parse().ok().filter(|&pid| pid != std::process::id())?;
             let held = Vec::from_iter(
@@ -159,13 +162,12 @@ impl Traces<&File> {
             );
             let is_trace = |(target, link): &(PathBuf, PathBuf)| {
                 pipes.contains(target)
-                    || target.to_string_lossy().starts_with("/memfd:regrow-board")
-                        && fs::metadata(link).is_ok_and(|it| it.ino() == inode(self.board))
+                    || is_board(target) && fs::metadata(link).is_ok_and(|it| it.ino() == inode(self.board))
             };
-            // The kernel hides the descriptors of a program that is set-group-ID, or that may not be read.
-            let is_in_group =
-                || field(&process, 2) == group && field(&process, 0).is_some_and(|it| it != "Z");
-            (held.iter().any(is_trace) || is_in_group()).then_some(())?;
+            let mut line = std::iter::successors(Some(pid), |&pid| field(pid, PARENT));
+            let is_in_group = || group.is_some() && field(pid, GROUP) == group;
+            (held.iter().any(is_trace) || is_in_group() || line.any(|pid| orphans.contains(&pid)))
+                .then_some(())?;
             // What is read below is of this process, or else a signal through this reaches nobody.
             let pidfd = rustix::process::pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok();
             let read = |name| read(&process.join(name), blocking);
@@ -175,13 +177,18 @@ impl Traces<&File> {
                 let numbers = text.split_whitespace().skip(skipped).take(count);
                 numbers.filter_map(|it| it.parse::<u64>().ok()).sum()
             };
-            let has_own_session = ![&own_session, &group].contains(&&field(&process, 3));
+            let has_own_session = ![own_session, group].contains(&field(pid, SESSION));
+            // The kernel hides the descriptors of a program that is set-group-ID, as `ssh-agent` is.
+            let is_hidden = || fs::read_dir(process.join("fd")).is_err();
             let kind = match &*name {
+                _ if stat.is_empty() || stat.starts_with('Z') && field(pid, THREADS) == Some(1) => {
+                    return None;
+                }
                 _ if stat.starts_with(['T', 't']) => Kind::Worker,
                 "sleep" => Kind::Waiter,
                 "tail" if follows(&command) && !read("wchan").contains("pipe") => Kind::Waiter,
                 "cat" if command == "/bin/cat\0" && held.len() == 2 => Kind::Relay,
-                _ if has_own_session && listens(&process, &held, blocking) => Kind::Server,
+                _ if has_own_session && (is_hidden() || listens(&process, &held, blocking)) => Kind::Server,
                 _ => Kind::Worker,
             };
             let work = (sum(stat, 11, 4), sum(&read("io"), 0, 4));
@@ -196,7 +203,7 @@ impl Traces<&File> {
 enum Kind {
     /// It may have work left, as anything may that is not known to have none.
     Worker,
-    /// It has a session of its own, and listens on a socket.
+    /// It has a session of its own, and listens on a socket or hides its descriptors.
     Server,
     /// `sleep`, or a `tail` that follows a file.
     Waiter,
@@ -221,6 +228,26 @@ fn end_waiters(found: &[Leftover]) -> bool {
     let waiters = found.iter().filter(|it| it.kind == Kind::Waiter && is_orphan(it));
     let pidfds = waiters.filter_map(|it| it.pidfd.as_ref());
     pidfds.filter(|pidfd| rustix::process::pidfd_send_signal(pidfd, Signal::KILL).is_ok()).count() > 0
+}
+
+fn is_board(target: &Path) -> bool {
+    target.to_string_lossy().starts_with("/memfd:regrow-board")
+}
+
+#[expect(clippy::disallowed_methods, reason = "the file is in memory")]
+fn inode(file: &File) -> u64 {
+    file.metadata().map_or(0, |status| status.ino())
+}
+
+const PARENT: usize = 1;
+const GROUP: usize = 2;
+const SESSION: usize = 3;
+const THREADS: usize = 17;
+
+/// One of the numbers that follow a process's name, which may contain anything.
+fn field(pid: u32, at: usize, blocking: &Blocking) -> Option<u32> {
+    let stat = read(format!("/proc/{pid}/stat").as_ref(), blocking);
+    stat.rsplit(')').next()?.split_whitespace().nth(at)?.parse().ok()
 }
 
 /// Empty if the process has gone.
@@ -263,7 +290,7 @@ mod tests {
         let mut unseen = command.args(["-c", script]).process_group(0).spawn().unwrap();
         let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
         regrow_shm::Board(&board).set_first_process(unseen.id());
-        let traces = Traces { pipes: [&pipe; 2], board: &board, may_be_closed: false };
+        let traces = Traces { pipes: [&pipe; 2], board: &board };
         let (awaited, _kept) = mpsc::channel();
         let report = traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, &Blocking::outside_the_loop());
         let _ = unseen.kill();
@@ -279,8 +306,7 @@ mod tests {
         let (pipe, board) = (File::from(OwnedFd::from(pipe)), tempfile::tempfile().unwrap());
         let (sender, reports) = mpsc::channel();
         let wait = move |blocking: &Blocking| {
-            let (traces, (awaited, _kept)) =
-                (Traces { pipes: [&pipe; 2], board: &board, may_be_closed: false }, mpsc::channel());
+            let (traces, (awaited, _kept)) = (Traces { pipes: [&pipe; 2], board: &board }, mpsc::channel());
             let _ = sender.send(traces.wait(LONGEST_WAIT, Duration::ZERO, &awaited, blocking));
         };
         blocking::spawn("leftovers", wait).unwrap();

@@ -50,6 +50,7 @@ mod member;
 mod metrics;
 mod notice;
 mod oom;
+mod orphans;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 mod rank_process;

@@ -53,6 +53,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
     let blocking = Blocking::outside_the_loop();
+    crate::orphans::adopt()?;
     let first_sign = options.has_served.then(|| job.sign_of_life()).flatten();
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
     event_loop.signal = signal.clone();

@@ -154,18 +154,8 @@ impl Launcher {
         let inherited = inherited.into_iter().map(lift).collect::<io::Result<Vec<(OwnedFd, RawFd)>>>()?;
 
         let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
-        // As a group's leader exits, the kernel ends the others with `SIGHUP` if one is paused, unless the daemon is in another
-        // session. A process that is watched wakes them first.
-        let has_session = files.image.is_none()
-            && (!job.protection
-                || regrow_code::unwatched::ignores_preload(
-                    job.cwd.join(&job.program).as_os_str().as_encoded_bytes(),
-                ));
         let prepare = move || {
-            match has_session {
-                true => drop(rustix::process::setsid()?),
-                false => rustix::process::setpgid(None, None)?,
-            }
+            rustix::process::setpgid(None, None)?;
             rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
             if rustix::process::getppid() != Some(daemon) {
                 return Err(io::ErrorKind::BrokenPipe.into());
@@ -196,6 +186,7 @@ impl Launcher {
             .stderr(to_stderr)
             .spawn()?;
 
+        crate::orphans::note_group(child.id());
         let pipes: [OwnedFd; 2] = [stdout.into(), stderr.into()];
         let pidfd = rustix::process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let process = Process {

@@ -301,35 +301,6 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
     None
 }
 
-/// Comes last as a process exits. If that is the first process, and any other in its group is paused, the kernel would
-/// wake them all with a `SIGHUP`, and they would die with their work undone.
-pub fn wake_group() {
-    let own = threads::real_pid();
-    if execute(SYS_getpgid, [0; 4]) == own.into()
-        && Board::inherited().is_some_and(|board| board.first_process() == Some(own as u32))
-    {
-        let ignore = Action { handler: SIG_IGN, ..Action::default() };
-        execute(SYS_rt_sigaction, [SIGCONT as usize, &raw const ignore as usize, 0, size_of::<u64>()]);
-        execute(SYS_kill, [0, SIGCONT as usize, 0, 0]);
-    }
-}
-
-/// Comes before an `execve`. If the first process turns into a program that cannot do the same, it needs a session of its own, in
-/// which the kernel sends no such signal. It is given one only from outside its group, and only if that is then empty.
-pub fn leave_session(call: Syscall) {
-    let own = threads::real_pid();
-    if execute(SYS_getpgid, [0; 4]) == own.into()
-        && Board::inherited()
-            .is_some_and(|board| board.first_process().is_none_or(|first| first == own as u32))
-        && crate::script::cannot_be_watched(call)
-    {
-        let daemons = execute(SYS_getpgid, [execute(SYS_getppid, [0; 4]) as usize, 0, 0, 0]);
-        if execute(SYS_setpgid, [0, daemons as usize, 0, 0]) == 0 && execute(SYS_setsid, [0; 4]) < 0 {
-            execute(SYS_setpgid, [0; 4]);
-        }
-    }
-}
-
 fn note_terminator() {
     if let Some(board) = Board::inherited().or_else(Board::lent) {
         board.set_terminator(threads::real_pid() as u32);

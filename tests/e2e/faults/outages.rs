@@ -150,14 +150,18 @@ fn a_program_that_has_been_cut_short_is_no_outage() {
     }
 }
 
-/// A known issue. None of its calls comes through Regrow.
+/// None of its calls comes through Regrow.
 #[test]
-#[should_panic(expected = "the outage has reached the command")]
-fn a_command_that_cannot_be_watched_waits_out_an_outage_too() {
+fn an_outage_gives_its_error_to_an_unwatched_command_as_under_mpich() {
     let command = r#"exec bash -c 'exec 1009<&-; exec "$0" beside read' "$0""#;
     let cluster = in_a_child_and_a_script(&format!("unset LD_PRELOAD; {command}")).next().unwrap();
+    let (directory, program) = (tempfile::tempdir().unwrap(), Program::new("outage.c", "command"));
+    std::fs::write(directory.path().join("command"), command).unwrap();
+    let mut mpich = std::process::Command::new("mpiexec.mpich");
+    mpich.args(["-n", "1"]).arg(&program.path).arg(&program.args).current_dir(&directory);
     let stdout = cluster.finish().stdout;
-    assert!(!stdout.contains("read has missed it"), "the outage has reached the command");
+    assert!(stdout.contains("read has missed it"), "{stdout}");
+    assert_eq!(stdout, regrow_tests::succeed(&mut mpich));
 }
 
 /// A known issue. Until it ends, an outage looks the same.

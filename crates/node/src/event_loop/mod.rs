@@ -91,6 +91,7 @@ impl EventLoop {
         mut is_done: impl FnMut(&mut EventLoop) -> bool,
     ) -> io::Result<()> {
         crate::watchdog::note_tick();
+        crate::orphans::reap();
         let mut now = self.state.clock.now();
         let has_routine_news = self.state.rank_processes.values_mut().any(|it| it.link.look());
         let mut is_calm = !std::mem::take(&mut self.has_had_work) && has_routine_news;

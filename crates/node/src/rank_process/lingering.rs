@@ -10,26 +10,24 @@ use std::time::Duration;
 
 pub struct Lingering {
     patience: Duration,
-    is_protected: bool,
     watch: Option<(Death, Receiver<Report>)>,
     has_warned: bool,
     has_left_work: bool,
 }
 
 impl Lingering {
-    pub fn new(patience: Duration, is_protected: bool) -> Lingering {
-        Lingering { patience, is_protected, watch: None, has_warned: false, has_left_work: false }
+    pub fn new(patience: Duration) -> Lingering {
+        Lingering { patience, watch: None, has_warned: false, has_left_work: false }
     }
 }
 
 impl RankProcess {
     /// Is told of a death as it happens, and gives it back once nothing is left to wait for.
     pub(super) fn outwait_leftovers(&mut self, death: Option<Death>, news: &mut News) -> Option<Death> {
-        let may_be_closed = !self.lingering.is_protected;
-        let traces = Traces { pipes: self.process.as_ref()?.pipes(), board: &self.board.0, may_be_closed };
+        let traces = Traces { pipes: self.process.as_ref()?.pipes(), board: &self.board.0 };
         match death {
-            Some(exit @ Death::Exited(code))
-                if traces.are_held() || may_be_closed && code == 0 || self.computers.is_looking() =>
+            Some(exit @ Death::Exited(_))
+                if traces.are_held() || !crate::orphans::list().is_empty() || self.computers.is_looking() =>
             {
                 match traces.watch(self.lingering.patience) {
                     Ok(reports) => self.lingering.watch = Some((exit, reports)),

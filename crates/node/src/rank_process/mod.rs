@@ -250,7 +250,7 @@ impl RankProcess {
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process: None,
-            lingering: lingering::Lingering::new(job.wait_for_machines, job.protection),
+            lingering: lingering::Lingering::new(job.wait_for_machines),
             computers,
             starting,
             _parent,
