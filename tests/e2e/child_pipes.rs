@@ -57,8 +57,8 @@ fn a_spawn_that_failed_fails_in_replay() {
 }
 
 #[test]
-fn the_error_that_a_child_of_vfork_stored_is_replayed() {
-    assert_replayed("vfork");
+fn the_error_that_a_child_of_vfork_stored_is_replayed_with_a_doubt() {
+    killed("vfork").stop_with_doubt("has replayed a `vfork`").assert_passed();
 }
 
 #[test]

@@ -66,6 +66,7 @@ fn assert_not_run_again(command: &str, reason: &str) {
 fn one_that_had_finished_a_file_is_not() {
     assert_not_run_again("echo result >out; WAIT", "since it had changed");
     assert_not_run_again("cp input out; WAIT", "since it had changed");
+    assert_not_run_again("(echo first; WAIT; echo second) >out", "since it had changed");
 }
 
 #[test]
@@ -83,42 +84,12 @@ fn nor_is_one_that_had_reached_another_process() {
     assert_not_run_again("flock 7; WAIT", "used a lock");
 }
 
-/// Rank 1's command waits with a shared lock on a file of its own opening.
-fn sharing(other: &str) -> Job {
-    running("exec 5<command; flock -s 5; WAIT; echo once >>log", other)
-}
-
+/// Another process may have been refused for it.
 #[test]
-fn one_that_had_only_shared_a_lock_is_run_again() {
-    let mut job = sharing("nothing");
-    cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
-    assert_eq!(job.stop().read("log"), "once\n");
-}
-
-#[test]
-fn but_not_if_that_lock_may_have_been_seen() {
-    assert_not_run_again("flock -s 7; WAIT", "used a lock");
-    assert_not_run_again("exec 5<command; flock 5; WAIT", "used a lock");
-    for (other, meddling) in
-        [("lock", ""), ("run", "flock -n 5 5<command"), ("run", "env -u LD_PRELOAD flock -n 5 5<command")]
-    {
-        let mut job = sharing(other);
-        fs::write(job.path("meddling"), meddling).unwrap();
-        kill(job.tell("meddle").wait_for_file("meddled"));
-        job.assert_halts(&["since it had used a lock"]);
+fn a_command_that_had_shared_a_lock_is_not_run_again() {
+    for lock in ["flock -s 7", "exec 5<command; flock -s 5", "exec 5<input; flock -s 5"] {
+        assert_not_run_again(&format!("{lock}; WAIT"), "used a lock");
     }
-}
-
-/// The first run still has its lock, on the paused machine.
-#[test]
-fn nor_is_anybody_refused_for_the_lock_of_the_first_run() {
-    let mut job = sharing("run");
-    fs::write(job.path("meddling"), "flock -n 5 5<command; echo $? >status").unwrap();
-    cut_short(&mut job, |job| job.pause_machine("m1")).tell("go").wait_for_file("log").tell("meddle");
-    job.wait("the request", |job| fs::read_dir(job.path("job/claims/refused")).ok()?.next()?.ok());
-    job.comes_within(3, |job| job.path("meddled").exists());
-    job.resume_machines();
-    assert_eq!(job.stop().read("status"), "0\n");
 }
 
 /// Another rank may have seen it, and to a process that has it open, a second file of that name is no help.
@@ -153,46 +124,34 @@ fn a_file_that_another_process_has_used_is_not_taken_back() {
     }
 }
 
+/// A copy lacks the fences that have been raised since it was made.
 #[test]
-fn a_command_is_not_run_again_without_its_own_trail() {
+fn a_command_is_not_run_again_with_a_copy_of_the_job_directory() {
     let mut job = running("WAIT", "nothing");
-    let (trail, copy) = (job.path("job/claims/command-1"), job.path("job/claims/copy"));
-    fs::copy(&trail, &copy).and_then(|_| fs::rename(&copy, &trail)).unwrap();
+    regrow_tests::succeed(
+        std::process::Command::new("sh")
+            .args(["-c", "cp -a claims copy && mv claims original && mv copy claims"])
+            .current_dir(job.path("job")),
+    );
     kill(&mut job);
     job.assert_halts(&["while it was running the command"]);
 }
 
-/// A known issue. A rank that only reads claims nothing, so it may have seen the line.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_rank_survives_a_failure_in_a_command_that_has_already_changed_a_file() {
-    let mut job = running("echo once >>log; WAIT", "nothing");
-    kill(&mut job);
-    assert_eq!(job.stop().read("log"), "once\n");
-}
-
-/// A known issue. The lock may be on one of the rank's descriptions, and those outlast the command.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_does_in_one_that_shares_a_lock_on_a_file_of_the_ranks() {
-    let mut job = running("exec 5<input; flock -s 5; WAIT", "nothing");
-    kill(&mut job);
-    job.stop();
-}
-
-/// A known issue. Another rank may have it open, and would be left with the first one.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_does_in_one_that_is_making_a_file() {
-    let mut job = running("(echo first; WAIT; echo second) >out", "nothing");
-    kill(&mut job);
-    assert_eq!(job.stop().read("out"), "first\nsecond\n");
+fn the_fence_of_a_command_that_has_ended_does_not_keep_a_later_one_from_running_again() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("errands.c", ""));
+    crate::unwatched::run_errand(&mut job, "mkdir -p out; echo first >>out/log");
+    fs::write(job.path("draft"), format!("{WAIT}; echo second >>out/log")).unwrap();
+    fs::rename(job.path("draft"), job.path("errand-1")).unwrap();
+    job.wait("the command to wait", |job| waiters(job).pop());
+    cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_warning("errand-1 is done");
+    assert_eq!(job.stop().read("out/log"), "first\nsecond\n");
 }
 
 /// A known issue. With its status saved the command is not run again, and what it has left has no receipt yet.
 #[test]
 #[should_panic(expected = "it has halted for a command that had ended")]
-fn a_rank_survives_a_failure_just_after_the_status_of_a_command() {
+fn known_issue_a_rank_survives_a_failure_just_after_the_status_of_a_command() {
     const IN_TEE: &str = "276 ";
     let mut job = running("WAIT", "stuck");
     let rank = job.tell("go").process_of(1);
@@ -227,11 +186,10 @@ fn it_is_not_if_it_has_changed_a_file_or_another_rank_has_its_id() {
     }
 }
 
-/// A known issue. The program has acted on what it has read, and a second child might print something else.
+/// The program has acted on what it has read, and a second child might print something else.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_does_in_a_child_of_popen_from_which_it_has_read() {
+fn a_child_of_popen_from_which_the_rank_has_read_is_not_started_again() {
     let mut job = running("echo first; WAIT", "popen");
     kill(job.wait_for_line("first"));
-    job.stop();
+    job.assert_halts(&["while a child process was running"]);
 }

@@ -20,6 +20,7 @@ mod endings;
 mod faults;
 mod files;
 mod forecasts;
+mod forks;
 mod install;
 mod kill;
 mod last_lines;

@@ -42,10 +42,6 @@ static void *run_commands(void *unused) {
     for (;;) system("touch busy; sleep 0.5");
 }
 
-static void *count_for_ever(void *count) {
-    for (;; usleep(1000)) ++*(volatile long *)count;
-}
-
 static volatile int has_looked;
 
 static void *crowd(void *unused) {
@@ -57,10 +53,6 @@ static volatile int was_told;
 
 static void tell(int signal) {
     was_told = 1;
-}
-
-static void count_tick(int signal) {
-    was_told++;
 }
 
 /* Says when it has been told. Once there is a file called `stop` it says the same anyway, so that any replay agrees. */
@@ -315,20 +307,6 @@ int main(int argc, char **argv) {
         sigaction(SIGVTALRM, &(struct sigaction){.sa_handler = tell, .sa_flags = SA_ONSTACK}, NULL);
         for (int *number = (int[]){SIGHUP, SIGINT, SIGTSTP, SIGCONT, SIGWINCH, 0}; *number; number++) signal(*number, tell);
         report_signal();
-    } else if (is("launch-beside-a-timer")) {
-        /* To read this heap takes many ticks. */
-        sbrk(200 << 20), signal(SIGALRM, count_tick), setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
-        if (vfork() == 0) _exit(execlp("true", "true", NULL));
-        setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), wait(NULL);
-        gate();
-    } else if (is("launch-beside-a-handler")) {
-        /* The child ends a sibling, whose `SIGCHLD` then waits until the child has gone. */
-        int sibling = fork();
-        if (sibling == 0) _exit(pause());
-        signal(SIGCHLD, tell);
-        if (vfork() == 0) kill(sibling, SIGKILL), usleep(200000), _exit(execlp("true", "true", NULL));
-        while (wait(NULL) > 0) {}
-        gate();
     } else if (is("hangup")) {
         signal(SIGHUP, tell), signal(SIGXCPU, tell);
         report_signal();
@@ -389,24 +367,13 @@ int main(int argc, char **argv) {
         wait(&status);
         gate();
         printf("%d\n", WEXITSTATUS(status));
-    } else if (is("launch-beside-a-thread")) {
-        int status;
-        pthread_t thread;
-        volatile long *count = calloc(1, sizeof *count);
-        pthread_create(&thread, NULL, count_for_ever, (void *)count);
-        while (!*count) {}
-        if (vfork() == 0) usleep(100000), execl("missing", "missing", NULL), _exit(127);
-        wait(&status);
-        gate();
-        printf("%d\n", WEXITSTATUS(status));
     } else if (is("launch-and-store")) {
         if (vfork() == 0) was_told = chdir("missing") != 0, _exit(1);
         wait(NULL);
         gate();
         printf("%d\n", was_told);
-    } else if (!strncmp(what, "store-", 6)) {
-        volatile int local = 0, *place = is("store-on-the-stack") ? &local : &was_told;
-        if (is("store-on-the-heap") || is("store-in-an-array")) place = calloc(1, is("store-in-an-array") ? 1 << 26 : 4);
+    } else if (is("store-on-the-heap")) {
+        volatile int *place = calloc(1, 4);
         if (vfork() == 0) *place = 1, dup2(1, 2), _exit(execlp("true", "true", NULL));
         wait(NULL);
         gate();

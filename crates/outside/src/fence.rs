@@ -33,7 +33,6 @@ pub enum Fence {
     Handler,
     /// The rank has handled a signal from another process.
     Signal,
-    Vfork,
     Datagram,
     /// The script goes on after an exit that has no receipt.
     Exit,
@@ -51,18 +50,17 @@ const _: () = assert!((Fence::Command as usize) < KINDS);
 
 impl Fence {
     /// Those that every restart looks for. The others concern only one that gets as far as what they stand for.
-    pub const AT_RESTART: [Fence; 6] =
-        [Fence::Handler, Fence::Signal, Fence::Vfork, Fence::Datagram, Fence::Exit, Fence::Trap];
+    pub const AT_RESTART: [Fence; 5] =
+        [Fence::Handler, Fence::Signal, Fence::Datagram, Fence::Exit, Fence::Trap];
 
     /// The others are raised by processes that know no epoch.
     fn ends_with_checkpoint(self) -> bool {
-        matches!(self, Fence::Handler | Fence::Signal | Fence::Vfork | Fence::Datagram)
+        matches!(self, Fence::Handler | Fence::Signal | Fence::Datagram)
     }
 
     /// Each incarnation has its own, so that one which has been replaced cannot lower its successor's.
     fn name(self, rank: u32, incarnation: u32) -> Vec<u8> {
-        let kinds =
-            ["handler", "signal", "vfork", "datagram", "exit", "trap", "start", "last-lines", "command"];
+        let kinds = ["handler", "signal", "datagram", "exit", "trap", "start", "last-lines", "command"];
         format!("fences/{}-{rank}.{incarnation}", kinds[self as usize]).into()
     }
 }

@@ -2,7 +2,6 @@
 
 use crate::Session;
 use std::arch::asm;
-use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
@@ -22,10 +21,6 @@ pub struct Entrance {
     pub enter: fn(Patience, Action),
     /// Whether this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
     pub is_inside: fn() -> bool,
-    /// Runs the action, which must not allocate, while no other thread is inside Regrow's allocator.
-    pub holding_heap: fn(&mut dyn FnMut()),
-    /// Where Regrow's heap and its stack are.
-    pub own_memory: fn() -> [Range<usize>; 2],
 }
 
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
@@ -102,14 +97,6 @@ pub fn forget_process() {
 
 pub fn is_inside() -> bool {
     ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
-}
-
-pub fn holding_heap(action: &mut dyn FnMut()) {
-    ENTRANCE.get().inspect(|entrance| (entrance.holding_heap)(action));
-}
-
-pub fn own_memory() -> [Range<usize>; 2] {
-    ENTRANCE.get().map(|entrance| (entrance.own_memory)()).unwrap_or_default()
 }
 
 /// From now on other threads get no turn, as if the process had ended already. One that is busy could take every turn.

@@ -16,7 +16,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 const SMALL_FROM: usize = 0x2000 << 32;
 const LARGE_FROM: usize = 0x2100 << 32;
 const LARGE_SPAN: usize = 0x0100 << 32;
-pub const ADDRESSES: std::ops::Range<usize> = SMALL_FROM..LARGE_FROM + LARGE_SPAN;
 
 /// A block of this size is a mapping of its own, and goes back to the kernel when it is freed.
 const LARGE: usize = 32 << 20;
@@ -46,10 +45,6 @@ unsafe impl Sync for Heap {}
 /// True if a signal has interrupted this thread inside the allocator.
 pub fn is_entered() -> bool {
     HEAP.lock.is_mine()
-}
-
-pub fn holding(action: &mut dyn FnMut()) {
-    HEAP.with_small(|_| action());
 }
 
 /// Call in a child of `fork`, before anything else. A thread that was inside the allocator is not there to finish, so

@@ -196,8 +196,7 @@ impl Runtime {
         };
         runtime.begin_incarnation();
         if setup.is_some_and(|setup| setup.protected) {
-            let own_memory = || [crate::heap::ADDRESSES, crate::stack::addresses()];
-            let entrance = Entrance { enter, is_inside, holding_heap: crate::heap::holding, own_memory };
+            let entrance = Entrance { enter, is_inside };
             runtime.session(|session| session.intercept(entrance));
         }
         runtime

@@ -48,11 +48,6 @@ fn map() {
     crate::link::die("this rank has no memory for the library's stack")
 }
 
-pub fn addresses() -> std::ops::Range<usize> {
-    let bottom = BOTTOM.load(Relaxed).addr();
-    bottom..bottom + SIZE.load(Relaxed)
-}
-
 /// Runs `action` on the library's stack, or where it is if this thread or another is there already.
 #[inline]
 pub fn apart<T>(action: impl FnOnce() -> T) -> T {

@@ -56,7 +56,6 @@ struct Layout {
     origin: u32,
     /// One more than the length of `left_behind`.
     has_moved: u32,
-    command: u64,
     failed_ids: [u32; MOST_FORMER_IDS as usize],
     /// One byte for each class of device numbers.
     systems: [u8; 256],
@@ -71,8 +70,8 @@ struct Layout {
     doubt: [u8; LONGEST_COMPLAINT],
     fences: [u8; FENCE_KINDS],
     pause: [u64; 2],
-    /// Each of the latest families has room here for the words of its command.
-    words: [[u8; 1024]; FAMILIES as usize],
+    /// Each of the latest families has room here for its number and a digest of its command.
+    commands: [[u64; 2]; FAMILIES as usize],
     /// Two tables of processes, in which the id decides the slot.
     candidates: [u64; PROCESSES as usize],
     signalled: [u32; PROCESSES as usize],
@@ -90,8 +89,7 @@ macro_rules! at {
 pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
-pub const MOST_WORDS: usize = 63;
-const FAMILIES: u64 = 16;
+const FAMILIES: u64 = 1024;
 const PROCESSES: u64 = 1024;
 /// A bit of `has_moved`.
 const HAS_STAYED: u32 = 1 << 31;
@@ -513,15 +511,6 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(is_script_signalled), 1);
     }
 
-    /// The family of the command that could still be run again, or zero.
-    pub fn command(&self) -> u64 {
-        self.long_word(at!(command))
-    }
-
-    pub fn set_command(&self, family: u64) {
-        self.write_despite_limit(&family.to_ne_bytes(), at!(command));
-    }
-
     /// A child or a script is about to change the file system with this device number.
     pub fn note_changed_system(&self, device: u64) {
         if !self.changed_systems()(device) {
@@ -752,23 +741,14 @@ impl<F: AsFd> Board<F> {
         self.write_despite_limit(&padded, at);
     }
 
-    /// What a child has noted of each word of its command, unless a later family has taken its room.
-    pub fn words(&self, family: u64) -> Option<[[u64; 2]; MOST_WORDS]> {
-        let mut note = [[[0; 8]; 2]; MOST_WORDS + 1];
-        let _ = rustix::io::pread(
-            &self.0,
-            note.as_flattened_mut().as_flattened_mut(),
-            at!(words) + family % FAMILIES * 1024,
-        );
-        let [head, words @ ..] = note.map(|pair| pair.map(u64::from_ne_bytes));
-        (head[0] == family).then_some(words)
+    /// The family that has last used this one's room, and what it has noted.
+    pub fn command(&self, family: u64) -> [u64; 2] {
+        [0, 8].map(|offset| self.long_word(at!(commands) + family % FAMILIES * 16 + offset))
     }
 
-    pub fn set_words(&self, family: u64, words: &[[u64; 2]; MOST_WORDS]) {
-        let mut note = [[family, 0]; MOST_WORDS + 1];
-        note[1..].copy_from_slice(words);
-        let bytes = note.map(|pair| pair.map(u64::to_ne_bytes));
-        self.write_despite_limit(bytes.as_flattened().as_flattened(), at!(words) + family % FAMILIES * 1024);
+    pub fn set_command(&self, family: u64, digest: u64) {
+        let note = [family, digest].map(u64::to_ne_bytes);
+        self.write_despite_limit(note.as_flattened(), at!(commands) + family % FAMILIES * 16);
     }
 
     fn path(&self, at: u64) -> Vec<u8> {

@@ -36,7 +36,7 @@ mod tally;
 mod wake_socket;
 
 pub use board::{
-    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, MOST_WORDS, Turn, host_of, note_of_script, start_of,
+    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Turn, host_of, note_of_script, start_of,
 };
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use handover::HandoverLock;

@@ -5,7 +5,7 @@
 
 use std::num::NonZeroUsize;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use std::{iter, mem, ptr};
 
@@ -29,8 +29,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Odd while threads must park.
 pub static GATE: AtomicU32 = AtomicU32::new(0);
-/// When parked threads go on though the gate is closed, in nanoseconds of the monotonic clock. Zero in a capture.
-pub static LET_GO_AT: AtomicU64 = AtomicU64::new(0);
 static LINKS: AtomicPtr<Link> = AtomicPtr::new(ptr::null_mut());
 static PARKED: AtomicU32 = AtomicU32::new(0);
 static REVIVED: AtomicU32 = AtomicU32::new(0);
@@ -264,12 +262,7 @@ fn park() {
                     unsafe { (*ERRAND.load(SeqCst))() };
                     RUNNER.store(0, SeqCst);
                 }
-                let timeout = match LET_GO_AT.load(SeqCst) {
-                    0 => None,
-                    time if sys::monotonic() > Duration::from_nanos(time) => return,
-                    _ => Some(Timespec { tv_sec: 0, tv_nsec: 200_000_000 }),
-                };
-                let _ = futex::wait(&GATE, Flags::PRIVATE, gate, timeout.as_ref());
+                let _ = futex::wait(&GATE, Flags::PRIVATE, gate, None);
             }
         };
         let link = Link::for_this_thread();

@@ -1,17 +1,16 @@
 //! A command that is run by `system`, as Fortran's `execute_command_line` does, is one change to the
-//! world with one result. If it is in doubt, it is run again where its trail proves that safe (`files::trail`).
+//! world with one result. If it is in doubt, it is run again unless it has raised a fence (`files::trail`).
 
 use super::inherited::Offsets;
 use super::pipes::{self, Given};
 use super::printing;
 use crate::Session;
 use crate::files::Intent;
-use crate::files::trail::Trail;
+use crate::files::claims::Key;
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;
 use crate::undoing::others::has_descendants;
-use regrow_shm::Board;
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 type System = unsafe extern "C" fn(*const c_char) -> c_int;
@@ -93,8 +92,9 @@ spawn!(posix_spawnp, c"posix_spawnp");
 impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
         let question = Question::new(libc::SYS_execve, command);
-        let Intent { before: (is_unseen, trail), in_doubt } = self
-            .intend(question, |session| (pipes::has_unrecorded(Given::Inheritable), session.begin_trail()));
+        let Intent { before: (is_unseen, home), in_doubt } = self.intend(question, |session| {
+            (pipes::has_unrecorded(Given::Inheritable), session.home_of_fences())
+        });
         if in_doubt && is_unseen {
             self.halt_for_unseen_exchange();
         } else if pipes::hand_over(in_doubt, Given::Inheritable).is_none() && !in_doubt {
@@ -104,15 +104,14 @@ impl Session<'_> {
         let mut offsets = Offsets::share();
         let (status, used) = self.remember(question, |session| {
             if in_doubt {
-                session.prepare_to_run_again(command, trail.as_ref());
+                session.prepare_to_run_again(command, home);
                 // Real files have just taken the places of those of replay.
                 (lent, offsets) = (session.lend_files(), Offsets::share());
             }
             session.require_inherited_files();
             let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
-            let (board, before) = (Board::inherited().filter(|_| trail.is_some()), Used::in_kernel());
-            board.as_ref().inspect(|board| board.set_command(lent.family));
+            let before = Used::in_kernel();
             let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
             drop(loan);
             printed = Some(diverted.end());
@@ -128,16 +127,17 @@ impl Session<'_> {
         self.take_back_files(question, is_live.then_some(&lent));
         self.take_back_descriptors(question, is_live.then_some(&offsets));
         self.print_for_child(question, printed);
+        self.lower_fence_of_commands();
         status
     }
 
     /// Replay has ended within the command, and has left the rank no other child.
-    fn prepare_to_run_again(&mut self, command: &[u8], trail: Option<&Trail>) {
-        if let Err(deed) = trail.map_or(Err(None), |trail| self.require_no_trace(trail)) {
+    fn prepare_to_run_again(&mut self, command: &[u8], home: Option<Key>) {
+        if let Err(deed) = self.require_no_trace(home) {
             self.recorder.halt(format!(
                 "it failed while it was running the command `{}`, and how far that got cannot be known{}",
                 String::from_utf8_lossy(command),
-                deed.map_or(String::new(), |deed| format!(". It cannot be run again, since it had {deed}"))
+                deed.map_or(String::new(), |deed| format!(". It cannot be run again, since {deed}"))
             ));
         }
         // The pipes hold what they did before the command.

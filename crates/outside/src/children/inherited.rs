@@ -135,10 +135,6 @@ impl Frames {
         Frames { start, bytes }
     }
 
-    pub fn copy(&self) -> (usize, &[u8]) {
-        (self.start, &self.bytes)
-    }
-
     pub fn changes(&self) -> Vec<(usize, u8)> {
         // SAFETY: these bytes could be read a moment ago, and their thread has been waiting since.
         let now = unsafe { buffer(self.start, self.bytes.len()) };

@@ -10,22 +10,19 @@
 mod commands;
 mod exchange;
 mod inherited;
-mod memory;
 pub mod pipes;
 mod printing;
 pub mod rehearsal;
 mod relay;
-mod variables;
+mod vfork;
 mod waiting;
-mod words;
 
 pub use inherited::use_shared_offset;
 pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
-use crate::fence::{self, Fence};
-use crate::files::trail::Trail;
+use crate::files::claims::Key;
 use crate::files::{Intent, Lent};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
@@ -36,11 +33,11 @@ use libc::*;
 use pipes::Given;
 use printing::Diverted;
 use regrow_protocol::rank::Recalled;
+use rehearsal::Rehearsed;
 pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use words::Words;
 
 const START: i64 = SYS_clone;
 /// How long an exit after which a script goes on waits for another thread's turn to end.
@@ -50,9 +47,8 @@ const EXIT_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
 /// Whether the child that is being started has exited while it still shared the rank's memory.
 static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
-/// Whether it has called `exec` or `chdir`, or is no child of `vfork` itself. A launcher gives up when one of those
-/// fails, as Python's does, and `posix_spawn` stores only its report of a failure.
-static HAS_TRIED_EXEC: AtomicBool = AtomicBool::new(false);
+/// True in a rank that has started a child, and in that child until its `exec`.
+static IS_RANKS_IMAGE: AtomicBool = AtomicBool::new(false);
 /// How many children have not been waited for. Any thread may ask, without a lock.
 static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 
@@ -61,10 +57,10 @@ pub struct Children {
     unreaped: BTreeMap<i32, Child>,
     starting: (Diverted, Lent),
     before_start: (Offsets, Frames),
-    /// Those of the child that is being started, and whether it is one of `vfork`.
-    words: Option<(Words, bool)>,
-    /// Whether the child that is being started has a trail.
-    has_trail: bool,
+    /// Whether the child that is being started could be started anew.
+    is_repeatable: bool,
+    /// Whether its command is to be compared in replay.
+    is_compared: bool,
     loan: Option<Loan>,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -79,7 +75,8 @@ struct Child {
     printed: Option<printing::Printed>,
     lent: Lent,
     offsets: Option<Offsets>,
-    words: Option<Words>,
+    /// Set if it puts its command together itself. In replay it holds what a [`rehearsal`] has come to.
+    command: Option<Option<u64>>,
 }
 
 impl Children {
@@ -130,7 +127,6 @@ pub fn suspends_parent(call: Syscall) -> bool {
 /// The first thing that a child of `vfork` or `posix_spawn` does.
 pub fn begin_in_shared_memory() {
     crate::limits::impose_on_child(false);
-    variables::begin_child();
 }
 
 /// Whether a call from inside Regrow starts a process other than the shell of a recorded `system`.
@@ -147,39 +143,51 @@ pub fn start(call: Syscall, stack: usize) -> Start {
         }
         return Start::Unrecorded;
     }
-    let mut errno = None;
-    let start = variables::parkable(|is_librarys| {
-        // An interpreter's child runs none of the program's code, and the C library's stores only to the stack.
-        let is_programs = flags & CLONE_VM != 0
-            && suspends_parent(call)
-            && if call.number == SYS_vfork { !variables::is_interpreters(call) } else { !is_librarys };
-        start_in_turn(call, stack, is_programs, &mut errno)
-    });
-    variables::set_errno(errno);
-    start
+    vfork::parkable(|is_librarys| {
+        let origin = match call.number {
+            _ if flags & CLONE_VM == 0 || !suspends_parent(call) => Origin::Fork,
+            SYS_vfork if vfork::is_interpreters(call) => Origin::Interpreter,
+            SYS_clone | SYS_clone3 if is_librarys => Origin::Spawn,
+            _ => Origin::Vfork,
+        };
+        loop {
+            let start = |session: &mut Session| {
+                (!IS_STARTING.load(Acquire)).then(|| session.start_child(call, stack, origin))
+            };
+            match threads::enter(Patience::Endless, start) {
+                None => return Start::Unrecorded,
+                Some(Some(Start::Replayed(pid @ 1..))) if origin.is_compared() => return rehearse(call, pid),
+                Some(Some(start)) => return start,
+                Some(None) => rustix::thread::sched_yield(),
+            }
+        }
+    })
 }
 
-/// `errno` is for a replayed child.
-fn start_in_turn(call: Syscall, stack: usize, is_watched: bool, errno: &mut Option<i32>) -> Start {
-    let mut unwatched = is_watched.then(variables::unwatched);
-    loop {
-        let start = |session: &mut Session| {
-            (!IS_STARTING.load(Acquire)).then(|| {
-                HAS_TRIED_EXEC.store(call.number != SYS_vfork, Relaxed);
-                let start = session.start_child(call, stack, is_watched, errno);
-                if let (Start::Live, Some(unwatched)) = (&start, unwatched.take()) {
-                    variables::watch(unwatched, stack);
-                }
-                start
-            })
-        };
-        match threads::enter(Patience::Endless, start) {
-            None => return Start::Unrecorded,
-            Some(Some(Start::Replayed(pid))) => return Start::Replayed(rehearsal::rehearse(call, pid)),
-            Some(Some(start)) => return start,
-            Some(None) => rustix::thread::sched_yield(),
-        }
+/// Whose code a child runs until its `exec`, and in which memory.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Fork,
+    /// The program's own.
+    Vfork,
+    /// A `vfork` by Python or Julia.
+    Interpreter,
+    /// `posix_spawn`, whose words have a receipt.
+    Spawn,
+}
+
+impl Origin {
+    fn is_compared(self) -> bool {
+        matches!(self, Origin::Fork | Origin::Interpreter)
     }
+}
+
+fn rehearse(call: Syscall, pid: Returned) -> Start {
+    let Rehearsed::Command(command) = rehearsal::rehearse(call) else { return Start::Replayed(0) };
+    threads::enter(Patience::Endless, |session| {
+        session.outside.children.unreaped.entry(pid as i32).and_modify(|it| it.command = Some(command));
+    });
+    Start::Replayed(pid)
 }
 
 /// No checkpoint may be taken while this holds, since the rank's outputs are not its own.
@@ -187,65 +195,38 @@ pub fn is_starting_child() -> bool {
     IS_STARTING.load(Relaxed)
 }
 
-/// Some process is about to exit, or to call `exec` or `chdir`, which may be a child of `vfork`.
+/// Some process is about to exit or to call `exec`, which may be a child of `vfork`.
 pub fn note_leaving(call: Syscall) {
-    if call.number == SYS_execve && crate::undoing::others::is_child() {
-        words::note(call);
+    let is_ranks_child = threads::is_open() && !threads::is_rank();
+    if call.number == SYS_exit_group {
+        HAS_GIVEN_UP.fetch_or(is_ranks_child && is_starting_child(), Release);
+    } else if IS_RANKS_IMAGE.load(Relaxed) && crate::undoing::others::is_child() {
+        rehearsal::note_command(call);
     }
     // The C library makes the shell of `system` while its caller is inside Regrow, so that begins unseen.
-    if call.number == SYS_execve && threads::is_open() && !threads::is_rank() && threads::is_inside() {
+    if call.number == SYS_execve && is_ranks_child && threads::is_inside() {
         crate::limits::impose_on_child(false);
-    }
-    if is_starting_child() && !threads::is_rank() {
-        let flag = if call.number == SYS_exit_group { &HAS_GIVEN_UP } else { &HAS_TRIED_EXEC };
-        flag.store(true, Release);
-    }
-}
-
-/// Comes last in any call. It is made here if it is a child's, and its failure would matter to a [`rehearsal`].
-pub fn note_result(call: Syscall, result: &mut Option<Returned>) {
-    if rehearsal::is_feigned(call)
-        && words::is_before_command()
-        && *result.get_or_insert_with(|| call.execute()) < 0
-    {
-        words::note_failure();
     }
 }
 
 pub fn started(result: Returned) {
-    // A parked thread may have the turn.
-    let stores = variables::end_watch();
-    let errno = stores.as_ref().map(|it| it.errno);
     threads::enter(Patience::Endless, |session| {
-        let (diverted, lent) = std::mem::take(&mut session.outside.children.starting);
-        session.outside.children.loan = None;
-        let printed = diverted.end();
-        let (offsets, frames) = std::mem::take(&mut session.outside.children.before_start);
-        let has_given_up = HAS_GIVEN_UP.swap(false, Acquire);
-        if has_given_up && !HAS_TRIED_EXEC.load(Acquire) || stores.as_ref().is_some_and(|it| it.are_elsewhere)
-        {
-            fence::raise(
-                Fence::Vfork,
-                "a child of `vfork` had exited without calling `exec` or had changed the rank's memory, and \
-                 what it stored cannot be replayed. Use `fork`",
-            );
-        }
-        let changes = stores.map(|it| it.in_frames).or_else(|| has_given_up.then(|| frames.changes()));
-        let (words, found) = match session.outside.children.words.take() {
-            Some((words, true)) => (None, words.of_vfork(lent.family)),
-            words => (words.map(|it| it.0), Vec::new()),
-        };
-        session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default(), found, errno));
-        if std::mem::take(&mut session.outside.children.has_trail) && result > 0 {
+        let children = &mut session.outside.children;
+        let ((diverted, lent), (offsets, frames)) =
+            (std::mem::take(&mut children.starting), std::mem::take(&mut children.before_start));
+        let (is_repeatable, command) = (children.is_repeatable, children.is_compared.then_some(None));
+        children.loan = None;
+        let printed = Some(diverted.end());
+        let changes = HAS_GIVEN_UP.swap(false, Acquire).then(|| frames.changes());
+        session.remember(Question::about(START, 1), |_| (result, changes.unwrap_or_default()));
+        if is_repeatable && result > 0 {
             // Whatever leaves the rank from here on waits for this miss to be saved.
             session.recorder.recall();
             session.recorder.note(None);
         }
-        session.adopt_child(result, Child { printed: Some(printed), lent, offsets: Some(offsets), words });
+        session.adopt_child(result, Child { printed, lent, offsets: Some(offsets), command });
     });
-    words::end_watch();
     IS_STARTING.store(false, Release);
-    variables::set_errno(errno);
 }
 
 /// The system calls that end this program. The caller makes them afterwards.
@@ -325,15 +306,9 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(
-        &mut self,
-        call: Syscall,
-        stack: usize,
-        is_programs: bool,
-        errno: &mut Option<i32>,
-    ) -> Start {
-        let (is_a_copy, is_vfork) = (!suspends_parent(call), call.number == SYS_vfork);
-        let runs_program = is_programs || is_a_copy || flags_of(call) & CLONE_VM == 0;
+    fn start_child(&mut self, call: Syscall, stack: usize, origin: Origin) -> Start {
+        let is_a_copy = !suspends_parent(call);
+        let runs_program = matches!(origin, Origin::Fork | Origin::Vfork);
         if runs_program {
             self.share_semaphores(self.recorder.has_joined());
         }
@@ -346,7 +321,7 @@ impl Session<'_> {
             regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
-        let Intent { before: (is_unseen, trail), in_doubt } =
+        let Intent { before: (is_unseen, home), in_doubt } =
             self.intend(Question::about(START, 0), |session| {
                 // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
                 session.recorder.await_lease();
@@ -356,25 +331,20 @@ impl Session<'_> {
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
                 // Only `posix_spawn`, which `popen` uses, runs none of the program's own code in the child.
-                (
-                    is_unseen,
-                    (!is_a_copy && !is_vfork && !is_programs).then(|| session.begin_trail()).flatten(),
-                )
+                (is_unseen, (origin == Origin::Spawn).then(|| session.home_of_fences()).flatten())
             });
         if !in_doubt {
             pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
-            let family = self.outside.children.starting.1.family;
-            self.outside.children.has_trail = trail.is_some();
-            trail.and_then(|_| regrow_shm::Board::inherited()).inspect(|board| board.set_command(family));
-            self.outside.children.words =
-                (is_a_copy || is_vfork).then(|| (Words::watch(family, stack), is_vfork));
+            self.outside.children.is_repeatable = home.is_some();
+            self.outside.children.is_compared = origin.is_compared();
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
             self.outside.children.before_start = (Offsets::share(), frames);
             // Replay takes both receipts of a start at once, so no look at the mappings may come between them.
             self.outside.files.has_learnt = false;
+            IS_RANKS_IMAGE.store(true, Relaxed);
             IS_STARTING.store(true, Relaxed);
             return Start::Live;
         }
@@ -382,45 +352,52 @@ impl Session<'_> {
             self.halt_for_unseen_exchange();
         }
         // No parent is given zero, so that stands for a start whose result was lost.
-        let (result, changes, found, left): (Returned, Vec<_>, Vec<_>, _) =
-            self.remember(Question::about(START, 1), |session| {
-                session.require_traceless_child(trail.as_ref());
-                Default::default()
-            });
-        if result == 0 || trail.is_some_and(|trail| result > 0 && self.is_start_void(&trail)) {
-            return self.start_child(call, stack, is_programs, errno);
+        let (result, changes): (Returned, Vec<_>) = self.remember(Question::about(START, 1), |session| {
+            session.require_traceless_child(home);
+            Default::default()
+        });
+        if result == 0 || result > 0 && home.is_some() && self.is_start_void(home) {
+            return self.start_child(call, stack, origin);
+        } else if origin == Origin::Vfork && result > 0 {
+            crate::doubt::note(
+                "has replayed a `vfork` of the program's own, and lacks whatever that child had stored in its memory. Use \
+                 `posix_spawn` or `system`",
+            );
         }
-        *errno = left;
-        if !found.is_empty() && !Words::watch(0, stack).has_anywhere(found) {
-            self.diverge_in_words();
-        }
-        let words = is_a_copy.then(|| Words::watch(0, stack));
         Frames::change(stack, &changes);
         pipes::hand_over(true, Given::Any);
         Offsets::share();
-        self.adopt_child(result, Child { printed: None, lent: Lent::default(), offsets: None, words });
+        self.adopt_child(
+            result,
+            Child {
+                printed: None,
+                lent: Lent::default(),
+                offsets: None,
+                command: origin.is_compared().then_some(None),
+            },
+        );
         self.outside.files.expect_attaching();
         Start::Replayed(result)
     }
 
     /// Whether a predecessor's child has to be started anew. It has to if replay ends here, since nothing has left the rank
     /// that depends on the child or its id. That halts the job unless the child has left no trace either.
-    fn is_start_void(&mut self, trail: &Trail) -> bool {
+    fn is_start_void(&mut self, home: Option<Key>) -> bool {
         let question = Question::about(START, 2);
         match self.recorder.recall() {
             Recalled::Missed => return false,
             Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
             Recalled::Live => {
                 self.attach();
-                self.require_traceless_child(Some(trail));
+                self.require_traceless_child(home);
                 self.recorder.note(Some(question.encode(&(), &[])));
             }
         }
         true
     }
 
-    fn require_traceless_child(&mut self, trail: Option<&Trail>) {
-        if trail.is_none_or(|trail| self.require_no_trace(trail).is_err()) {
+    fn require_traceless_child(&mut self, home: Option<Key>) {
+        if self.require_no_trace(home).is_err() {
             self.halt_for_child();
         }
     }
@@ -465,12 +442,20 @@ impl Session<'_> {
         let Some(child) = self.outside.children.unreaped.remove(&pid) else { return };
         UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
-        if let Some(words) = &child.words {
-            self.compare_words(question, pid, child.lent.family, words);
+        if let Some(rehearsed) = child.command {
+            let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+            let command = self.remember(question, |_| rehearsal::command_of(&board, child.lent.family));
+            if child.printed.is_none() && command.is_some() && command != rehearsed {
+                crate::doubt::note(
+                    "has replayed a `fork`, and cannot show that the child would have run the same command as the first \
+                     time. Run commands with `system`, `popen` or `posix_spawn`",
+                );
+            }
         }
         self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
         self.take_back_descriptors(question, child.offsets.as_ref());
         self.print_for_child(question, child.printed);
+        self.lower_fence_of_commands();
     }
 
     /// Replay has ended.

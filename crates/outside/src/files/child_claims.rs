@@ -244,7 +244,7 @@ fn appended(call: Syscall) -> Option<Action> {
 
 /// In a child that is about to be unwatched, or in a rank that has lent the board to a program that will be.
 pub fn claim_everything() -> Result<()> {
-    super::trail::end("run a program that cannot be watched")?;
+    super::trail::end("run a program that cannot be watched");
     let (log, _) = family()?;
     log.open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])

@@ -92,6 +92,7 @@ impl Log {
     }
 
     /// A command that had a shared lock on `file` is to be run again. Says whether a process may have learnt of that lock.
+    #[allow(dead_code)]
     pub(super) fn abandon_lock(&self, file: Key) -> Result<bool> {
         self.open(format!("abandoned/{file:x}").as_bytes(), OFlags::empty())?;
         Ok(self.list(b"refused")?.contains(&format!("{file:x}")))

@@ -1,31 +1,23 @@
 //! **A command that is cut short is run again if it has left no trace.**
 //!
-//! ```text
-//! claims/command-7    the trail of the latest command of rank 7
-//! ```
-//!
-//! A process of the command ends the trail before it first does something that another could see. Nothing of that is taken
-//! back, not even a file that is unfinished, since a rank that only opens or lists it claims nothing. A shared lock ends with the
-//! command, and nobody has seen it unless a request for that file has been refused (`lock_records`).
+//! A child raises [`Fence::Command`] before it first does something that another process could see. The fence falls once
+//! the status of every child is saved, and none has left a process behind.
 
-use super::claims::{Key, Tick, frame, frames};
+use super::claims::{Key, key};
 use super::location::{Location, open_path, path_of};
 use super::names::unless_absent;
-use super::own_disk::own_host;
-use super::{Log, Place, change, flags_of, is_lock_call, show};
+use super::{Place, change, flags_of, is_lock_call, show};
 use crate::Session;
+use crate::fence::{self, Fence};
 use crate::script::{is_a_file, may_change};
 use crate::syscall::{Syscall, borrow, buffer};
 use crate::threads::real_pid;
 use crate::undoing::calls::changed_through_descriptor;
-use crate::undoing::others::{await_any_lease, own_family};
+use crate::undoing::others::{await_any_lease, has_descendants};
 use libc::*;
 use regrow_shm::{Board, fd};
-use regrow_undo::identity::FileId;
-use rustix::fs::{CWD, Dir, Mode, OFlags};
+use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd};
 
 const PIPEFS_MAGIC: i64 = 0x5049_5045;
@@ -33,103 +25,26 @@ const PIPEFS_MAGIC: i64 = 0x5049_5045;
 const HARMLESS_REQUESTS: [Ioctl; 8] =
     [TCGETS, TCGETS2, TIOCGWINSZ, TIOCGPGRP, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX];
 
-#[derive(Serialize, Deserialize, PartialEq)]
-enum Step {
-    /// Tells this trail from that of another command, by the time, the incarnation and the family.
-    Begin(Tick, u32, u64),
-    /// Something is about to be done that cannot be taken back. The text continues "it had".
-    Last(String),
-    /// A shared lock is about to be taken on this file.
-    Shared(Key),
-}
-
-/// What the receipt that announces a command says of its trail.
-#[derive(Serialize, Deserialize)]
-pub struct Trail {
-    file: Identity,
-    first: Step,
-}
-
-/// A copy of the job directory has another file, or none. On a machine's own disk the trail is not synced, so it proves
-/// nothing once that machine has been started again.
-type Identity = (FileId, Option<u32>);
-
-fn identity(file: BorrowedFd) -> Result<Identity> {
-    Ok((FileId::of(file)?, own_host(file)))
-}
-
-fn name(rank: u32) -> Vec<u8> {
-    format!("command-{rank}").into()
-}
-
-fn board() -> Board<BorrowedFd<'static>> {
-    Board(borrow(fd::LENT_BOARD))
-}
-
-/// In a child: whether it belongs to a command whose trail has not ended.
-fn is_traceless() -> bool {
-    let family = board().command();
-    family != 0 && own_family() == Ok(family)
-}
-
 /// In a child: comes before something that must not be done twice. `what` continues "it had".
-/// Any successor will see this, since it reads the trail only after the lease has run out.
-pub(super) fn end(what: &str) -> Result<()> {
-    if is_traceless() {
-        add(&Step::Last(what.into()))?;
-        board().set_command(0);
-    }
-    Ok(())
-}
-
-fn add(step: &Step) -> Result<()> {
-    // A process that has outlived its rank must leave the successor's trail alone.
-    await_any_lease(&board());
-    let _lifted = crate::lift_limits();
-    let mut log = Log::of_children(board().claims());
-    let file = log.open(&name(board().rank()), OFlags::APPEND)?;
-    log.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
-    log.write(&file, &frame(step))?;
-    await_any_lease(&board());
-    Ok(())
+pub(super) fn end(what: &str) {
+    // The first wait keeps a process that has outlived its rank from raising a fence for nothing.
+    let board = Board(borrow(fd::LENT_BOARD));
+    await_any_lease(&board);
+    fence::raise(Fence::Command, &format!("it had {what}"));
+    await_any_lease(&board);
 }
 
 /// In a child: comes before each call.
-pub fn before(call: Syscall) -> Result<()> {
-    if !is_traceless() {
-        Ok(())
-    } else if let Some(file) = shared_by(call) {
-        add(&Step::Shared(file))
-    } else {
-        judge(call)?.map_or(Ok(()), |what| end(&what))
-    }
-}
-
-/// The file on which the call takes or releases a shared `flock`, as a reader of HDF5 does. `None` if the rank may have
-/// that open, since a lock on one of its descriptions outlasts the command.
-fn shared_by(call: Syscall) -> Option<Key> {
-    if call.number != SYS_flock || !matches!(call.int(1) & !LOCK_NB, LOCK_SH | LOCK_UN) || call.int(0) < 0 {
-        return None;
-    }
-    let (file, of_rank) = (borrow(call.int(0)), format!("/proc/{}/fd", board().rank_process()?));
-    let inode = |status: rustix::fs::Stat| (status.st_dev, status.st_ino);
-    let (own, is_open) =
-        (inode(rustix::fs::fstat(file).ok()?), |fd: &str| rustix::fs::stat(format!("{of_rank}/{fd}")));
-    for entry in
-        Dir::new(rustix::fs::open(&of_rank, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?).ok()?
+pub fn before(call: Syscall) {
+    if !fence::is_raised(Fence::Command)
+        && let Some(what) = judge(call).unwrap_or_else(|_| Some("used a file".into()))
     {
-        if is_open(entry.ok()?.file_name().to_str().ok()?).map(inode) == Ok(own) {
-            return None;
-        }
+        end(&what);
     }
-    // A rank that has died meanwhile shows none.
-    let is_alive =
-        is_open(&fd::BOARD.to_string()).map(inode).ok()? == inode(rustix::fs::fstat(board().0).ok()?);
-    Some(Location::of(file).ok().filter(|_| is_alive)?.key())
 }
 
 /// What the call may do that lasts. What is there now decides nothing, since another process may change that before the call.
-fn judge(call: Syscall) -> Result<Option<String>> {
+pub fn judge(call: Syscall) -> Result<Option<String>> {
     let lasts = |what: &str| Ok(Some(what.into()));
     let is_server = |start: usize, len: usize| {
         // SAFETY: the kernel would read this address.
@@ -198,51 +113,28 @@ fn judge_path(call: Syscall, place: Place) -> Result<Option<String>> {
 }
 
 impl Session<'_> {
-    /// Live, before a command is announced. `None` if the job directory cannot be used, which a command can do without.
-    pub(crate) fn begin_trail(&mut self) -> Option<Trail> {
-        // The last trail is needed until the result of its command has been saved.
-        self.recorder.await_lease();
-        let log = &mut self.outside.files.claims;
-        let first =
-            Step::Begin(log.tick(false).ok()?, log.incarnation, crate::undoing::others::latest_family());
-        let file = log.open(&name(log.rank), OFlags::APPEND | OFlags::TRUNC).ok()?;
-        log.write(&file, &frame(&first)).ok()?;
-        Some(Trail { file: identity(file.as_fd()).ok()?, first })
+    /// Tells the job directory from a copy of it, which lacks the fences of other machines. `None` if it cannot be used,
+    /// which a command can do without.
+    pub(crate) fn home_of_fences(&self) -> Option<Key> {
+        let at = Location::of(open_path(CWD, &self.outside.files.claims.directory).ok()?.as_fd()).ok()?;
+        Some(key(&(at.id, at.host)))
     }
 
-    /// Live, in a successor: fails unless it is as if the command had not begun. The error continues "it had", if more is known.
-    pub(crate) fn require_no_trace(&mut self, trail: &Trail) -> std::result::Result<(), Option<String>> {
+    /// Live, in a successor: fails unless it is as if the command had not begun. The error says why, if that is known.
+    pub(crate) fn require_no_trace(&mut self, home: Option<Key>) -> std::result::Result<(), Option<String>> {
         // Until then the command may still be at work.
         self.recorder.await_lease();
-        let (file, bytes) = self
-            .in_job_directory(|log| {
-                let Some((bytes, _)) = log.read(&name(log.rank), u64::MAX)? else { return Ok(None) };
-                Ok(Some((identity(open_path(CWD, &log.path(&name(log.rank)))?.as_fd())?, bytes)))
-            })
-            .ok_or(None)?;
-        let steps = frames::<Step>(&mut bytes.clone());
-        let (Some(first @ &Step::Begin(began, ..)), mut shared) = (steps.first(), BTreeSet::new()) else {
-            return Err(None);
-        };
-        for step in steps[1..].iter().filter(|_| *first == trail.first) {
-            match step {
-                Step::Begin(..) => return Err(None),
-                Step::Last(what) => return Err(Some(what.clone())),
-                Step::Shared(file) => shared.insert(*file),
-            };
+        match fence::standing(Fence::Command) {
+            None if home.is_some() && home == self.home_of_fences() => Ok(()),
+            words => Err(words),
         }
-        if file != trail.file
-            || *first != trail.first
-            || bytes != Vec::from_iter(steps.iter().flat_map(frame))
-        {
-            return Err(None);
+    }
+
+    /// Call when all that a child has left is in receipts.
+    pub(crate) fn lower_fence_of_commands(&mut self) {
+        if fence::is_raised(Fence::Command) && !self.outside.children.may_be_running() && !has_descendants() {
+            self.recorder.await_lease();
+            fence::lower(Fence::Command);
         }
-        // Neither a program that cannot be watched nor one with a copy of the job directory says that it was refused.
-        let may_be_hidden = !shared.is_empty() && (self.has_unwatched_run(began) || self.lacks_logs());
-        if may_be_hidden || shared.into_iter().any(|file| self.in_job_directory(|log| log.abandon_lock(file)))
-        {
-            return Err(Some("used a lock".into()));
-        }
-        Ok(())
     }
 }

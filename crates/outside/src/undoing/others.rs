@@ -72,10 +72,6 @@ pub fn new_family() -> u64 {
     FAMILY.fetch_add(1, Relaxed) + 1
 }
 
-pub fn latest_family() -> u64 {
-    FAMILY.load(Relaxed)
-}
-
 /// In a child.
 pub fn own_family() -> rustix::io::Result<u64> {
     rustix::fs::tell(borrow(fd::LENT_BOARD))
@@ -160,7 +156,8 @@ fn answer(call: Syscall) -> Option<Returned> {
             let pinned = Pinned::of(call);
             let form = pinned.as_ref().map_or(call, |pinned| pinned.call);
             if pinned.as_ref().is_none_or(|pinned| pinned.failure.is_none()) {
-                insist_on(|| trail::before(form).and_then(|()| crate::files::claim_for_child(form)));
+                trail::before(form);
+                insist_on(|| crate::files::claim_for_child(form));
             }
             let result = crate::script::ids::check(&board, call, crate::route::place_of(call))
                 .or_else(|| prepare(&board, call))
