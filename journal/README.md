@@ -32,6 +32,9 @@ The [bugs](#bugs) follow the decisions.
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |
 | [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
+| [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
+| [Orphans](orphans.md) | the daemon is a subreaper, and an orphan of no known rank counts for all |
+| [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |

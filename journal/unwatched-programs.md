@@ -1,0 +1,41 @@
+# Unwatched programs
+
+## The problem
+
+A static program, a set-user-ID one or one whose environment was cleared does not load Regrow's library. Three tests showed a wrong
+answer with code 0 after such a program: a file that it had left on a lost machine's own disk, a signal to a stranger that had a
+failed rank's id, and the time of a resume on a file that had been put back. A fourth took a restarted script to have ended.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Guess what it writes, from its arguments and its working directory | Built earlier. It missed any other file, and halted jobs for files that others had changed there |
+| Trace it, or give it a seccomp filter | Breaks set-user-ID helpers and `strace -f`, and cannot work where tracing is forbidden |
+| Doubt the job at once | Every job with a static tool would exit with 1, with no failure |
+| Doubt any restart in a job that has run one | One static tool on rank 0 would spoil every long job |
+| **Mark its computer, and doubt a restart from or on that** | Chosen. With 84 of 512 machines lost, a tool on one of them spoils about one job in six (calculated), and `--trust` spares that |
+
+The mark and the restart may come in either order, and on different machines. Two files, each written before the other is read, would
+not do on NFS, whose clients remember that a name was absent. So both marks have one name: the program makes a file, the restart makes
+a directory, and the server tells whoever is second. Symbolic links would have held a text too, but tools that copy a job directory follow them.
+
+The daemon makes the restart's mark, since a rank that has ended is restored without a process. A copy of the job directory lacks other
+computers' marks, so a rank also carries its own in its checkpoints and receipts.
+
+## What ordinary wrappers run
+
+| Command | What it runs | What Regrow does |
+|---|---|---|
+| `module load`, Lmod 8.6 | its helpers, with `LD_PRELOAD` set to nothing | puts the library back into any list that has lost it |
+| `module load`, Environment Modules 5.2 | the same, if `MODULES_RUN_QUARANTINE` names that variable | likewise |
+| `ldd` | the loader itself, with `--verify` and `LD_TRACE_LOADED_OBJECTS` | exempts those two |
+| Python's `find_library` | the static `ldconfig -p`, with an empty environment | exempts `-p`. Any use of `ldconfig` was exempt before, though it can make links |
+| `time`, `numactl`, importing `numpy` and `mpi4py` | only dynamic programs | nothing |
+
+The library is not put back if the variable has been removed, since that is how a user runs a program without it.
+
+## What went wrong
+
+The first version read 64 KiB of each program several times before its `exec`. A loop that ran `sleep 1` then read 60 kB a second more,
+counted as busy, and kept an ended job waiting. It now reads 4.5 KiB.
