@@ -1,17 +1,20 @@
-//! A datagram is sent at most once. Replay gets the result of its sending, and one that is in doubt is lost, as any may be.
+//! A datagram is sent at most once. Replay gets the result of its sending, and one that a failure may have cut off leaves a doubt.
 //!
 //! What comes back is not recorded, and will not come again. So the job halts if a successor listens for an answer.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::files::handlers::count_datagram;
+use crate::files::claims::Log;
+use crate::outage::patiently;
 use crate::route::is_server;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use crate::threads::{self, Patience};
 use crate::{Session, files, time};
 use libc::*;
+use regrow_shm::{Board, fd};
+use rustix::fs::OFlags;
 use rustix::net::{AddressFamily, Shutdown, SocketType, sockopt};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -128,7 +131,14 @@ fn send(call: Syscall) -> Option<Returned> {
     // This may wait for long, and for another thread.
     let made =
         (!in_doubt).then(|| time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute()));
-    threads::enter(Patience::Endless, |session| session.remember(question, |_| made.unwrap_or(len as i64)))
+    threads::enter(Patience::Endless, |session| {
+        session.remember(question, |_| made.unwrap_or_else(|| give_up(len)))
+    })
+}
+
+fn give_up(len: usize) -> Returned {
+    crate::doubt::note("failed just as it sent a datagram, which may be missing");
+    len as i64
 }
 
 /// Other threads and signal handlers send at moments that no receipt holds. Those of one thread can at least be counted.
@@ -143,7 +153,12 @@ fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
         );
         return None;
     }
-    let former = count_datagram(own, SENT_BY_SECOND.fetch_add(1, Relaxed) + 1)?;
+    let begun = 2 * SENT_BY_SECOND.fetch_add(1, Relaxed) + 1;
+    let Some((former, steps)) = count_step(own, begun) else {
+        let made = time::transfer_through_checkpoints(call).unwrap_or_else(|| call.execute());
+        count_step(own, begun + 1);
+        return Some(made);
+    };
     if former != own {
         threads::enter(Patience::Endless, |session| {
             session.diverge("another of its threads sent a datagram")
@@ -152,7 +167,30 @@ fn send_without_receipt(call: Syscall, len: usize) -> Option<Returned> {
         threads::enter(Patience::Endless, |session| session.halt_for_answer());
     }
     leave_out(call);
-    Some(len as i64)
+    Some(if steps == begun { give_up(len) } else { len as i64 })
+}
+
+/// Notes that a second thread has come to this step, of which each datagram has one before it and one after, unless a
+/// predecessor has got as far. The result is then the thread that did, and its last step. Needs no session.
+fn count_step(thread: usize, number: u64) -> Option<(usize, u64)> {
+    let board = Board(borrow(fd::BOARD));
+    let log = Log::of_rank(&board);
+    let name = format!("datagrams-{}", log.rank);
+    let count = |_| {
+        let (bytes, _) = log.read(name.as_bytes(), 16)?.unwrap_or_default();
+        match bytes.as_chunks().0 {
+            &[sender, sent] if u64::from_le_bytes(sent) >= number => {
+                Ok(Some((usize::from_le_bytes(sender), u64::from_le_bytes(sent))))
+            }
+            _ => {
+                let file = log.open(name.as_bytes(), OFlags::SYNC)?;
+                log.write(&file, [thread.to_le_bytes(), number.to_le_bytes()].as_flattened()).map(|()| None)
+            }
+        }
+    };
+    patiently(count).unwrap_or_else(|errno| {
+        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"))
+    })
 }
 
 fn leave_out(call: Syscall) {

@@ -13,7 +13,6 @@ use crate::undoing::{complaint, others};
 use crate::{Session, children, route};
 use libc::*;
 use regrow_shm::{Board, fd};
-use rustix::fs::OFlags;
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -33,27 +32,6 @@ fn why_fenced() -> String {
     "it used a file or started a process in a signal handler that interrupted Regrow, which cannot be \
                       replayed. Have the handler set a flag, and the program act on that"
         .into()
-}
-
-/// Notes that a second thread is about to send its `number`th datagram, unless a predecessor has got as far. The result
-/// is then the thread that did. Needs no session.
-pub fn count_datagram(thread: usize, number: u64) -> Option<usize> {
-    let board = Board(borrow(fd::BOARD));
-    let log = Log::of_rank(&board);
-    let name = format!("datagrams-{}", log.rank);
-    let count = |_| {
-        let (bytes, _) = log.read(name.as_bytes(), 16)?.unwrap_or_default();
-        match bytes.as_chunks().0 {
-            &[sender, sent] if u64::from_le_bytes(sent) >= number => Ok(Some(usize::from_le_bytes(sender))),
-            _ => {
-                let file = log.open(name.as_bytes(), OFlags::SYNC)?;
-                log.write(&file, [thread.to_le_bytes(), number.to_le_bytes()].as_flattened()).map(|()| None)
-            }
-        }
-    };
-    patiently(count).unwrap_or_else(|errno| {
-        crate::script::halt_by(&board, &format!("it cannot use the job directory: {errno}"))
-    })
 }
 
 fn holder(rank: u32, reports: u64) -> String {

@@ -62,6 +62,16 @@ impl Count {
         self.added_since.map_or(0, |since| (regrow_snapshot::running_time() - since).as_nanos() as u64)
     }
 
+    /// The thread has been shown the present in a reading that could not be recorded, and then its predecessor's past.
+    pub fn doubt_order(&mut self) {
+        if !std::mem::replace(&mut self.has_doubted, true) {
+            crate::doubt::note(
+                "has seen a clock run backwards in replay, so a timing may be wrong. That comes of reading it in a signal \
+                 handler, or while another thread is in MPI",
+            );
+        }
+    }
+
     pub fn doubt(&mut self) {
         if !std::mem::replace(&mut self.has_doubted, true) {
             crate::doubt::note(

@@ -49,7 +49,7 @@ const TICKS_PER_SECOND: u128 = 100;
 
 /// What `MPI_Wtime` shows where it cannot be recorded.
 pub fn now_for_any_thread() -> Duration {
-    timeline::now_for_any_thread(Source::Job)
+    unrecorded::elapsed(Source::Job)
 }
 
 impl Session<'_> {

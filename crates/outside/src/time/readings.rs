@@ -33,6 +33,9 @@ impl Source {
 pub const SOURCES: [Source; 5] =
     [Source::Job, Source::Calendar, Source::Process, Source::Thread, Source::Usage];
 
+/// In nanoseconds. A live reading may be this much earlier than a handler's, and so may its replay.
+const SLACK: u64 = super::RESOLUTION.as_nanos() as u64;
+
 type Counters = [i64; 14];
 
 /// What a glance found. It says what was read, since a replay that reads something else may be handed it.
@@ -227,6 +230,7 @@ impl Session<'_> {
         grain: Duration,
     ) -> Duration {
         self.outside.clocks.count.source = None;
+        let seen = unrecorded::latest_seen(source);
         let glance = self.glance(place);
         if !teams::is_in_region() {
             self.outside.clocks.count.require_source(source);
@@ -252,6 +256,9 @@ impl Session<'_> {
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
                 timeline::reach(source, Duration::from_nanos(time));
+                if time + SLACK < seen {
+                    self.outside.clocks.count.doubt_order();
+                }
             }
         }
         Duration::from_nanos(time)

@@ -27,6 +27,22 @@ thread_local! {
 /// Whether the recorded thread has had such a reading of each clock since its last recorded one.
 static IS_AHEAD: [AtomicBool; SOURCES.len()] = [const { AtomicBool::new(false) }; SOURCES.len()];
 
+/// For each source of elapsed time: the latest such reading by that thread or its signal handlers, outside parallel regions.
+static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+
+pub fn elapsed(source: Source) -> Duration {
+    let now = timeline::now_for_any_thread(source);
+    if threads::is_recorded_thread() && !super::teams::is_in_region() {
+        SEEN[source as usize].fetch_max(now.as_nanos() as u64, SeqCst);
+    }
+    now
+}
+
+/// Call before a reading is looked up, since a handler that interrupts the lookup comes after it.
+pub fn latest_seen(source: Source) -> u64 {
+    SEEN.get(source as usize).map_or(0, |seen| seen.load(SeqCst))
+}
+
 pub fn take_is_ahead(source: Source) -> bool {
     IS_AHEAD[source as usize].load(SeqCst) && IS_AHEAD[source as usize].swap(false, SeqCst)
 }
@@ -46,7 +62,7 @@ pub fn note_ahead(source: Source) {
 pub fn read(source: Source) -> Option<Duration> {
     note_reading(source);
     match source {
-        Source::Job | Source::Calendar => Some(timeline::now_for_any_thread(source)),
+        Source::Job | Source::Calendar => Some(elapsed(source)),
         _ if !threads::is_open() => None,
         Source::Thread => Some(of_thread(0, measure(source, 0)[0])),
         Source::Process | Source::Usage => Some(of_process(0)),
