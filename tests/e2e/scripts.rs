@@ -956,8 +956,33 @@ fn an_unwatched_program_that_asks_after_a_restarted_script_leaves_a_doubt() {
 }
 
 #[test]
-fn a_look_at_every_process_does_not_halt_the_job_for_such_a_script() {
-    watched_by("census").stop();
+fn a_listing_of_processes_that_lacks_a_restarted_script_leaves_a_doubt() {
+    watched_by("census").stop_with_doubt("has listed the processes of its computer");
+}
+
+#[test]
+fn a_listing_of_processes_leaves_no_doubt_while_every_script_has_its_process() {
+    let mut job = Job::run("-n 2", &Program::new("loose_ends.c", "census").through("wrappers.sh"));
+    job.wait_for_file("ready");
+    job.stop();
+}
+
+#[test]
+fn a_moved_rank_that_asks_after_the_script_of_a_former_neighbour_leaves_a_doubt() {
+    let program = Program::new("errands.c", "").through("plain.sh");
+    let mut job = Job::init("-n 2 --machines 2 --spares 3", &program);
+    job.start_nodes(2);
+    ["m2", "m3", "m4"].into_iter().for_each(|name| _ = job.start_node_elsewhere(name, 0));
+    job.attach()
+        .wait_for_checkpoints(1)
+        .wait_until("the spares", |it| ["m2", "m3", "m4"].iter().all(|m| it.is_up(m)));
+    // The computers of a test share their processes, so the script of rank 1 must have none here.
+    job.kill_rank(1).wait_for_recovery();
+    job.kill_machines(&["m0"]).wait_for_recovery();
+    let notes = std::fs::read_dir(job.path("job/claims/scripts")).unwrap();
+    let ids = Vec::from_iter(notes.map(|it| it.unwrap().path().extension().unwrap().display().to_string()));
+    crate::unwatched::run_errand(&mut job, &format!("kill -0 {} 2>/dev/null; true", ids.join(" ")));
+    job.stop_with_doubt("may be a script on another computer");
 }
 
 #[test]

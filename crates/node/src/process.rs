@@ -5,15 +5,13 @@ use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use regrow_job::Description;
-use regrow_shm::{Board, RankEnd, RankFiles, Record, fd};
+use regrow_shm::{RankEnd, RankFiles, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use std::cell::Cell;
-use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -61,8 +59,6 @@ pub struct Process {
     has_ended: bool,
     /// Whether a rehearsal has killed its group before that.
     is_struck: Cell<bool>,
-    /// The directory in which a rank notes the ids of its script.
-    claims: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -198,7 +194,6 @@ impl Launcher {
             is_muted: false,
             has_ended: false,
             is_struck: Cell::new(false),
-            claims: OsString::from_vec(Board(files.board).claims()).into(),
         };
         for pipe in &process.pipes {
             rustix::io::ioctl_fionbio(pipe, true)?;
@@ -340,28 +335,11 @@ impl Process {
 }
 
 impl Drop for Process {
-    #[expect(clippy::disallowed_methods, reason = "the event loop drops it elsewhere")]
+    /// This waits, so the event loop drops it elsewhere.
     fn drop(&mut self) {
         self.kill();
-        let Some(mut child) = self.child.take() else { return };
-        if self.inner.is_none() {
-            return drop(child.wait());
-        }
-        let claims = std::mem::take(&mut self.claims);
-        let _ = crate::blocking::spawn("keeper of an id", move |blocking| keep_id(child, &claims, blocking));
+        self.release();
     }
-}
-
-/// Leaves a script that has been killed a zombie until its successor has ended, wherever that runs. So the kernel itself
-/// tells any program that asks with `kill -0` that the script has not finished.
-#[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn keep_id(mut script: Child, claims: &Path, _: &Blocking) {
-    let note = claims.join(regrow_shm::note_of_script(crate::rank_process::this_host(), script.id()));
-    // A file server's error proves nothing.
-    while !matches!(note.try_exists(), Ok(false)) {
-        std::thread::sleep(std::time::Duration::from_millis(500));
-    }
-    let _ = script.wait();
 }
 
 /// `regrow __restore`: becomes the rank in the image that this process inherited.

@@ -150,11 +150,6 @@ pub fn host_of(boot_id: &[u8]) -> u32 {
     crc32fast::hash(boot_id).max(1)
 }
 
-/// The file among the claims which says that this process of a script has not finished.
-pub fn note_of_script(host: u32, pid: u32) -> String {
-    format!("scripts/{host:x}.{pid}")
-}
-
 impl<F: AsFd> Board<F> {
     pub fn turn(&self) -> Turn {
         match self.word(at!(turn)) {

@@ -35,9 +35,7 @@ mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
-pub use board::{
-    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Turn, host_of, note_of_script, start_of,
-};
+pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Turn, host_of, start_of};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use handover::HandoverLock;
 pub use holds::{Counts, Hold, Moment};

@@ -2,8 +2,8 @@
 //! it has another id. Whoever asks after the old one, as `kill -0` does, would be told that it has finished.
 //!
 //! So the job directory has a file for each such id, until the script goes on or its restored process has ended.
-//! Meanwhile `kill -0` succeeds, and any other question about the id halts the job. For programs that cannot be watched,
-//! the daemon keeps the outermost script as a zombie for as long.
+//! Meanwhile `kill -0` succeeds, and any other question about the id halts the job. A listing of `/proc` would lack the
+//! script, and a rank that has moved would ask the wrong computer, so those leave a doubt.
 
 use crate::Session;
 use crate::files::{Log, Place, this_host};
@@ -15,7 +15,7 @@ use rustix::fs::OFlags;
 use std::os::fd::BorrowedFd;
 
 fn name(pid: u32) -> Vec<u8> {
-    regrow_shm::note_of_script(this_host(), pid).into()
+    format!("scripts/{:x}.{pid}", this_host()).into()
 }
 
 /// The file that says that somebody has been told of the end of that process.
@@ -74,16 +74,32 @@ fn is_zombie(pid: u32) -> bool {
     status.rsplit(|&byte| byte == b')').next().is_some_and(|it| it.starts_with(b" Z"))
 }
 
-/// Makes a listing of `/proc` without the zombies that keep such ids, since `ps` would go on to ask after each.
-fn list(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    let is_kept = |pid| is_zombie(pid) && is_noted(board, pid);
-    let is_hidden = |name: &[u8]| str::from_utf8(name).is_ok_and(|it| it.parse().is_ok_and(is_kept));
-    (crate::files::path_of(call.int(0)) == b"/proc").then(|| super::history::list_unless(call, is_hidden))
+/// Whether a script that has not finished has an id that `is_meant`, and no process here that a watcher would find.
+fn is_missing(board: &Board<BorrowedFd>, is_meant: impl Fn(u32) -> bool) -> bool {
+    let is_missing = |note: &String| {
+        let (host, pid) = note.split_once('.')?;
+        let pid = pid.parse().ok().filter(|&pid| is_meant(pid))?;
+        let is_here = u32::from_str_radix(host, 16) == Ok(this_host());
+        Some(if is_here { super::family::link(pid, "exe").is_empty() } else { board.incarnation() > 0 })
+    };
+    let notes = (!board.is_dismissed()).then(|| patiently(|_| Log::of_rank(board).list(b"scripts")));
+    notes.is_some_and(|notes| notes.map_or(true, |notes| notes.iter().any(|it| is_missing(it) == Some(true))))
 }
 
-/// The same in the rank, for any call.
+/// Comes before each `getdents64`. The last of a listing gives nothing, so it sees a script that has died during the others.
+fn check_listing(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    if crate::files::path_of(call.int(0)) == b"/proc" && is_missing(board, |pid| !board.is_former_id(pid)) {
+        crate::doubt::note(
+            "has listed the processes of its computer while the script of a restarted rank had none, and may have taken \
+             that script to have ended. Wait for a file instead",
+        );
+    }
+    None
+}
+
+/// As [`check_listing`], in the rank and for any call.
 pub fn list_in_rank(call: Syscall) -> Option<Returned> {
-    (call.number == SYS_getdents64).then(|| list(&super::board(), call))?
+    (call.number == SYS_getdents64).then(|| check_listing(&super::board(), call))?
 }
 
 /// Comes before a call by a script or a child. The result is the call's, if it has been made.
@@ -94,7 +110,7 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
             let is_signal = call.number == SYS_kill && call.int(1) != 0;
             (pid, Some(if is_strangers(board, pid, is_signal) { failure(ESRCH) } else { call.execute() }))
         }
-        (SYS_getdents64, _) => return list(board, call),
+        (SYS_getdents64, _) => return check_listing(board, call),
         (_, Some(place)) => {
             let digits =
                 call.path(place.argument).strip_prefix(b"/proc/")?.split(|&byte| byte == b'/').next()?;
@@ -121,6 +137,11 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
                 "it, its script or a child asks after process {pid}, which was the script of a rank that has been \
                  restarted, and has not finished. Wait with `kill -0`, or for a file"
             ),
+        );
+    } else if is_gone && board.incarnation() > 0 && is_missing(board, |script| script == pid) {
+        crate::doubt::note(
+            "has been restarted, and was then told that a process had gone which may be a script on another computer. Wait \
+             for a file instead",
         );
     }
     result

@@ -1,0 +1,4 @@
+#!/bin/bash
+# Waits for the program, and changes no file.
+"$@"
+exit
