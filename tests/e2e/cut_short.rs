@@ -141,10 +141,9 @@ fn a_command_is_not_run_again_with_a_copy_of_the_job_directory() {
 fn the_fence_of_a_command_that_has_ended_does_not_keep_a_later_one_from_running_again() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("errands.c", ""));
     crate::unwatched::run_errand(&mut job, "mkdir -p out; echo first >>out/log");
-    fs::write(job.path("draft"), format!("{WAIT}; echo second >>out/log")).unwrap();
-    fs::rename(job.path("draft"), job.path("errand-1")).unwrap();
+    crate::undoing::give_errand(&job, 1, &format!("{WAIT}; echo second >>out/log"));
     job.wait("the command to wait", |job| waiters(job).pop());
-    cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_warning("errand-1 is done");
+    cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_line("done 1");
     assert_eq!(job.stop().read("out/log"), "first\nsecond\n");
 }
 

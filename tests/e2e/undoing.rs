@@ -212,7 +212,7 @@ fn unusual_calls_by_a_rank_or_a_child_are_taken_back() {
 }
 
 /// Has `errands.c` run its script with this number.
-fn give_errand(job: &Job, number: u32, script: &str) {
+pub fn give_errand(job: &Job, number: u32, script: &str) {
     fs::write(job.path("draft"), script).unwrap();
     fs::rename(job.path("draft"), job.path(&format!("errand.{number}"))).unwrap();
 }

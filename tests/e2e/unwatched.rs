@@ -14,9 +14,9 @@ fn errands(options: &str) -> Job {
 
 /// Returns once rank 0 has run this as its first command.
 pub fn run_errand<'a>(job: &'a mut Job, command: &str) -> &'a mut Job {
-    fs::write(job.path("draft"), command).unwrap();
-    fs::rename(job.path("draft"), job.path("errand-0")).unwrap();
-    job.wait_for_warning("errand-0 is done")
+    fs::write(job.path("task"), command).unwrap();
+    crate::undoing::give_errand(job, 0, "[ $REGROW_RANK != 0 ] || { bash task && echo 'task is done' >&2; }");
+    job.wait_for_warning("task is done")
 }
 
 /// Its two machines are two computers, and so is each spare.
@@ -116,5 +116,5 @@ fn modules_ldd_time_numactl_and_pythons_search_for_a_library_leave_no_doubt() {
         LD_PRELOAD=libm.so.6 sh -c 'grep -c -m1 libmpi /proc/self/maps'
         echo true >plain; chmod +x plain; env ./plain"#;
     run_errand(&mut job, command).kill_rank(0).wait_for_recovery();
-    assert_eq!(job.stop().stdout, "high\n1\n");
+    assert_eq!(job.stop().stdout, "high\n1\ndone 0\n");
 }

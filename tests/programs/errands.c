@@ -1,15 +1,16 @@
-/* Rank 0 runs each of the scripts `errand-0`, `errand-1`, ... as it appears, and then says so on stderr. */
+/* Runs the shell scripts `errand.0`, `errand.1` and so on as they appear. After each it deletes `victim`, and says `done`.
+ * It ends once there is a file called `stop`. */
 #include "testing.h"
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
-    for (int next = 0; !is_told("stop"); usleep(20000)) {
-        char name[32], command[96];
-        sprintf(name, "errand-%d", next);
-        if (rank != 0 || access(name, F_OK)) continue;
-        sprintf(command, "bash %s", name);
-        REQUIRE(system(command) == 0, "the command has failed");
-        fprintf(stderr, "errand-%d is done\n", next++);
+    for (int done = 0; access("stop", F_OK) != 0; usleep(5000)) {
+        char command[32];
+        sprintf(command, "sh errand.%d", done);
+        if (access(command + 3, F_OK) != 0) continue;
+        REQUIRE(system(command) == 0, "%s failed", command);
+        unlink("victim");
+        printf("done %d\n", done++), fflush(stdout);
     }
     MPI_Finalize();
 }
