@@ -39,3 +39,9 @@ The library is not put back if the variable has been removed, since that is how 
 
 The first version read 64 KiB of each program several times before its `exec`. A loop that ran `sleep 1` then read 60 kB a second more,
 counted as busy, and kept an ended job waiting. It now reads 4.5 KiB.
+
+## Watchers of a script's id
+
+A restarted rank's script has no process until the program ends. For unwatched watchers the daemon used to keep it as a zombie, which answered `kill -0`
+and nothing else, and watched listings had to hide that zombie. The mark covers those watchers, so both went. A listing of `/proc`, and a moved rank's question
+about a script of another computer, leave a doubt. A halt was the other choice, but most listings are for a log and decide nothing.
