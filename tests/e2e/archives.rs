@@ -808,15 +808,20 @@ fn a_resumed_rank_that_is_placed_on_the_wrong_kind_of_machine_moves_to_the_right
     end_orphans(job);
 }
 
-/// A known issue. The C library in an image holds pointers into the vdso, and nothing redirects them.
 #[test]
-#[should_panic(expected = "its kernel has another vdso")]
 fn a_job_is_resumed_under_a_kernel_with_another_vdso() {
-    let mut job = orphans("-n 5 --machines 5");
-    job.wait_for_progress().stop_with_archive();
-    job.resume_after_upgrade().tell("enough");
-    job.wait("its end", |job| job.has_ended().then_some(()));
-    let said = fs::read_to_string(job.path("console.err")).unwrap();
-    assert!(!said.contains("vdso"), "{said}");
+    let mut job = orphans("-n 5 --machines 5 --checkpoint-every 500ms");
+    let vdso_of = |job: &mut Job| {
+        let maps = job.wait_for_progress().process_of(0).read("maps");
+        maps.lines().find(|line| line.ends_with("[vdso]")).unwrap().to_owned()
+    };
+    for alias in ["clock_gettime", "time"] {
+        let before = vdso_of(&mut job);
+        job.stop_with_archive();
+        assert_ne!(vdso_of(job.resume_after_upgrade(alias)), before, "the vdso was taken for the same");
+    }
+    let count = job.status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 2).kill_rank(0).wait_for_recovery();
+    job.tell("enough");
     job.finish();
 }

@@ -11,20 +11,21 @@ impl Job {
         self.resume_by(command)
     }
 
-    /// Like `resume`, as if the kernel had been upgraded: every process has another vdso.
-    pub fn resume_after_upgrade(&mut self) -> &mut Job {
+    /// Like `resume`, as if the kernel had been upgraded: every process has a vdso that lacks this alias.
+    pub fn resume_after_upgrade(&mut self, alias: &str) -> &mut Job {
         let mut command = self.workspace.regrow("resume job");
-        command.env("LD_PRELOAD", shared_library("other_vdso.c"));
+        command.env("LD_PRELOAD", shared_library("other_vdso.c")).env("VDSO_LACKS", alias);
         self.resume_by(command)
     }
 
-    /// Like `resume`, on five machines and two spares. The `odd` ones are of another platform: they have another vdso.
+    /// Like `resume`, on five machines and two spares. The `odd` ones are of another platform: they have no vdso for clocks.
     pub fn resume_on_two_kinds(&mut self, odd: &[&str]) -> &mut Job {
         assert_eq!(self.command("resume job --no-start --machines 5 --spares 2").0, 0);
         for name in (0..7).map(|number| format!("m{number}")) {
             let mut node = self.workspace.regrow(&format!("node job --name {name}"));
             if odd.contains(&name.as_str()) {
-                node.env("LD_PRELOAD", shared_library("other_vdso.c"));
+                node.env("LD_PRELOAD", shared_library("other_vdso.c"))
+                    .env("VDSO_LACKS", "__vdso_clock_gettime");
             }
             self.nodes.push(self.workspace.spawn(&name, &mut node));
         }

@@ -5,25 +5,14 @@
 //! approximate instructions depend. Model, frequency, caches and mitigations do not.
 
 use std::arch::x86_64::{__cpuid, __cpuid_count, _xgetbv};
-use std::ops::Range;
-use std::slice;
 use std::sync::OnceLock;
 
-use object::read::elf::ElfFile64;
-use object::{LittleEndian, Object, ObjectSymbol};
-use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
-
-use crate::procfs::{self, Area};
-use crate::scratch::Table;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Machines with the same value can restore each other's images, and compute the same bits.
-///
-/// # Panics
-/// If `/proc` is not mounted.
 pub fn platform() -> u64 {
-    let platform = Host::get().expect("/proc/self/maps is readable").platform;
+    let platform = Platform::get();
     xxh3_64(&postcard::to_stdvec(&platform).expect("numbers can be encoded"))
 }
 
@@ -34,16 +23,8 @@ pub(crate) struct Platform {
     pub features: u64,
     /// The enabled register sets and their size: a parked thread's signal frame has this layout.
     pub xsave: (u64, u32),
-    /// A digest of where the vdso's parts and entry points lie, since libc holds pointers to them.
-    pub vdso: u64,
-}
-
-/// This process's platform, and where its vdso is. Both stay true across a restore.
-pub(crate) struct Host {
-    pub platform: Platform,
-    /// The kernel's mappings, in order of address.
-    pub vdso_parts: Vec<Range<u64>>,
-    pub vdso_code: Range<u64>,
+    /// Whether the kernel lends processes code for reading clocks. Any such code can stand in for any other.
+    pub has_vdso: bool,
 }
 
 enum Register {
@@ -100,56 +81,24 @@ fn xsave_layout() -> (u64, u32) {
     (unsafe { _xgetbv(0) }, __cpuid_count(0xd, 0).ebx)
 }
 
-impl Host {
-    pub fn get() -> Result<&'static Host> {
-        static HOST: OnceLock<Host> = OnceLock::new();
-        match HOST.get() {
-            Some(host) => Ok(host),
-            None => Self::examine().map(|host| HOST.get_or_init(|| host)),
-        }
-    }
-
-    fn examine() -> Result<Host> {
-        let (mut vdso_parts, mut vdso_code) = (Vec::new(), 0..0);
-        for line in procfs::lines(procfs::read(c"/proc/thread-self/maps", &mut Table::new()?)?) {
-            let area = Area::parse(line)?;
-            if area.is_vdso_part() {
-                vdso_parts.push(area.start..area.end);
-            }
-            if area.name == b"[vdso]" {
-                vdso_code = area.start..area.end;
-            }
-        }
-        let vendor = __cpuid(0);
-        let platform = Platform {
-            vendor: [vendor.ebx, vendor.edx, vendor.ecx],
-            features: features().enumerate().map(|(index, (_, present))| u64::from(present) << index).sum(),
-            xsave: xsave_layout(),
-            vdso: vdso_digest(&vdso_parts, &vdso_code)?,
-        };
-        Ok(Host { platform, vdso_parts, vdso_code })
-    }
-}
-
-/// Leaves out the code itself, which the kernel patches for each CPU. No thread is parked inside it.
-fn vdso_digest(parts: &[Range<u64>], code: &Range<u64>) -> Result<u64> {
-    if code.is_empty() {
-        return Ok(0);
-    }
-    let mut digest = Xxh3Default::new();
-    for address in parts.iter().flat_map(|part| [part.start, part.end]) {
-        digest.update(&address.wrapping_sub(code.start).to_le_bytes());
-    }
-    // SAFETY: the vdso is readable, constant, and mapped for as long as the process lives.
-    let bytes = unsafe { slice::from_raw_parts(code.start as *const u8, (code.end - code.start) as usize) };
-    for symbol in ElfFile64::<LittleEndian>::parse(bytes).map_err(|_| Errno::NOEXEC)?.dynamic_symbols() {
-        digest.update(symbol.name_bytes().unwrap_or_default());
-        digest.update(&symbol.address().to_le_bytes());
-    }
-    Ok(digest.digest())
-}
-
 impl Platform {
+    /// The first call allocates, so it must come before any thread is parked.
+    pub fn get() -> Platform {
+        static PLATFORM: OnceLock<Platform> = OnceLock::new();
+        *PLATFORM.get_or_init(|| {
+            let vendor = __cpuid(0);
+            Platform {
+                vendor: [vendor.ebx, vendor.edx, vendor.ecx],
+                features: features()
+                    .enumerate()
+                    .map(|(index, (_, present))| u64::from(present) << index)
+                    .sum(),
+                xsave: xsave_layout(),
+                has_vdso: crate::vdso::function(b"__vdso_clock_gettime").is_some(),
+            }
+        })
+    }
+
     /// Says how this machine differs from the one that took an image, if it does.
     pub fn difference_from(&self, captured: &Platform) -> Option<String> {
         let vendor = |platform: &Platform| {
@@ -165,8 +114,8 @@ impl Platform {
             Some(format!("its CPU {}", changes.join(", ")))
         } else if self.xsave != captured.xsave {
             Some("its CPU saves registers in another layout (xsave)".into())
-        } else if self.vdso != captured.vdso {
-            Some("its kernel is another build, with another vdso".into())
+        } else if self.has_vdso != captured.has_vdso {
+            Some(format!("its kernel has {} vdso", if self.has_vdso { "a" } else { "no" }))
         } else {
             None
         }
@@ -179,12 +128,12 @@ mod tests {
 
     #[test]
     fn a_difference_is_named() {
-        let here = Host::get().unwrap().platform;
+        let here = Platform::get();
         assert_eq!(here.difference_from(&here), None);
         let fma = features().position(|(name, _)| name == "fma").unwrap();
         let other_cpu = Platform { features: here.features ^ 1 << fma, ..here };
         assert!(here.difference_from(&other_cpu).unwrap().ends_with(" fma"));
-        let other_kernel = Platform { vdso: !here.vdso, ..here };
+        let other_kernel = Platform { has_vdso: !here.has_vdso, ..here };
         assert!(here.difference_from(&other_kernel).unwrap().contains("vdso"));
     }
 }

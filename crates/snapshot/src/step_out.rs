@@ -6,7 +6,6 @@
 
 use std::sync::Mutex;
 
-use crate::platform::Host;
 use crate::sys::{self, SignalAction, syscall};
 
 const TRAP_FLAG: i64 = 1 << 8;
@@ -26,8 +25,7 @@ struct Walk {
 static WALK: Mutex<Option<Walk>> = Mutex::new(None);
 
 pub fn is_in_vdso(frame: &libc::ucontext_t) -> bool {
-    let address = frame.uc_mcontext.gregs[libc::REG_RIP as usize] as u64;
-    Host::get().is_ok_and(|host| host.vdso_code.contains(&address))
+    crate::vdso::contains(frame.uc_mcontext.gregs[libc::REG_RIP as usize] as u64)
 }
 
 /// Has the interrupted thread call `then`, from a signal handler, just outside the vdso. It may also
@@ -35,7 +33,7 @@ pub fn is_in_vdso(frame: &libc::ucontext_t) -> bool {
 pub fn begin(frame: &mut libc::ucontext_t, then: fn()) {
     let Ok(mut walk) = WALK.lock() else { return };
     if walk.is_none() {
-        let signal_mask = swap_signal_mask(frame, !(1 << (libc::SIGTRAP - 1)));
+        let signal_mask = swap_signal_mask(frame, !(1 << (libc::SIGTRAP - 1) | sys::TRAPS));
         let displaced = SignalAction::of(libc::SIGTRAP);
         *walk = Some(Walk { tid: sys::tid(), steps: 0, signal_mask, displaced, then });
         // SAFETY: `step` is async-signal-safe.

@@ -22,7 +22,7 @@ use crate::image::{self, Record};
 use crate::layout::Layout;
 use crate::loader::Loader;
 use crate::park::{Link, Parked};
-use crate::platform::Host;
+use crate::platform::Platform;
 use crate::process::Process;
 use crate::procfs::{self, Lossy, ProcPath};
 use crate::restore::abandon;
@@ -30,6 +30,7 @@ use crate::scratch::{self, Table};
 use crate::staging::Sink;
 use crate::sys::{SignalsBlocked, syscall, thread_pointer};
 use crate::thread::Rseq;
+use crate::vdso::Place;
 use crate::{CaptureError, Staging, context};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,13 +113,14 @@ pub fn capture(
     let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
 
     // Whatever allocates or takes a lock on first use has its first use here.
-    let host = Host::get().doing("examine the vdso")?;
+    let vdso = Place::current().doing("examine the vdso")?;
+    Platform::get();
     Rseq::get();
     Loader::get();
     let workspace = staging.workspace().doing("map the staging memory")?;
     workspace.sink.prepare().doing("map the staging memory")?;
 
-    let len = match pause(workspace, host, options, while_paused)? {
+    let len = match pause(workspace, vdso, options, while_paused)? {
         Outcome::Restored => return Ok(Captured::Restored),
         Outcome::Refused => None,
         Outcome::Copied { len } => Some(len),
@@ -142,7 +144,7 @@ enum Outcome {
 
 fn pause(
     workspace: &mut Workspace,
-    host: &Host,
+    vdso: Place,
     options: &Options,
     while_paused: &mut dyn FnMut(),
 ) -> Result<Outcome, Failure> {
@@ -154,7 +156,7 @@ fn pause(
     let mut outcome = Ok(Outcome::Refused);
     let resumed = context::mark(&own.thread.context, &mut || {
         COPIER.store(thread_pointer(), Relaxed);
-        outcome = write_image(workspace, host, options, &parked, &process);
+        outcome = write_image(workspace, vdso, options, &parked, &process);
     });
     COPIER.store(0, Relaxed);
     if let Some(message) = resumed {
@@ -190,7 +192,7 @@ fn park_outside_loader<'own>(own: &'own Link, text: &mut Table<u8>) -> Result<Pa
 
 fn write_image(
     workspace: &mut Workspace,
-    host: &Host,
+    vdso: Place,
     options: &Options,
     parked: &Parked,
     process: &Process,
@@ -210,7 +212,7 @@ fn write_image(
     }
     descriptors::save(&mut writer, options, files, text).doing("save the open files")?;
     memory::save(&mut writer, options, files, identities, text).doing("copy memory into staging")?;
-    save_process(&mut writer, host, options, parked, text).doing("describe the process")?;
+    save_process(&mut writer, vdso, options, parked, text).doing("describe the process")?;
     if writer.has_refused() && !options.force {
         return Ok(Outcome::Refused);
     }
@@ -245,7 +247,7 @@ fn refuse_children(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>) -
 
 fn save_process(
     writer: &mut Writer,
-    host: &Host,
+    vdso: Place,
     options: &Options,
     parked: &Parked,
     text: &mut Table<u8>,
@@ -272,9 +274,10 @@ fn save_process(
         field(28)?, field(48)?, field(49)?, field(50)?, field(51)?,
     ];
     writer.record(&Record::Process(image::Process {
-        platform: host.platform,
+        platform: Platform::get(),
         layout: Layout::own(),
-        vdso_at: host.vdso_parts.first().map_or(0, |part| part.start),
+        vdso,
+        vdso_code: vdso.bytes(),
         bounds,
         auxiliary_vector: procfs::read(c"/proc/self/auxv", text)?,
         directory,

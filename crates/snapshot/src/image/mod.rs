@@ -25,7 +25,7 @@ use crate::layout::Layout;
 use crate::platform::Platform;
 
 /// Ends with the version of the layout.
-const MAGIC: u64 = u64::from_le_bytes(*b"regrowP2");
+const MAGIC: u64 = u64::from_le_bytes(*b"regrowP3");
 pub const CONTENTS_AT: u64 = 4096;
 
 pub struct Header {
@@ -79,8 +79,8 @@ pub enum Record<'a> {
 pub struct Process<'a> {
     pub platform: Platform,
     pub layout: Layout,
-    /// Where the first of the vdso's parts was.
-    pub vdso_at: u64,
+    pub vdso: crate::vdso::Place,
+    pub vdso_code: &'a [u8],
     /// The bounds of code, data, heap, stack, arguments and environment, as in `struct prctl_mm_map`.
     pub bounds: [u64; 11],
     pub auxiliary_vector: &'a [u8],

@@ -112,8 +112,20 @@ impl<'a> Image<'a> {
             is_saved(process.stack_pointer) && is_saved(process.thread_pointer),
             "its main thread is missing",
         )?;
-        ensure(process.vdso_at < USER_TOP && process.vdso_at.is_multiple_of(PAGE), "its vdso is misplaced")?;
+        let crate::vdso::Place { start, code, end } = process.vdso;
+        let is_whole =
+            [start, code, end, USER_TOP].is_sorted() && end - code == process.vdso_code.len() as u64;
+        let is_in_pages = is_whole && (start | code | end).is_multiple_of(PAGE) && end - start <= 256 * PAGE;
+        ensure(is_in_pages, "its vdso is misplaced")?;
         Ok(Image { process, regions, descriptors, contents, locks })
+    }
+
+    /// Whether the captured process had nothing at these addresses.
+    pub fn leaves_free(&self, range: &std::ops::Range<u64>) -> bool {
+        let mappings = self.regions.iter().map(|region| (region.mapping.start, region.mapping.end));
+        mappings
+            .chain([(self.process.vdso.start, self.process.vdso.end)])
+            .all(|(start, end)| end <= range.start || range.end <= start)
     }
 }
 

@@ -4,7 +4,7 @@ use super::{
     Backing, CONTENTS_AT, Descriptor, Extent, Lock, LockKind, Mapping, Pages, Process, Record, Source,
 };
 use crate::layout::Layout;
-use crate::platform::Host;
+use crate::platform::Platform;
 use crate::sys::PAGE;
 
 pub const CONTENTS_END: u64 = CONTENTS_AT + 3 * PAGE;
@@ -30,9 +30,10 @@ pub fn manifest() -> Vec<u8> {
         Record::Pages(Pages { address: start, contents: page(1), huge: false }),
         Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), huge: false }),
         Record::Process(Process {
-            platform: Host::get().unwrap().platform,
+            platform: Platform::get(),
             layout: Layout::own(),
-            vdso_at: start - 16 * PAGE,
+            vdso: crate::vdso::Place::current().unwrap().moved_to(start - 64 * PAGE),
+            vdso_code: crate::vdso::Place::current().unwrap().bytes(),
             bounds: [start; 11],
             auxiliary_vector: &[0; 16],
             directory: b"/",

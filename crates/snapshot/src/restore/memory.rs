@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::collections::HashSet;
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED};
@@ -12,11 +11,11 @@ use rustix::io::Errno;
 
 use super::descriptors::{Descriptors, Numbers};
 use super::script::Script;
+use super::vdso::Vdso;
 use super::{Locate, as_path, file_error};
 use crate::RestoreError;
 use crate::error::Doing;
 use crate::image::{ADVICE, Backing, FileIdentity, Image, Mapping, Region};
-use crate::platform::Host;
 use crate::sys::USER_TOP;
 
 /// Memory is filled in pieces, so that pages which the kernel has just zeroed are still in the cache.
@@ -24,7 +23,7 @@ const PIECE: u64 = 2 << 20;
 
 pub struct AddressSpace<'a> {
     image: &'a Image<'a>,
-    vdso_parts: &'a [Range<u64>],
+    pub vdso: Vdso,
     /// By path, and whether it is open for writing.
     files: HashMap<(&'a [u8], bool), OwnedFd>,
     /// Where each unlinked file is for now, by the number that it is to have.
@@ -34,7 +33,6 @@ pub struct AddressSpace<'a> {
 impl<'a> AddressSpace<'a> {
     pub fn prepare(
         image: &'a Image,
-        host: &'a Host,
         numbers: &Numbers,
         locate: Locate,
         is_resumed: bool,
@@ -59,7 +57,7 @@ impl<'a> AddressSpace<'a> {
                 check_mapped(file, &locate(path).map_err(RestoreError::Missing)?, identity)?;
             }
         }
-        Ok(Self { image, vdso_parts: &host.vdso_parts, files, unlinked: HashMap::new() })
+        Ok(Self { image, vdso: Vdso::prepare(image, numbers)?, files, unlinked: HashMap::new() })
     }
 
     /// `descriptors` must stay open until the script has run.
@@ -72,40 +70,19 @@ impl<'a> AddressSpace<'a> {
         Ok(())
     }
 
-    pub fn vdso_len(&self) -> u64 {
-        self.vdso_parts.last().map_or(0, |last| last.end - self.vdso_parts[0].start)
-    }
-
-    pub fn is_free(&self, range: &Range<u64>) -> bool {
-        let vdso_at = self.image.process.vdso_at;
-        let mappings = self.image.regions.iter().map(|region| (region.mapping.start, region.mapping.end));
-        mappings
-            .chain([(vdso_at, vdso_at + self.vdso_len())])
-            .all(|(start, end)| end <= range.start || range.end <= start)
-    }
-
     /// The image starts at `offset` in `file`.
     pub fn replace(&self, script: &mut Script, file: RawFd, offset: u64) {
-        // The vdso goes by way of the script's own room, since its old and new places may overlap.
-        let (own, spare) = (script.own.clone(), script.spare());
+        let own = script.own.clone();
         script.on_failure("the kernel would not move the vdso, or clear the address space");
-        self.move_vdso(script, self.vdso_parts.first().map_or(0, |part| part.start), spare);
+        self.vdso.put_aside(script);
         script.call(libc::SYS_munmap, &[0, own.start]);
         script.call(libc::SYS_munmap, &[own.end, USER_TOP - own.end]);
-        self.move_vdso(script, spare, self.image.process.vdso_at);
+        self.vdso.put_in_place(script);
 
         for region in &self.image.regions {
             self.map(script, region, file, offset);
         }
         self.set_bounds(script);
-    }
-
-    fn move_vdso(&self, script: &mut Script, from: u64, to: u64) {
-        const FIXED: u64 = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
-        for part in self.vdso_parts {
-            let (within, len) = (part.start - self.vdso_parts[0].start, part.end - part.start);
-            script.call(libc::SYS_mremap, &[from + within, len, len, FIXED, to + within]);
-        }
     }
 
     fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64) {

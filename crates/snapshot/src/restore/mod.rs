@@ -7,6 +7,7 @@
 mod descriptors;
 mod memory;
 mod script;
+mod vdso;
 
 use std::convert::Infallible;
 use std::ffi::OsStr;
@@ -26,10 +27,11 @@ use crate::error::Doing;
 use crate::image::{Header, Image};
 use crate::launcher::{self, Streams};
 use crate::layout::Layout;
-use crate::platform::Host;
+use crate::platform::Platform;
 use crate::process::Limit;
 use crate::sys::{self, SignalsBlocked, syscall};
 use crate::thread::Rseq;
+use crate::vdso::Place;
 use crate::{RestoreError, procfs};
 
 /// The exit code of a process whose restore failed after the point of no return.
@@ -87,8 +89,7 @@ fn try_restore(
 ) -> Result<Infallible, RestoreError> {
     let (header, manifest) = Header::read(&file, offset)?;
     let image = Image::parse(&manifest, header.manifest.at)?;
-    let host = Host::get().doing("examine the vdso")?;
-    if let Some(difference) = host.platform.difference_from(&image.process.platform) {
+    if let Some(difference) = Platform::get().difference_from(&image.process.platform) {
         return Err(RestoreError::Platform(difference));
     }
     check_own_process()?;
@@ -107,7 +108,7 @@ fn try_restore(
     };
     let directory = directory.map_err(file_error("enter the working directory", image.process.directory))?;
     let directory = numbers.move_aside(directory)?;
-    let mut space = AddressSpace::prepare(&image, host, &numbers, locate, is_resumed)?;
+    let mut space = AddressSpace::prepare(&image, &numbers, locate, is_resumed)?;
     let descriptors = Descriptors::prepare(&image, &numbers, &file, offset, locate, given)?;
     space.find_unlinked(&descriptors)?;
 
@@ -118,7 +119,7 @@ fn try_restore(
         descriptors.install(script);
         script.call(libc::SYS_arch_prctl, &[sys::ARCH_SET_FS, image.process.thread_pointer]);
     };
-    let loaded = script::load(|range| space.is_free(range), space.vdso_len(), write_script)?;
+    let loaded = script::load(|range| image.leaves_free(range), space.vdso.place, write_script)?;
 
     let _blocked = SignalsBlocked::new();
     // Otherwise the kernel would go on writing to our old thread block, by then the program's memory.
@@ -134,10 +135,6 @@ fn check_own_process() -> Result<(), RestoreError> {
         let doing = "restore into a process that has other threads";
         return Err(RestoreError::System { doing, source: Errno::BUSY.into() });
     }
-    let mut size = 0u32;
-    // SAFETY: the kernel fills `size`.
-    unsafe { syscall!(SYS_prctl, libc::PR_SET_MM, libc::PR_SET_MM_MAP_SIZE, &raw mut size) }
-        .doing("use PR_SET_MM_MAP, which needs a kernel built with CONFIG_CHECKPOINT_RESTORE")?;
     Ok(())
 }
 
@@ -156,6 +153,7 @@ struct Handover {
     script_start: u64,
     script_len: u64,
     streams: Streams,
+    vdso: Place,
 }
 
 /// # Safety
@@ -165,6 +163,7 @@ pub(crate) unsafe fn take_over(message: NonZeroUsize) {
     unsafe {
         let handover = *(message.get() as *const Handover);
         launcher::note_streams(handover.streams);
+        handover.vdso.make_current();
         crate::thread::note_given_cores();
         let _ = syscall!(SYS_munmap, handover.script_start, handover.script_len);
     }

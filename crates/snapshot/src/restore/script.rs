@@ -18,6 +18,7 @@ use super::{FAILURE_PREFIX, Handover, RESTORE_FAILED};
 use crate::error::{Doing, Failure};
 use crate::launcher;
 use crate::sys::{PAGE, USER_TOP};
+use crate::vdso::Place;
 
 /// The call succeeded if its result, taken as unsigned, lies in `least..=most`.
 #[derive(Clone, Copy)]
@@ -32,6 +33,8 @@ struct Step {
 }
 
 const END: i64 = -1;
+/// A script starts at a multiple of this.
+pub const STRIDE: u64 = 1 << 36;
 
 global_asm!(
     ".pushsection .rodata.regrow_interpreter, \"a\"",
@@ -141,13 +144,14 @@ pub struct Loaded {
 }
 
 /// Puts the script that `write` writes at addresses that are unused here and, by `is_free`, in the image.
+/// It will have left the vdso at `vdso`.
 pub fn load(
     is_free: impl Fn(&Range<u64>) -> bool,
-    spare_len: u64,
+    vdso: Place,
     write: impl Fn(&mut Script),
 ) -> Result<Loaded, Failure> {
     let written_at = |own| {
-        let mut script = Script::new(own, spare_len);
+        let mut script = Script::new(own, vdso.len());
         write(&mut script);
         script.attempt(END, &[]);
         script
@@ -171,6 +175,7 @@ pub fn load(
             script_start: loaded.own.start,
             script_len: len,
             streams: launcher::current_streams(),
+            vdso,
         });
         mprotect(loaded.own.start as _, PAGE as usize, MprotectFlags::READ | MprotectFlags::EXEC)
             .doing("make the restore script executable")?;
@@ -179,7 +184,6 @@ pub fn load(
 }
 
 fn reserve(len: u64, is_free: impl Fn(&Range<u64>) -> bool) -> Result<Range<u64>, Errno> {
-    const STRIDE: u64 = 1 << 36;
     let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
     (1..USER_TOP / STRIDE)
         .map(|index| index * STRIDE..index * STRIDE + len)

@@ -1,5 +1,5 @@
-//! Whether machines can take over each other's ranks. That needs the same CPU features and kernel.
-//! Their libraries may differ, since ranks run the copies in the job directory.
+//! Whether machines can take over each other's ranks. That needs the same CPU features.
+//! Their kernels may differ, and so may their libraries, since ranks run the copies in the job directory.
 
 use super::findings::{Findings, Topic};
 use super::visits::Machine;
@@ -38,7 +38,7 @@ fn compare_kinds<'a>(
             _ => "its ranks can move only to machines of its own kind".into(),
         };
         let text = format!(
-            "it has other CPU features or another kernel ({}) than {}, and so {consequence}. Use machines that are alike, or give each kind {k} or more.",
+            "it has other CPU features ({}) than {}, and so {consequence}. Use machines that are alike, or give each kind {k} or more.",
             kind[0].facts.hardware, usual[0].name
         );
         for machine in kind {
@@ -67,9 +67,7 @@ mod tests {
         for has_ranks in [false, true] {
             let mut findings = Findings::default();
             compare_kinds(machines.iter(), &[true, true, true, true, has_ranks], 3, &mut findings);
-            assert!(
-                findings.to_string().contains("m4: it has other CPU features or another kernel (Opteron)")
-            );
+            assert!(findings.to_string().contains("m4: it has other CPU features (Opteron)"));
             assert_eq!(findings.has_fatal(), has_ranks);
         }
     }

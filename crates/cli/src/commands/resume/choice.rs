@@ -114,7 +114,7 @@ impl Choice {
         })?;
         if may_run_here && self.index.cpu != regrow_snapshot::platform() {
             return Err(refusal!(
-                "this computer's CPU has other features than those that the job ran on, or its kernel has another vdso, so it could crash or compute other bits. Nothing was changed. Resume on machines of the same kind, with the same kernel."
+                "this computer's CPU has other features than those that the job ran on, so it could crash or compute other bits. Nothing was changed. Resume on machines of the same kind."
             ));
         }
         Ok(())
