@@ -17,6 +17,7 @@ mod doctor;
 mod doubts;
 mod drain;
 mod endings;
+mod fatal_signals;
 mod faults;
 mod files;
 mod forecasts;

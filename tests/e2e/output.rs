@@ -192,10 +192,8 @@ fn a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
     replay_unrepeated_lines("threads");
 }
 
-/// A known issue. Its successor gets no signal.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_does_one_whose_handler_prints_a_line_about_the_signal_that_ends_it() {
+fn a_rank_survives_a_signal_whose_handler_prints_a_line_and_raises_it_again() {
     replay_unrepeated_lines("handler");
 }
 

@@ -7,7 +7,7 @@
 
 use crate::Session;
 use crate::files::threshold::Threshold;
-use crate::syscall::{Returned, Syscall, failure};
+use crate::syscall::{Returned, Syscall, failure, raw};
 use crate::threads::real_pid;
 use libc::*;
 use regrow_shm::{Board, clock};
@@ -93,10 +93,6 @@ unsafe extern "C" fn turn_back(signal: c_int, info: *mut siginfo_t, context: *mu
             std::mem::transmute::<usize, Handler>(displaced)(signal, info, context);
         }
     }
-}
-
-fn raw(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
-    Syscall { number, args: [a, b, c, d, 0, 0] }.execute_for_regrow()
 }
 
 /// A timer that signals the thread which made it.

@@ -11,12 +11,15 @@
 //!
 //! `SIGHUP` and `SIGINT` end a daemon too, so their mark comes after the same wait. The system's are failures too. In a script
 //! they count as `SIGTERM`, since a trap often passes them on as that, except a `SIGINT` that bash drops.
+//!
+//! The runtimes of Fortran, and libraries such as PETSc, catch every fatal signal in order to report it. A signal from outside
+//! is a failure of the rank all the same, so it never reaches such a handler, whose report replay would not repeat.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::fence::{self, Fence};
-use crate::syscall::{Returned, Syscall};
-use crate::{children, script, threads};
+use crate::syscall::{Returned, Syscall, raw};
+use crate::{children, last_words, script, threads};
 use libc::*;
 use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags};
@@ -26,10 +29,11 @@ use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-/// These say that the rank has crashed, whoever sends them. The last two are the C library's.
-/// So does `SIGABRT`, but a script may trap that as a request to end.
-const UNWRAPPED: [i32; 8] = [SIGILL, SIGTRAP, SIGBUS, SIGFPE, SIGSEGV, SIGSYS, 32, 33];
-/// Fortran's handlers of these only print a backtrace, and raise the signal again.
+/// The gate has the first, and the others are the C library's.
+const UNWRAPPED: [i32; 3] = [SIGSYS, 32, 33];
+/// These say that the rank has crashed, whoever sends them.
+const CRASHES: [i32; 7] = [SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGSYS];
+/// Handlers of these often only print a line, and raise the signal again.
 const DUMPING: [i32; 3] = [SIGQUIT, SIGXCPU, SIGXFSZ];
 /// These end a daemon too.
 const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -57,11 +61,11 @@ type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 /// The kernel's layout.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
-struct Action {
-    handler: usize,
-    flags: usize,
-    restorer: usize,
-    mask: u64,
+pub struct Action {
+    pub handler: usize,
+    pub flags: usize,
+    pub restorer: usize,
+    pub mask: u64,
 }
 
 /// The process and the user that have sent a signal.
@@ -80,9 +84,33 @@ fn is_system((pid, user): Sender) -> bool {
     pid <= 1 || user != rustix::process::getuid().as_raw()
 }
 
+/// Whether the rank is to die of this signal, though it has a handler.
+#[inline(never)]
+pub fn is_failure(signal: c_int, info: &siginfo_t) -> bool {
+    let handler_of = |signal: c_int| HANDLERS[signal as usize].0.load(SeqCst);
+    // A handler that serves for `SIGSEGV` too is there to report a death.
+    let is_fatal = CRASHES.contains(&signal)
+        || (ENDING.contains(&signal) || DUMPING.contains(&signal))
+            && handler_of(signal) == handler_of(SIGSEGV);
+    let is_outsider = |(pid, _)| Board::inherited().is_some_and(|board| !is_of_job(&board, pid));
+    let is_memory_error = signal == SIGBUS && matches!(info.si_code, BUS_MCEERR_AR | BUS_MCEERR_AO);
+    (is_memory_error || is_fatal && sender(info).is_some_and(is_outsider)) && threads::is_rank()
+}
+
+pub fn die_of(signal: c_int) {
+    let (default, set) = (Action::default(), 1u64 << (signal - 1));
+    raw(SYS_rt_sigaction, [signal as usize, &raw const default as usize, 0, size_of::<u64>()]);
+    raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const set as usize, 0, size_of::<u64>()]);
+    threads::raise(signal);
+}
+
 extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel has filled it.
-    let sender = sender(unsafe { &*info }).filter(|&(pid, _)| pid != threads::real_pid());
+    let details = unsafe { &*info };
+    if is_failure(signal, details) {
+        return die_of(signal);
+    }
+    let sender = sender(details).filter(|&(pid, _)| pid != threads::real_pid());
     match sender {
         Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
             admit_termination(signal, sender)
@@ -93,17 +121,26 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
                 board.note_script_signalled();
             }
         }
-        _ if !DUMPING.contains(&signal) && signal != SIGABRT => mark(signal, sender),
+        _ if !DUMPING.contains(&signal) && !CRASHES.contains(&signal) => mark(signal, sender),
         _ => {}
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
     if signal == SIGCHLD && children::reap_in_place_of(handler) {
         return;
     }
+    let may_end = signal == SIGTERM || DUMPING.contains(&signal);
+    let is_held = may_end && sender.is_some() && threads::is_rank();
+    if is_held {
+        last_words::hold();
+    }
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     unsafe { std::mem::transmute::<usize, Handler>(handler)(signal, info, context) }
-    if DUMPING.contains(&signal) && !is_about_to_die_of(signal) {
-        mark(signal, sender);
+    if is_held {
+        let is_dying = is_about_to_die_of(signal);
+        if signal != SIGTERM && !is_dying {
+            mark(signal, sender);
+        }
+        last_words::release(is_dying);
     }
 }
 
@@ -207,12 +244,8 @@ fn admit_termination(signal: c_int, (pid, user): Sender) {
 
 /// Whether the sender of a signal is known to belong to the job. One in another namespace has no id.
 fn is_of_job(board: &Board<BorrowedFd>, pid: pid_t) -> bool {
-    let group_of = |pid: pid_t| execute(SYS_getpgid, [pid as usize, 0, 0, 0]);
+    let group_of = |pid: pid_t| raw(SYS_getpgid, [pid as usize, 0, 0, 0]);
     pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0))
-}
-
-fn execute(number: c_long, [a, b, c, d]: [usize; 4]) -> Returned {
-    Syscall { number, args: [a, b, c, d, 0, 0] }.execute()
 }
 
 /// Whether `pid` descends from this process. It allocates nothing, since a handler asks.
@@ -238,13 +271,13 @@ fn sender_of_pending() -> Option<Sender> {
     without_signals(|| {
         let (at, signal) = (&raw mut info as usize, SIGTERM as usize);
         is_taken =
-            execute(SYS_rt_sigtimedwait, [&raw const set as usize, at, &raw const at_once as usize, 8]) > 0;
+            raw(SYS_rt_sigtimedwait, [&raw const set as usize, at, &raw const at_once as usize, 8]) > 0;
         // The kernel lets a thread name any sender if it names itself as the receiver.
         let thread = rustix::thread::gettid().as_raw_nonzero().get() as usize;
         if is_taken && info.si_code == SI_TKILL {
-            execute(SYS_rt_tgsigqueueinfo, [threads::real_pid() as usize, thread, signal, at]);
+            raw(SYS_rt_tgsigqueueinfo, [threads::real_pid() as usize, thread, signal, at]);
         } else if is_taken {
-            execute(SYS_rt_sigqueueinfo, [thread, signal, at, 0]);
+            raw(SYS_rt_sigqueueinfo, [thread, signal, at, 0]);
         }
     });
     sender(&info).filter(|_| is_taken)
@@ -322,7 +355,7 @@ pub fn is_wrapped_in_script(signal: i32) -> bool {
 /// `rt_sigaction`, in the rank, and for a signal that [`is_wrapped_in_script`].
 pub fn set_action(call: Syscall) -> Option<Returned> {
     crate::files::semaphores::before_action(call);
-    exchange_action(call, call.int(0) != SIGABRT || !threads::is_rank())
+    exchange_action(call, true)
 }
 
 /// The same in any other process. It wraps nothing, since it may share the rank's memory, but it may have inherited the wrapper.
