@@ -1,16 +1,15 @@
-//! File calls that a program makes by `syscall` instructions of its own.
+//! System calls that a program makes by `syscall` instructions of its own. They are recorded like the C library's.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Program, shared_library};
 use rustix::process::Signal;
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-const HALT: &[&str] = &["/log by a `syscall` instruction of its own"];
-/// Each of these gives another file if it is done twice.
-const WAYS: [&str; 6] = ["append", "plugin", "own-open", "seek", "count", "rotate"];
+const OPTIONS: &str = "-n 1 --checkpoint-every 1h";
 
 fn changed_once(way: &str) -> Job {
-    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("own_calls.c", way));
+    let mut job = Job::run(OPTIONS, &Program::new("own_calls.c", way));
     if matches!(way, "plugin" | "relocated") {
         let mut compiler = Command::new("gcc");
         compiler.args(["-DRELOCATED", "-Wl,-z,notext"].iter().filter(|_| way == "relocated"));
@@ -19,43 +18,60 @@ fn changed_once(way: &str) -> Job {
         assert!(compiler.status().unwrap().success());
     }
     if way == "replaced" {
-        std::fs::write(job.path("other"), "y").unwrap();
+        fs::write(job.path("other"), "y").unwrap();
     }
     if matches!(way, "protected" | "dated" | "result") {
-        std::fs::write(job.path("log"), "y").unwrap();
+        fs::write(job.path("log"), "y").unwrap();
     }
-    job.tell("go");
-    if way == "spoilt" {
-        job.wait_for_line("spoil");
-        std::fs::write(job.path("log"), "ONE two three").unwrap();
-        job.tell("spoilt");
-    }
-    job.wait_for_line("first");
+    job.tell("go").wait_for_line("first");
     job
 }
 
-#[test]
-fn a_change_is_not_made_twice_after_a_failure() {
-    for way in WAYS {
+/// Each way, and what it leaves in `log` if it is done once.
+fn assert_replay_leaves(ways: &[(&str, &str)]) {
+    for (way, log) in ways {
         let mut job = changed_once(way);
-        job.kill_rank(0).tell("stop");
-        job.assert_halts(HALT);
+        job.kill_rank(0);
+        assert_eq!(job.stop().read("log"), *log, "{way}");
     }
 }
 
 #[test]
-fn nor_after_a_resume() {
-    for way in ["append", "own-open"] {
-        let mut job = changed_once(way);
-        job.stop_with_archive();
-        job.resume("").tell("again").wait_for_line("second").cut_all_power().resume("").tell("stop");
-        assert_eq!(job.assert_halts(HALT).read("log"), "xx");
-    }
+fn an_own_change_is_not_made_twice_after_a_failure() {
+    assert_replay_leaves(&["append", "own-open", "seek", "copied", "rotate"].map(|way| (way, "x")));
+    assert_replay_leaves(&[("count", "y"), ("trace", "x"), ("result", "x")]);
 }
 
 #[test]
-fn a_job_goes_on_if_the_file_is_as_it_was_at_the_checkpoint() {
-    for (way, log) in WAYS.into_iter().zip(["xx", "xx", "xx", "xx", "z", "x"]) {
+fn an_own_call_is_recorded_wherever_its_instruction_lies() {
+    assert_replay_leaves(&["plugin", "relocated", "unseen", "table", "entered"].map(|way| (way, "x")));
+}
+
+#[test]
+fn replay_of_an_own_call_does_not_undo_a_later_call_of_the_library() {
+    assert_replay_leaves(&[("superseded", "y"), ("emptied", ""), ("replaced", "y"), ("marked", "")]);
+}
+
+#[test]
+fn a_file_that_own_calls_have_written_piece_by_piece_is_whole_after_a_failure() {
+    assert_replay_leaves(&["anew", "gathered", "patched", "sized"].map(|way| (way, "one two three")));
+    assert_replay_leaves(&[("pieces", "xyz")]);
+}
+
+#[test]
+fn an_own_call_with_a_bad_address_only_fails() {
+    assert_replay_leaves(&[("torn", "one two three"), ("nowhere", "x")]);
+}
+
+#[test]
+fn an_own_call_keeps_the_flags() {
+    changed_once("flags").stop();
+}
+
+#[test]
+fn a_resume_goes_on_after_the_own_changes_in_its_archive() {
+    let ways = ["append", "plugin", "own-open", "seek", "count", "rotate"];
+    for (way, log) in ways.into_iter().zip(["xx", "xx", "xx", "xx", "z", "x"]) {
         let mut job = changed_once(way);
         job.stop_with_archive();
         job.resume("").tell("again").wait_for_line("second");
@@ -64,28 +80,15 @@ fn a_job_goes_on_if_the_file_is_as_it_was_at_the_checkpoint() {
 }
 
 #[test]
-fn so_does_one_that_writes_a_file_for_each_incarnation_or_only_writes_over_one() {
-    let mut job = changed_once("trace");
-    job.kill_rank(0).tell("again").wait_for_line("second");
-    assert_eq!(job.stop().read("log"), "x");
-}
-
-#[test]
-fn a_write_to_a_file_that_the_c_library_has_opened_is_recorded() {
-    let mut job = changed_once("own-write");
-    job.stop_with_archive();
-    job.resume("").tell("again").wait_for_line("second").cut_all_power().resume("");
-    assert_eq!(job.stop().read("log"), "xx");
-}
-
-#[test]
-fn a_call_keeps_the_flags() {
-    changed_once("flags").stop();
-}
-
-#[test]
-fn another_function_may_jump_to_just_before_a_call() {
-    assert_eq!(changed_once("entered").stop().read("log"), "x");
+fn a_resume_takes_back_the_own_changes_since_its_archive() {
+    for way in ["append", "own-open", "own-write", "next"] {
+        let mut job = changed_once(way);
+        job.stop_with_archive();
+        job.resume("").tell("again").wait_for_line("second").cut_all_power();
+        fs::remove_file(job.path("again")).unwrap();
+        job.resume("");
+        assert_eq!(job.stop().read("log"), "x", "{way}");
+    }
 }
 
 #[test]
@@ -95,132 +98,30 @@ fn replay_does_not_bring_back_a_mapping_that_an_own_call_has_ended() {
     job.stop();
 }
 
-fn assert_halts_or_leaves(way: &str, log: &str) {
-    let mut job = changed_once(way);
-    if matches!(way, "overtaken" | "twice") {
-        std::fs::write(job.path("log"), log).unwrap();
-    }
-    job.kill_rank(0).tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(status.state == "halted" || job.finish_with(0).read("log") == log, "it was written twice");
-}
-
 #[test]
-fn an_own_write_in_replay_does_not_undo_a_later_one() {
-    assert_halts_or_leaves("superseded", "y");
-}
-
-#[test]
-fn nor_does_it_fill_a_file_that_was_emptied_later() {
-    assert_halts_or_leaves("emptied", "");
-}
-
-#[test]
-fn nor_write_to_one_that_took_the_name_later() {
-    assert_halts_or_leaves("replaced", "y");
-}
-
-#[test]
-fn nor_does_an_own_call_remove_an_empty_file_that_was_made_later() {
-    assert_halts_or_leaves("marked", "");
-}
-
-fn has_attributes() -> bool {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    rustix::fs::setxattr(file.path(), "user.test", b"", rustix::fs::XattrFlags::empty()).is_ok()
-}
-
-#[test]
-fn nor_does_it_undo_one_that_is_not_recorded() {
-    if !has_attributes() {
-        return eprintln!("skipped: the file system has no extended attributes");
-    }
-    assert_halts_or_leaves("overtaken", "y");
-    assert_halts_or_leaves("spoilt", "ONE two three");
-}
-
-#[test]
-fn a_file_that_only_own_calls_have_written_piece_by_piece_is_written_again() {
-    let mut job = changed_once("pieces");
-    job.kill_rank(0).wait_for_recovery();
-    assert_eq!(job.stop().read("log"), "xyz");
-}
-
-#[test]
-fn so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place() {
-    for way in ["anew", "gathered", "patched", "sized"] {
+fn replay_of_an_own_write_does_not_undo_a_users_change() {
+    for (way, users) in [("overtaken", "y"), ("twice", ""), ("twice", "x"), ("patched", "ONE two three")] {
         let mut job = changed_once(way);
-        job.kill_rank(0).wait_for_recovery();
-        assert_eq!(job.stop().read("log"), "one two three", "{way}");
+        fs::write(job.path("log"), users).unwrap();
+        job.kill_rank(0);
+        assert_eq!(job.stop().read("log"), users, "{way}");
     }
 }
 
 #[test]
-fn an_own_write_from_memory_that_is_not_there_only_fails() {
-    assert_eq!(changed_once("torn").stop().read("log"), "one two three");
-}
-
-/// A known issue. Nothing shows that the file was not written after a predecessor's call.
-#[test]
-#[should_panic(expected = "it has halted")]
-fn a_restarted_rank_may_write_over_a_users_recent_file_for_the_first_time() {
-    assert!(has_attributes(), "it has halted on any file system with extended attributes");
-    let mut job = changed_once("result");
-    job.kill_rank(0).tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(status.state == "finished", "it has halted");
-}
-
-#[test]
-fn an_own_call_does_not_make_a_file_again_that_a_user_has_removed() {
-    let mut job = changed_once("overtaken");
-    let log = job.path("log");
-    std::fs::remove_file(&log).unwrap();
-    job.kill_rank(0).tell("stop");
-    job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(!log.exists(), "it was made twice");
-}
-
-#[test]
-fn nor_one_that_the_program_has_removed_through_the_library() {
-    let mut job = changed_once("removed");
-    job.kill_rank(0).tell("stop");
-    job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(!job.path("log").exists(), "it was made twice");
-}
-
-#[test]
-fn nor_any_other_name_that_has_gone_since() {
-    for way in ["renamed", "moved", "directory", "link"] {
+fn replay_does_not_make_a_name_again_that_has_gone_since() {
+    for way in ["overtaken", "removed", "renamed", "moved", "directory", "link"] {
         let mut job = changed_once(way);
-        let log = job.path("log");
-        job.kill_rank(0).tell("stop");
-        job.assert_halts(HALT);
-        assert!(log.symlink_metadata().is_err(), "{way}");
+        if way == "overtaken" {
+            fs::remove_file(job.path("log")).unwrap();
+        }
+        job.kill_rank(0);
+        assert!(job.stop().file("log").symlink_metadata().is_err(), "{way}");
     }
 }
 
 #[test]
-fn nor_a_file_that_is_older_than_the_checkpoint() {
-    let mut job = changed_once("overtaken");
-    job.stop_with_archive();
-    job.resume("").tell("again").wait_for_line("second");
-    std::fs::remove_file(job.path("log")).unwrap();
-    job.kill_rank(0).tell("stop");
-    job.assert_halts(HALT);
-}
-
-#[test]
-fn a_restarted_rank_makes_a_name_that_had_gone_before_its_checkpoint() {
-    let mut job = Job::run("-n 1 --checkpoint-every 1s", &Program::new("own_calls.c", "directory"));
-    let count = job.tell("go").wait_for_line("first").status().ranks[0].checkpoints;
-    job.wait_for_checkpoints(count + 3).kill_rank(0).wait_for_recovery();
-    job.tell("again").wait_for_line("second");
-    job.stop();
-}
-
-#[test]
-fn names_that_own_calls_have_removed_are_made_again_and_a_mode_is_set_as_it_is() {
+fn a_rank_goes_on_changing_names_and_modes_after_two_replays() {
     for (way, log) in [("passing", "x"), ("protected", "y")] {
         let mut job = changed_once(way);
         job.kill_rank(0).wait_for_recovery();
@@ -232,139 +133,104 @@ fn names_that_own_calls_have_removed_are_made_again_and_a_mode_is_set_as_it_is()
 }
 
 #[test]
-fn an_own_call_with_a_bad_address_for_its_path_only_fails() {
-    assert_eq!(changed_once("nowhere").stop().read("log"), "x");
-}
-
-/// A known issue. Nothing proves that such bytes are code.
-#[test]
-#[should_panic(expected = "it was written twice")]
-fn an_instruction_that_lies_in_no_function_appends_once() {
-    assert_halts_or_leaves("unseen", "x");
-}
-
-/// A known issue. Only direct jumps are followed.
-#[test]
-#[should_panic(expected = "it was written twice")]
-fn so_does_one_behind_the_table_of_a_switch() {
-    assert_halts_or_leaves("table", "x");
-}
-
-/// A known issue. A library whose code the loader changes is not diverted.
-#[test]
-#[should_panic(expected = "it was written twice")]
-fn so_does_one_in_relocated_code() {
-    assert_halts_or_leaves("relocated", "x");
+fn replay_does_not_set_a_mode_or_a_time_again() {
+    for way in ["protected", "dated"] {
+        let mut job = changed_once(way);
+        fs::write(job.path("log"), "z").unwrap();
+        fs::set_permissions(job.path("log"), PermissionsExt::from_mode(0o640)).unwrap();
+        let users = job.path("log").metadata().unwrap().modified().unwrap();
+        job.kill_rank(0);
+        let after = job.stop().file("log").metadata().unwrap();
+        assert_eq!((after.permissions().mode() & 0o777, after.modified().unwrap()), (0o640, users), "{way}");
+    }
 }
 
 #[test]
-fn so_does_a_write_to_a_copy_of_an_own_descriptor() {
-    assert_halts_or_leaves("copied", "x");
-}
-
-/// A known issue. An empty file is not taken to be ahead.
-#[test]
-#[should_panic(expected = "it was written twice")]
-fn an_own_write_is_not_made_again_to_a_file_that_a_user_has_emptied() {
-    assert_halts_or_leaves("twice", "");
-}
-
-/// A known issue. It looks as if the second of two writes had not yet been made.
-#[test]
-#[should_panic(expected = "it was written twice")]
-fn an_own_write_is_not_made_again_to_a_file_that_a_user_has_put_back() {
-    assert_halts_or_leaves("twice", "x");
-}
-
-fn await_end(job: &mut Job) {
-    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
-}
-
-#[test]
-fn an_own_call_does_not_change_a_mode_again() {
-    let mut job = changed_once("protected");
-    let mode = |job: &Job| job.path("log").metadata().unwrap().permissions().mode() & 0o777;
-    assert_eq!(mode(&job), 0o600);
-    std::fs::set_permissions(job.path("log"), PermissionsExt::from_mode(0o640)).unwrap();
-    await_end(job.kill_rank(0));
-    assert!(mode(&job) == 0o640, "the mode was changed twice");
-}
-
-/// A known issue. Such a call is not diverted.
-#[test]
-#[should_panic(expected = "the time was changed twice")]
-fn nor_a_time() {
-    let mut job = changed_once("dated");
-    let time = |job: &Job| job.path("log").metadata().unwrap().modified().unwrap();
-    std::fs::write(job.path("log"), "z").unwrap();
-    let users = time(&job);
-    await_end(job.kill_rank(0));
-    assert!(time(&job) == users, "the time was changed twice");
-}
-
-/// Replay is between its two writes, or the job has ended.
-fn between_two_writes() -> Job {
+fn a_file_is_left_alone_while_replay_is_between_two_own_writes() {
     let mut job = changed_once("twice");
-    job.tell("hold").kill_rank(0).tell("stop");
-    job.wait("the first write", |job| (job.path("held").exists() || job.has_ended()).then_some(()));
-    job
+    job.tell("hold").kill_rank(0).wait_for_file("held");
+    assert_eq!(fs::read(job.path("log")).unwrap(), b"y", "the file has its old contents again");
+    fs::write(job.path("log"), "z").unwrap();
+    fs::remove_file(job.path("hold")).unwrap();
+    assert_eq!(job.stop().read("log"), "z", "the user's change has been undone");
 }
 
-/// A known issue. Replay makes each of those writes again.
 #[test]
-#[should_panic(expected = "the file has its old contents again")]
-fn a_reader_does_not_see_an_earlier_own_write_during_replay() {
-    let job = between_two_writes();
-    assert!(std::fs::read(job.path("log")).unwrap() == b"y", "the file has its old contents again");
-}
-
-/// A known issue. A successor reads the file only before its first write.
-#[test]
-#[should_panic(expected = "the user's change has been undone")]
-fn an_own_write_does_not_undo_a_change_that_is_made_during_replay() {
-    let mut job = between_two_writes();
-    std::fs::write(job.path("log"), "z").unwrap();
-    std::fs::remove_file(job.path("hold")).unwrap();
-    await_end(&mut job);
-    assert!(std::fs::read(job.path("log")).unwrap() == b"z", "the user's change has been undone");
-}
-
-/// A known issue. Nobody keeps the bytes that such a call replaces.
-#[test]
-#[should_panic(expected = "the write has not been taken back")]
-fn a_resume_takes_back_an_own_write() {
-    let mut job = changed_once("next");
-    job.stop_with_archive();
-    job.resume("").tell("again").wait_for_line("second").cut_all_power();
-    std::fs::remove_file(job.path("again")).unwrap();
-    job.resume("");
-    assert!(job.stop().read("log") == "x", "the write has not been taken back");
-}
-
-/// A known issue. Such a call does not ask for a lease.
-#[test]
-#[should_panic(expected = "a replaced rank has written")]
 fn a_rank_that_has_been_replaced_makes_no_own_write() {
     let options = "-n 1 --machines 5 --checkpoint-every 1h";
     let mut job = Job::run(options, &Program::new("own_calls.c", "late"));
     let old = job.tell("go").tell("hold").tell("again").wait_for_file("held").process_of(0);
     let machine = job.status().ranks[0].machine.clone().unwrap();
     job.pause_machine(&machine).wait("the rank to stop", |_| old.is_stopped().then_some(()));
-    std::fs::remove_file(job.path("hold")).unwrap();
+    fs::remove_file(job.path("hold")).unwrap();
     job.wait_for_line("second");
-    std::fs::write(job.path("log"), "y").unwrap();
-    std::fs::create_dir(job.path("held")).unwrap();
+    fs::write(job.path("log"), "y").unwrap();
+    fs::create_dir(job.path("held")).unwrap();
     old.signal(Signal::CONT);
     job.comes_within(60, |job| !job.path("held").exists() || !old.is_alive());
-    assert!(std::fs::read(job.path("log")).unwrap() == b"y", "a replaced rank has written");
+    assert!(fs::read(job.path("log")).unwrap() == b"y", "a replaced rank has written");
 }
 
-/// A known issue. Only a record of each call could tell a successor what to leave out.
+fn trapped(options: &str, how: &str) -> Job {
+    Job::run(&format!("{OPTIONS} {options}"), &Program::new("trapped.c", how))
+}
+
+fn assert_appends_once(mut job: Job) {
+    job.tell("go").wait_for_line("done").kill_rank(0);
+    assert_eq!(job.stop().read("log"), "x");
+}
+
 #[test]
-#[should_panic(expected = "it has halted")]
-fn a_job_survives_a_failure_after_its_own_append() {
-    let mut job = changed_once("append");
-    job.kill_rank(0).tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(status.state == "finished", "it has halted");
+fn an_own_call_is_recorded_in_generated_code_and_in_a_new_thread() {
+    ["generated", "thread"].into_iter().for_each(|how| assert_appends_once(trapped("", how)));
+}
+
+#[test]
+fn an_own_call_is_recorded_in_a_restored_thread() {
+    let mut job = trapped("", "restored");
+    job.wait_for_file("log").stop_with_archive();
+    job.resume("");
+    assert_appends_once(job);
+}
+
+#[test]
+fn an_own_call_is_recorded_whatever_the_program_does_with_signals() {
+    ["blocked", "handler", "sigsys", "probe"]
+        .into_iter()
+        .for_each(|how| assert_appends_once(trapped("", how)));
+}
+
+#[test]
+fn an_own_call_is_recorded_though_gigabytes_lie_between_the_libraries() {
+    let options = format!("--env LD_PRELOAD={}", shared_library("huge_array.c").display());
+    assert_appends_once(trapped(&options, "thread"));
+}
+
+/// This and the next depend on the C library's version, which changed both in 2.41.
+#[test]
+fn a_thread_that_waits_in_a_diverted_call_can_be_cancelled() {
+    assert_appends_once(trapped("", "cancel"));
+}
+
+#[test]
+fn replay_gets_the_same_random_numbers_from_the_library() {
+    assert_appends_once(trapped("", "random"));
+}
+
+#[test]
+fn a_program_with_its_own_fork_or_signal_stack_succeeds_if_nothing_fails() {
+    for how in ["fork", "stack"] {
+        let mut job = trapped("", how);
+        job.tell("go").wait_for_line("done");
+        assert_eq!(job.stop().read("log"), "x");
+    }
+}
+
+#[test]
+fn a_failure_leaves_a_doubt_in_a_program_with_its_own_fork_or_signal_stack() {
+    for how in ["fork", "stack"] {
+        let mut job = trapped("", how);
+        job.tell("go").wait_for_line("done").kill_rank(0);
+        job.stop_with_doubt("trapped.c.out, which cannot be watched");
+    }
 }

@@ -502,9 +502,7 @@ fn an_unwatched_program_that_may_see_the_time_of_a_resume_leaves_a_doubt() {
     job.stop_with_doubt("stat, which cannot be watched");
 }
 
-/// A known issue, for the same reason.
 #[test]
-#[should_panic(expected = "it sees the time of the resume")]
-fn so_does_one_that_asks_by_its_own_instruction() {
+fn a_program_that_asks_by_its_own_instruction_sees_the_old_time_of_change() {
     assert_sees_the_same_time_of_change("time-own");
 }

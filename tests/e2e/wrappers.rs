@@ -204,26 +204,11 @@ fn an_exit_handler_may_end_the_rank_by_its_own_instruction() {
     assert_eq!(job.finish().read("log"), "done\n");
 }
 
-fn restore_abrupt() -> Job {
+#[test]
+fn the_last_lines_run_after_a_restored_rank_has_exited_by_its_own_instruction() {
     let mut job = run("-n 1", "abrupt");
     job.wait_for_line("joined").kill_rank(0).wait_for_recovery();
-    job.tell("stop");
-    job
-}
-
-#[test]
-fn such_an_exit_of_a_restored_rank_does_not_drop_the_last_lines_in_silence() {
-    restore_abrupt().assert_halts(&["the program exited without the C library"]);
-}
-
-/// A known issue. Such an exit is not seen, so nothing brings the script back.
-#[test]
-#[should_panic(expected = "the last lines have not run")]
-fn the_last_lines_run_after_such_an_exit_of_a_restored_rank() {
-    let mut job = restore_abrupt();
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(job.path("log").exists(), "the last lines have not run");
-    job.finish_with(0);
+    assert_eq!(job.stop().read("log"), "done\n");
 }
 
 #[test]

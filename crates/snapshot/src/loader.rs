@@ -4,6 +4,8 @@
 //! without passing any interposer. All lie in one small structure that holds no data of the program's,
 //! so here it is safe to recognise them by their shape.
 
+use std::ffi::CStr;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::{mem, ptr, slice};
@@ -21,19 +23,27 @@ pub struct Loader {
     state: &'static [AtomicI32],
 }
 
+/// Where one of the loader's structures is. Empty if it has none of that name.
+pub fn loader_variable(name: &CStr) -> Range<usize> {
+    const RTLD_DL_SYMENT: i32 = 1;
+    // SAFETY: `dladdr1` points `symbol` at the entry that gives the structure's size.
+    unsafe {
+        let address = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let mut symbol = ptr::null_mut();
+        libc::dladdr1(address, &mut mem::zeroed(), &mut symbol, RTLD_DL_SYMENT);
+        let size = symbol.cast::<libc::Elf64_Sym>().as_ref().map_or(0, |symbol| symbol.st_size as usize);
+        address as usize..address as usize + size
+    }
+}
+
 impl Loader {
     /// The first call takes one of these locks, so it must come before any thread is parked.
     pub fn get() -> Loader {
-        const RTLD_DL_SYMENT: i32 = 1;
         static LOADER: OnceLock<Loader> = OnceLock::new();
-        // SAFETY: `dladdr1` points `symbol` at the entry that gives the structure's size. The structure
-        // is aligned and is never freed.
-        *LOADER.get_or_init(|| unsafe {
-            let address = libc::dlsym(libc::RTLD_DEFAULT, c"_rtld_global".as_ptr());
-            let mut symbol = ptr::null_mut();
-            libc::dladdr1(address, &mut mem::zeroed(), &mut symbol, RTLD_DL_SYMENT);
-            let size = symbol.cast::<libc::Elf64_Sym>().as_ref().map(|symbol| symbol.st_size as usize);
-            Loader { state: size.map_or(&[], |size| slice::from_raw_parts(address.cast(), size / 4)) }
+        *LOADER.get_or_init(|| match loader_variable(c"_rtld_global") {
+            state if state.is_empty() => Loader { state: &[] },
+            // SAFETY: the structure is aligned and is never freed.
+            state => Loader { state: unsafe { slice::from_raw_parts(state.start as _, state.len() / 4) } },
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! They cannot be told by their [`places`](super::places), since the interpreter reads a clock from the same one for all its code.
 
-use crate::patch::text_around;
+use crate::patch::extent_around;
 use std::ffi::{CStr, c_char, c_int};
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -37,7 +37,7 @@ pub fn find() {
     // SAFETY: these are the types that Python declares.
     let python = || unsafe {
         Some(Python {
-            text: text_around(symbol(c"PyGILState_Check")?)?,
+            text: extent_around(symbol(c"PyGILState_Check")?),
             has_global_lock: symbol(c"PyGILState_Check")?,
             running_thread: symbol(c"_PyThreadState_UncheckedGet")
                 .or_else(|| symbol(c"PyThreadState_GetUnchecked"))?,

@@ -77,7 +77,8 @@ fn leave_descriptors() -> Result<()> {
 
 /// Returns the mask that there was.
 fn mask_signals(mask: u64) -> u64 {
-    let mut before = 0u64;
+    // A rank's clock may make a call that is trapped, which is fatal while the trap's signal is blocked.
+    let (mask, mut before) = (mask & !(1 << (libc::SIGSYS - 1)), 0u64);
     let (new, old) = (&raw const mask as u64, &raw mut before as u64);
     // SAFETY: the kernel reads one mask and writes the other, and both are ours.
     let _ = unsafe { system_call(libc::SYS_rt_sigprocmask, [libc::SIG_SETMASK as u64, new, old, 8, 0]) };
