@@ -51,6 +51,7 @@ mod shared_files;
 mod side_effects;
 mod ssh;
 mod stores;
+mod systems;
 mod timed_waits;
 mod toolchains;
 mod tuning;

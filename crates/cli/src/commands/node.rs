@@ -5,7 +5,7 @@ use crate::args::NodeArgs;
 use crate::contact::{address, mismatch};
 use crate::launch::daemons::CANNOT_START;
 use crate::launch::installation::Installation;
-use crate::launch::{build, describe};
+use crate::launch::{build, checks, describe};
 use crate::words::{HALTED, Result, refusal, say};
 use regrow_job::JobDir;
 use regrow_node::{NodeOptions, StartError};
@@ -78,6 +78,7 @@ fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i
     }
     mismatch::rule_out(&job, job.description().host(&args.name).is_some() && !is_claimed)?;
 
+    checks::system(job.description())?;
     *has_run = is_claimed;
     if !job.description().protection {
         Installation::find()?.check_library()?;

@@ -22,6 +22,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     };
     let mut description = describe::describe(options, id, &describe::absolute(&path)?)?;
     description.has_launcher = true;
+    checks::system_if_used(&description)?;
     checks::ports(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;

@@ -8,6 +8,28 @@ use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+/// Is part of what is said of a machine whose kernel or C library is too old.
+pub const UNSUPPORTED: &str = "a job cannot be protected on this computer";
+
+/// Call on a computer that is to run ranks.
+pub fn system(description: &Description) -> Result<()> {
+    match description.protection.then(regrow_snapshot::missing_feature).flatten() {
+        Some(reason) => {
+            Err(refusal!("{UNSUPPORTED}, because {reason}. Use a newer system, or --protection off."))
+        }
+        None => Ok(()),
+    }
+}
+
+/// The same on one that starts the job.
+pub fn system_if_used(description: &Description) -> Result<()> {
+    if is_used_here(description) { system(description) } else { Ok(()) }
+}
+
+fn is_used_here(description: &Description) -> bool {
+    description.hosts.iter().any(|host| address::is_local(host.address.ip()))
+}
+
 /// The daemons would find this out too, but only after some of them had started.
 pub fn ports(description: &Description) -> Result<()> {
     for host in description.hosts.iter().filter(|host| address::is_local(host.address.ip())) {
@@ -25,8 +47,7 @@ pub fn ports(description: &Description) -> Result<()> {
 }
 
 pub fn store(description: &Description) -> Result<()> {
-    let is_used_here = description.hosts.iter().any(|host| address::is_local(host.address.ip()));
-    if is_used_here { writable(&description.store) } else { Ok(()) }
+    if is_used_here(description) { writable(&description.store) } else { Ok(()) }
 }
 
 /// Makes `store` if need be, and checks that this user can write in it.

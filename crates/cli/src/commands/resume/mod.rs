@@ -218,6 +218,7 @@ fn await_ports(description: &Description, last: &Description) -> Result<()> {
         thread::sleep(Duration::from_millis(100));
     }
     checks::ports(description)?;
+    checks::system_if_used(description)?;
     if description.has_own_store { Ok(()) } else { checks::store(description) }
 }
 

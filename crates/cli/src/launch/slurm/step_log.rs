@@ -2,6 +2,7 @@
 //!
 //! A job may have waited days for its nodes, so one with a full disk does not keep it from starting.
 
+use crate::launch::checks::UNSUPPORTED;
 use crate::launch::daemons::CANNOT_START;
 use crate::words::{Result, count, refusal};
 use std::collections::HashSet;
@@ -33,8 +34,13 @@ impl StepLog {
         absences.filter(|line| self.absences.insert(line.clone())).collect()
     }
 
-    /// The job starts without as many machines as it could lose later.
+    /// The job starts without as many machines as it could lose later. But a system that is too old is no passing fault.
     pub fn check(&self) -> Result<()> {
+        if self.absences.iter().any(|line| line.contains(UNSUPPORTED)) {
+            return Err(refusal!(
+                "a node's system is too old. Leave that node out, and submit the job again."
+            ));
+        }
         if self.absences.len() < self.k as usize {
             return Ok(());
         }
