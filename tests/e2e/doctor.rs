@@ -63,8 +63,8 @@ impl Clinic {
 
 #[test]
 fn sound_machines_pass_and_nothing_is_left_behind() {
-    let passed =
-        ["ok program", "ok machines", "ok store", "ok files", "ok clocks", "ok ports"].map(|line| (line, ""));
+    let passed = ["ok program", "ok machines", "ok system", "ok store", "ok files", "ok clocks", "ok ports"]
+        .map(|line| (line, ""));
     Clinic::new().assert_finds(&format!("{SMALL} {HOSTS}"), &passed);
 }
 
@@ -187,4 +187,16 @@ fn ports_that_are_taken_or_closed_are_named() {
             ("FATAL ports 10.9.0.5:", "cannot listen"),
         ],
     );
+}
+
+#[test]
+fn a_kernel_that_is_too_old_or_cannot_restore_a_process_is_fatal() {
+    let (clinic, preload) =
+        (Clinic::new(), format!("export LD_PRELOAD={}", shared_library("old_kernel.c").display()));
+    clinic.afflict(2, &format!("{preload} REFUSED_PRCTL=59"));
+    // This one says that it can set a process's bounds, and only a real restore shows that it cannot.
+    clinic.afflict(4, &format!("{preload} REFUSED_PRCTL=35 REFUSED_OPERATION=14"));
+    let expected =
+        [("FATAL system 10.9.0.2", "Linux 5.11"), ("FATAL system 10.9.0.4", "could not be restored")];
+    clinic.assert_finds(&format!("{SMALL} {HOSTS}"), &expected);
 }

@@ -66,6 +66,7 @@ fn dispatch() -> Result<i32> {
             Command::Targets { job } => targets::targets(&job),
             Command::Doctor(args) => doctor::doctor(&args),
             Command::Examine { name } => doctor::examine(name),
+            Command::Trial => Ok(doctor::trial_rank()),
             Command::Completions { shell } => help::completions(shell),
             Command::Drain(args) => drain::drain(&args),
             Command::Kill(args) => kill::kill(&args),

@@ -36,7 +36,7 @@ impl Form {
         }
     }
 
-    pub(crate) fn contents(self, mut original: &File) -> io::Result<Box<dyn Read + '_>> {
+    pub fn contents(self, mut original: &File) -> io::Result<Box<dyn Read + '_>> {
         original.rewind()?;
         if self == Form::Plain {
             return Ok(Box::new(original));

@@ -75,6 +75,8 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(name = "__examine", hide = true)]
     Examine { name: Option<String> },
+    #[command(name = "__trial", hide = true)]
+    Trial,
 }
 
 #[derive(Debug, Args)]

@@ -2,7 +2,9 @@
 
 use super::dialogue::{Answer, Facts, Plan, Request};
 use super::findings::{Findings, Topic};
-use super::{binary, disks, limits, ports};
+use super::{binary, disks, limits, ports, trial};
+use crate::contact::address;
+use crate::launch::checks;
 use crate::words::{Result, answer, refusal};
 use regrow_job::Description;
 use std::time::SystemTime;
@@ -25,6 +27,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     let findings = &mut Findings::default();
 
     limits::check(job, me, findings);
+    let is_within_limits = !findings.has_fatal();
     // One of them may end this process.
     findings.take().map(Answer::Finding).for_each(tell);
     disks::look_for_marks(&plan, findings);
@@ -40,6 +43,13 @@ pub fn examine(name: Option<String>) -> Result<i32> {
         ..Facts::default()
     };
     examine_program(job, &mut facts, findings);
+    // Machines that share a computer share its kernel.
+    let is_first_here = !job.hosts[..me].iter().any(|host| address::is_local(host.address.ip()));
+    match checks::system(job) {
+        Err(refusal) => findings.fatal(Topic::System, refusal.to_string()),
+        Ok(()) if job.protection && is_within_limits && is_first_here => trial::check(&job.store, findings),
+        Ok(()) => {}
+    }
     tell(Answer::Facts(facts));
     conclude(findings);
 

@@ -13,6 +13,7 @@ pub enum Topic {
     Job,
     Program,
     Machines,
+    System,
     Cpus,
     Memory,
     Store,

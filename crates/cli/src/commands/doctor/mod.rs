@@ -1,7 +1,7 @@
 //! `regrow doctor`: looks for what would stop a job, or leave it unprotected, before it is started.
 //!
 //! ```text
-//!  doctor --Plan--> an examiner on each machine: limits, libraries, disks; it listens on the daemon's port
+//!  doctor --Plan--> an examiner on each machine: limits, libraries, disks, a trial; it listens on the daemon's port
 //!         --Call-->   it reads its clock, calls its peers, and looks for their marks in its store
 //!         --end of stdin-->   it removes its mark, and exits
 //! ```
@@ -17,9 +17,11 @@ mod limits;
 mod platforms;
 mod ports;
 mod sizing;
+mod trial;
 mod visits;
 
 pub use examiner::examine;
+pub use trial::rank as trial_rank;
 
 use crate::args::DoctorArgs;
 use crate::commands::run;
@@ -83,6 +85,7 @@ fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findin
         platforms::compare(&job, &machines, findings);
         sizing::check(&job, state, &machines, findings);
         [Topic::Limits, Topic::Clocks, Topic::Ports].into_iter().for_each(|topic| findings.pass(topic));
+        job.protection.then(|| findings.pass(Topic::System));
     }
     for machine in machines.iter().filter(|machine| machine.skew > MOST_SKEW / 2) {
         let text = format!(
