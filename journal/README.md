@@ -17,6 +17,9 @@ The [bugs](#bugs) follow the decisions.
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
+| [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
+| [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
+| [Fatal signals that the program catches](caught-signals.md) | one from outside never reaches a handler that reports crashes |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
@@ -206,7 +209,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`ulimit -f 0` killed a script](bug-board-under-a-size-limit.md) | it wrote to the board under its own limit |
 | [An outsider undid a change](bug-outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
 | [A link with two names](bug-link-with-two-names.md) | a resume left a later owner on one name of a symbolic link |
-| [Own system calls](bug-own-system-calls.md) | only the C library's `syscall` instructions were diverted; still open for writing over a file |
+| [Own system calls](bug-own-system-calls.md) | only the C library's `syscall` instructions were diverted; the scan that mended it has been [replaced](own-system-calls.md) |
 | [A wild store into a log changed a message in replay](bug-wild-store-into-a-log.md) | nothing checked a message between its send and its receipt |
 | [A finished job left the list of what its resumes had put back](bug-undo-leftovers.md) | `undo/touched` and `undo/remade` were never freed |
 | [A loop that speeds up](bug-loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
