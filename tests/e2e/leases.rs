@@ -241,7 +241,7 @@ fn so_does_a_late_append() {
 }
 
 #[test]
-fn so_does_a_scripts_call_that_empties_a_file() {
+fn a_script_that_freezes_inside_a_call_has_raised_its_fence() {
     let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
     let pid = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
         .pid
@@ -250,13 +250,12 @@ fn so_does_a_scripts_call_that_empties_a_file() {
     freeze.arg(pid.to_string()).args(["inside", "log"]).current_dir(job.path("")).stdin(Stdio::piped());
     let mut freeze = freeze.spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
-    job.wait_for_file("ready");
-    assert!(freeze.wait().unwrap().success());
-    job.wait("the late call", |job| read_to_string(job.path("log")).ok()?.is_empty().then_some(()));
-    job.wait("the note of it", |job| std::fs::read_dir(job.path("job/late")).ok()?.next()?.ok());
+    job.wait_for_warning("it failed before its first checkpoint");
+    // The halt may have ended the script already.
+    freeze.wait().unwrap();
     daemon.signal(Signal::CONT);
-    let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert_eq!(end.state, "halted", "the late call went unnoticed");
+    let outcome = job.assert_halts(&["it failed before its first checkpoint"]);
+    assert!(!outcome.file("ready").exists(), "a successor has run");
 }
 
 #[test]
@@ -269,24 +268,6 @@ fn one_that_had_landed_before_the_pause_does_not() {
         job.tell("stop");
         assert_eq!(job.finish_with(0).read("log"), "line\n");
     }
-}
-
-/// A known issue. A script cannot tell on which side of its call the pause came, and no successor says what it missed.
-#[test]
-#[should_panic(expected = "a call that had landed in time halted the job")]
-fn nor_does_one_of_a_scripts() {
-    let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
-    let status = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some());
-    let pid = status.ranks[0].pid.unwrap();
-    let mut freeze = Command::new(Program::new("freeze.c", "").path);
-    succeed(freeze.arg(pid.to_string()).args(["after", "log"]).current_dir(job.path("")));
-    let daemon = pause_daemon(&mut job);
-    job.wait_for_file("ready");
-    assert!(Process::find(pid).unwrap().signal(Signal::CONT));
-    job.wait("the note of it", |job| std::fs::read_dir(job.path("job/late")).ok()?.next()?.ok());
-    daemon.signal(Signal::CONT);
-    let end = job.tell("stop").wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert_eq!(end.state, "finished", "a call that had landed in time halted the job");
 }
 
 /// A known issue. What was read from the file in between is not known, so no repair is proof of a right answer.

@@ -1,4 +1,4 @@
-//! What a script around the program does to files is done once, or the job halts.
+//! A script around the program comes back with its checkpoint, or the job halts. `starts` and `last_lines` have the rest.
 
 use regrow_tests::{Job, Process, Program, repository, staged_build, succeed};
 use rustix::process::Signal;
@@ -21,24 +21,10 @@ fn a_script_keeps_what_it_decided_before_the_program_changed_a_file() {
 }
 
 #[test]
-fn a_script_that_changes_nothing_the_second_time_runs_again_and_ends_once() {
+fn a_script_is_restored_from_the_checkpoint_in_mpi_init_and_ends_once() {
     let mut job = through("harmless.sh", FROM_THE_START);
     job.kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().read("afterwards"), "ended with 0\n");
-}
-
-#[test]
-fn a_script_is_stopped_before_it_deletes_what_has_been_written_since() {
-    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "plain").through("tidy.sh"));
-    job.wait_for_line("under way").tell("result").kill_rank(0);
-    assert!(job.assert_halts(&["`rm` was about to delete result"]).file("result").exists());
-}
-
-#[test]
-fn a_filter_is_stopped_before_it_appends_a_second_time() {
-    let mut job = Job::run(FROM_THE_START, &Program::new("early.c", "plain").through("filter.sh"));
-    job.wait_for_file("log").wait_for_growth_from("log", 0).kill_rank(0);
-    assert_eq!(job.assert_halts(&["`cat` was about to append to", "/log"]).read("log"), "under way\n");
 }
 
 #[test]
@@ -101,53 +87,19 @@ fn a_rank_that_a_script_starts_late_is_not_taken_for_a_restarted_one() {
     assert_ne!(job.finish().status.ranks[0].pid, script);
 }
 
-/// The rank is killed before `MPI_Init`, so its script runs again.
-fn handed_and_killed(how: &str) -> Job {
-    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", how).through("handed.sh"));
-    job.wait_for_line("under way").kill_rank(0).tell("go");
-    job
-}
-
-fn assert_recovers_and_prints(how: &str, last_line: &str) {
-    let mut job = handed_and_killed(how);
-    job.wait_for_recovery();
-    assert_eq!(job.stop().stdout.lines().skip(1).collect::<Vec<_>>(), ["under way", last_line]);
-}
-
-#[test]
-fn a_program_gets_its_first_environment_from_a_script_that_runs_again() {
-    assert_recovers_and_prints("variable", "run 1");
-}
-
-#[test]
-fn a_pipe_that_holds_the_same_again_is_accepted() {
-    assert_recovers_and_prints("same", "run 1");
-}
-
-#[test]
-fn a_pipe_that_holds_something_else_halts_the_job_even_if_it_had_not_been_read() {
-    for how in ["pipe", "late", "substitution"] {
-        handed_and_killed(how).assert_halts(&["other input through a pipe"]);
-    }
-}
-
-#[test]
-fn a_pipe_that_cannot_be_checked_halts_the_job() {
-    handed_and_killed("endless").assert_halts(&["nothing proves that the pipe at descriptor 0"]);
-}
-
 #[test]
 fn a_link_to_stdout_is_opened_again_in_replay() {
-    assert_recovers_and_prints("link", "run 0");
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "link"));
+    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
+    assert_eq!(job.stop().stdout.lines().skip(1).collect::<Vec<_>>(), ["under way", "run 0"]);
 }
 
 #[test]
 fn what_is_read_from_an_inherited_random_device_is_replayed() {
-    let mut job = handed_and_killed("random");
-    job.wait_for_recovery();
+    let mut job = Job::run(FROM_THE_START, &Program::new("handed.c", "bytes").through("handed.sh"));
+    job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
     let outcome = job.stop();
-    let next: u32 = outcome.read("next").trim().parse().unwrap();
-    assert!(outcome.stdout.ends_with(&format!("run {}\n", next - 2)), "{}", outcome.stdout);
+    assert!(outcome.stdout.ends_with(&format!("run {}", outcome.read("joined"))), "{}", outcome.stdout);
 }
 
 fn early(how: &str, script: &str) -> Job {
@@ -162,35 +114,14 @@ fn a_child_that_starts_before_mpi_init_does_not_run_again_after_it() {
 }
 
 #[test]
-fn lines_after_the_program_that_have_made_a_directory_do_not_skip_their_work() {
-    let program = Program::new("early.c", "locked").through("around.sh");
-    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
-    job.tell("go").wait_for_file("joined");
-    let machine = job.status().ranks[0].machine.clone().unwrap();
-    job.expect_restart_of(&[0])
-        .tell("stop")
-        .wait_for_file("lock")
-        .regrow(&format!("kill job --force --machine {machine}"));
-    job.wait_until("a restart", |status| status.ranks[0].incarnation > 0);
-    job.tell("more");
-    assert_eq!(job.finish().read("final"), "done\n");
-}
-
-#[test]
 fn a_script_finds_shared_files_where_the_program_left_them() {
-    for is_after_init in [false, true] {
-        let mut job = Job::init(FROM_THE_START, &Program::new("early.c", "shared").through("around.sh"));
-        for name in ["input", "overwritten"] {
-            std::fs::write(job.path(name), "1\n2\n3\n4\n").unwrap();
-        }
-        job.start_nodes(1).attach().wait_for_line("under way");
-        if is_after_init {
-            job.tell("go").wait_for_file("joined");
-        }
-        job.kill_rank(0).tell("go").wait_for_recovery();
-        let outcome = job.stop();
-        assert_eq!([outcome.read("overwritten"), outcome.read("rest")], ["b\nc\nd\n4\n", "2\n3\n4\n"]);
+    let mut job = Job::init(FROM_THE_START, &Program::new("early.c", "shared").through("around.sh"));
+    for name in ["input", "overwritten"] {
+        std::fs::write(job.path(name), "1\n2\n3\n4\n").unwrap();
     }
+    job.start_nodes(1).attach().tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    let outcome = job.stop();
+    assert_eq!([outcome.read("overwritten"), outcome.read("rest")], ["b\nc\nd\n4\n", "2\n3\n4\n"]);
 }
 
 /// The rank is restored from a checkpoint that it took after it had made `joined`.
@@ -254,6 +185,19 @@ fn a_restored_script_writes_the_file_that_it_had() {
         [outcome.read("moved"), outcome.read("data")],
         ["a\nb\nc\n", &"echo other >final\n".repeat(3)]
     );
+}
+
+#[test]
+fn in_a_sandbox_a_script_is_restored_only_if_it_is_known_which_offsets_it_shares() {
+    let restarted = |how| {
+        let script = Program::new("early.c", how).through("around.sh");
+        let sandbox = Program::new("without_kcmp.c", &format!("{} {}", script.path.display(), script.args));
+        let mut job = Job::run(FROM_THE_START, &sandbox);
+        job.tell("go").wait_for_file("joined").kill_rank(0);
+        job
+    };
+    restarted("writes").assert_halts(&["cannot be brought back", "/data share an offset"]);
+    assert_eq!(restarted("logs").stop().read("data"), "under way\nseen 0\nb\nc\n");
 }
 
 #[test]
@@ -353,50 +297,6 @@ fn a_write_to_a_deleted_file_that_another_rank_has_mapped_is_not_missed() {
     job.assert_halts(&["since the rank mapped it"]);
 }
 
-#[test]
-fn a_script_that_changes_nothing_runs_again_after_a_kill_before_mpi_init() {
-    let mut job = early("plain", "harmless.sh");
-    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
-    let outcome = job.stop();
-    assert_eq!(outcome.read("afterwards"), "ended with 0\n");
-    assert_eq!(outcome.read("work/script"), include_str!("../programs/harmless.sh"));
-}
-
-#[test]
-fn redirected_output_is_whole_after_a_kill_before_mpi_init() {
-    let mut job = early("plain", "redirect.sh");
-    job.wait_for_file("printed")
-        .wait_for_growth_from("printed", 0)
-        .kill_rank(0)
-        .tell("go")
-        .wait_for_recovery();
-    assert_eq!(job.stop().read("printed"), "under way\nseen 0\n");
-}
-
-#[test]
-fn tee_is_stopped_before_it_appends_again_what_was_printed_before_mpi_init() {
-    let mut job = early("plain", "tee.sh");
-    job.wait_for_line("under way").wait_for_growth_from("log", 0).kill_rank(0);
-    assert_eq!(job.assert_halts(&["`tee` was about to append to"]).read("log"), "under way\n");
-}
-
-#[test]
-fn tee_logs_each_line_once_after_a_kill_before_mpi_init() {
-    let mut job = early("silent", "tee.sh");
-    job.wait_for_file("waiting").wait_for_file("log").kill_rank(0).tell("go").wait_for_recovery();
-    let outcome = job.stop();
-    assert_eq!([outcome.read("log"), outcome.read("afterwards")], ["seen 0\n", "ended with 0\n"]);
-}
-
-#[test]
-fn a_launcher_is_replayed_after_a_kill_before_mpi_init() {
-    let mut job = early("plain", "prepare.py");
-    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
-    let outcome = job.stop();
-    let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
-    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("prepared.")).count(), 1);
-}
-
 /// Both scripts hold a shared lock, and a checkpoint has been taken since the program last touched that.
 fn locking(how: &str) -> Job {
     let script = match how {
@@ -432,10 +332,10 @@ fn a_lock_that_the_script_alone_has_halts_the_job_at_a_failure() {
     }
 }
 
-/// A known issue. The kernel has freed the lock, and nothing shows that no other process has had it meanwhile.
+/// The kernel has freed the lock, and nothing shows that no other process has had it meanwhile.
 #[test]
 #[should_panic(expected = "the job has halted for the lock")]
-fn a_job_survives_a_failure_while_its_script_alone_has_a_lock() {
+fn known_issue_a_job_survives_a_failure_while_its_script_alone_has_a_lock() {
     let mut job = locking("private");
     job.kill_rank(1).tell("stop");
     job.wait("the job to end", |job| job.has_ended().then_some(()));
@@ -505,7 +405,7 @@ fn lines_after_the_program_that_have_lost_a_lock_do_not_run_again() {
     let mut job = locking("lingers");
     job.kill_rank(0).wait_for_recovery();
     job.tell("stop").wait_for_file("parts").kill_rank(0);
-    job.assert_halts(&["have lost their lock on", "/lock"]);
+    job.assert_halts(&["while the lines after the program were running"]);
 }
 
 #[test]
@@ -551,87 +451,6 @@ fn wrapped(how: &str) -> Job {
 }
 
 #[test]
-fn a_script_that_runs_again_does_not_take_a_half_made_file_for_a_whole_one() {
-    for (how, words) in [("halves", "perhaps for the second time"), ("touched", "had changed")] {
-        let mut job = wrapped(how);
-        job.wait_for_growth_from("grid", 0).kill_rank(0).tell("go").tell("stop");
-        job.assert_halts(&[words, "grid"]);
-    }
-}
-
-#[test]
-fn a_script_that_runs_again_does_not_see_the_names_that_it_has_yet_to_make() {
-    let mut job = wrapped("guarded");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_recovery();
-    assert_eq!(job.stop().read("work/out"), "work/copy work/link\n");
-}
-
-#[test]
-fn a_script_that_runs_again_is_not_told_that_it_has_made_a_link_that_leads_elsewhere() {
-    let mut job = wrapped("chosen");
-    job.wait_for_line("waiting").tell("newer").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/input the first time"]);
-}
-
-#[test]
-fn a_script_that_runs_again_from_a_copy_of_the_job_directory_does_not_take_a_half_made_file() {
-    let program = Program::new("loose_ends.c", "moved").through("wrappers.sh");
-    let mut job = Job::init("-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h", &program);
-    job.start_node_from_copy("m3").start_nodes(3).attach().wait_for_growth_from("grid", 0);
-    job.wait_until("a machine to spare", |status| status.is_up("m3") && status.can_lose > 0);
-    job.kill_machines(&["m2"]).tell("go").tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    let is_whole = std::fs::read_to_string(job.path("grid")).unwrap() == "north\nsouth\n";
-    assert!(status.state == "halted" || is_whole, "a half-made file was taken for a whole one");
-}
-
-#[test]
-fn a_script_that_runs_again_does_not_see_what_it_has_yet_to_write_to_an_open_file() {
-    let mut job = wrapped("peeking");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    let is_right = || job.finish().read("seen") == "empty\n";
-    assert!(status.state == "halted" || is_right(), "the script saw what it had yet to write");
-}
-
-#[test]
-fn a_script_that_makes_a_hard_link_runs_again() {
-    let mut job = wrapped("doubled");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    job.stop();
-}
-
-#[test]
-fn a_script_that_makes_a_temporary_directory_runs_again() {
-    let mut job = wrapped("temporary");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    let outcome = job.stop();
-    let names = std::fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
-    assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("work.")).count(), 1);
-}
-
-#[test]
-fn a_script_that_reads_a_file_between_two_writes_runs_again() {
-    let mut job = wrapped("rereading");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("seen"), "deep\n");
-}
-
-#[test]
-fn a_script_that_runs_again_does_not_read_what_it_has_yet_to_write_through_the_same_descriptor() {
-    let mut job = wrapped("updating");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/notes the first time"]);
-}
-
-#[test]
-fn a_script_that_empties_its_lock_file_runs_again() {
-    let mut job = early("emptied-lock", "around.sh");
-    job.wait_for_line("under way").kill_rank(0).tell("go").wait_for_recovery();
-    job.stop();
-}
-
-#[test]
 fn a_time_limit_around_the_program_ends_the_job() {
     for (how, code) in [("timed", 124), ("timed-shell", 124), ("timed-hard", 137)] {
         let mut job = wrapped(how);
@@ -645,10 +464,10 @@ fn a_time_limit_around_the_program_ends_the_job() {
     }
 }
 
-/// A known issue. The script has no process until the program ends, so its timers do not run.
+/// The script has no process until the program ends, so its timers do not run.
 #[test]
 #[should_panic(expected = "the time limit has gone")]
-fn a_time_limit_around_the_program_outlives_a_failure() {
+fn known_issue_a_time_limit_around_the_program_outlives_a_failure() {
     let mut job = wrapped("timed");
     job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
     let line = std::iter::successors(Some(job.process_of(0)), |it| it.parent().and_then(Process::find));
@@ -658,263 +477,8 @@ fn a_time_limit_around_the_program_outlives_a_failure() {
 }
 
 #[test]
-fn a_script_that_tests_for_its_own_unfinished_log_runs_again() {
-    let mut job = wrapped("logging");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("notes"), "note\n");
-}
-
-#[test]
-fn it_is_told_the_length_and_the_time_that_the_log_had_then() {
-    let mut job = wrapped("measuring");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("seen"), "0 newer 4 4 8\n");
-}
-
-#[test]
-fn so_it_is_if_it_asks_through_a_descriptor() {
-    let mut job = wrapped("asking-by-number");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("seen"), "0 0\n");
-}
-
-#[test]
-fn and_it_does_not_read_its_later_lines_through_the_name_of_one() {
-    let mut job = wrapped("reopening");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/notes the first time"]);
-}
-
-#[test]
-fn what_a_script_makes_again_keeps_its_order_in_time() {
-    let mut job = wrapped("ordering");
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("seen"), "a b c d e f g\n");
-}
-
-fn assert_stamp_is_newest(how: &str) {
-    let mut job = wrapped(how);
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    assert_eq!(job.stop().read("seen"), "", "the stamp has kept its first time");
-}
-
-#[test]
-fn so_does_an_empty_file_once_the_program_has_begun() {
-    assert_stamp_is_newest("stamping");
-}
-
-#[test]
-fn so_does_an_empty_file_that_the_rank_has_locked() {
-    assert_stamp_is_newest("stamping-locked");
-}
-
-#[test]
-fn its_new_time_is_not_taken_for_a_strangers_change() {
-    let mut job = wrapped("stamping-locked");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_file("ready").kill_rank(0);
-    assert_eq!(job.stop().read("seen"), "", "the stamp has kept its first time");
-}
-
-#[test]
-fn but_a_strangers_change_to_it_is_noticed() {
-    let mut job = wrapped("stamping-locked");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_file("ready");
-    let stamp = std::fs::File::open(job.path("stamp")).unwrap();
-    stamp.set_modified(std::time::UNIX_EPOCH).unwrap();
-    job.kill_rank(0).tell("stop");
-    job.assert_halts(&["holding a lock on", "has changed that since"]);
-}
-
-#[test]
-fn a_length_that_lacks_what_python_had_written_halts_the_job() {
-    for how in ["mixed", "mixed-quitting"] {
-        let mut job = wrapped(how);
-        job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-        job.assert_halts(&["had changed", "/notes the first time"]);
-    }
-}
-
-fn run_again(how: &str) -> regrow_tests::Outcome {
-    let mut job = wrapped(how);
-    job.wait_for_line("waiting").kill_rank(0).tell("go");
-    job.stop()
-}
-
-#[test]
-fn a_script_that_runs_again_does_not_write_over_what_python_has_printed() {
-    assert_eq!(run_again("python-printing").read("log"), "first\nlast\n");
-}
-
-#[test]
-fn nor_does_it_read_again_what_python_has_read() {
-    assert_eq!(run_again("python-reading").read("seen"), "two\n");
-}
-
-#[test]
-fn nor_does_python_write_over_what_its_command_has_printed() {
-    assert_eq!(run_again("python-driving").read("notes"), "one\ntwo\n");
-}
-
-#[test]
 fn of_two_pythons_that_start_together_only_one_is_the_rank() {
     Job::run("-n 4", &Program::new("loose_ends.c", "python-pairs").through("wrappers.sh")).stop();
-}
-
-fn killed_after_a_python_in_the_background(how: &str) -> Job {
-    let mut job = wrapped(how);
-    std::fs::write(job.path("input"), "one\ntwo\nsix\n").unwrap();
-    job.tell("ready").wait_for_line("first").tell("second").wait_for_line("second").tell("more");
-    job.wait_for_line("waiting").tell("again").kill_rank(0).tell("go").tell("stop");
-    job
-}
-
-#[test]
-fn a_python_that_ran_beside_another_does_not_append_twice() {
-    let job = killed_after_a_python_in_the_background("python-beside-python");
-    assert_eq!(job.assert_halts(&["had to run again"]).read("log"), "a\n");
-}
-
-#[test]
-fn nor_does_one_that_has_found_the_place_held_by_a_process_that_had_gone() {
-    let mut job = killed_after_a_python_in_the_background("python-after-python");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert_eq!(std::fs::read_to_string(job.path("log")).unwrap(), "a\n");
-    job.assert_halts(&["had run two Pythons"]);
-}
-
-/// A known issue. Nothing tells that Python from one that has been killed.
-#[test]
-#[should_panic(expected = "it has halted for two Pythons")]
-fn a_script_runs_again_though_a_python_has_written_after_another_called_exec() {
-    let mut job = wrapped("python-turning");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!job.has_warned_of("had run two Pythons"), "it has halted for two Pythons");
-    assert_eq!(job.finish().read("log"), "a\n");
-}
-
-/// A known issue. Nothing records which of them was the rank.
-#[test]
-#[should_panic(expected = "it has halted as diverged")]
-fn a_script_runs_again_though_the_other_of_two_pythons_is_now_the_quicker() {
-    let mut job = killed_after_a_python_in_the_background("python-overtaken");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!(job.has_warned_of("halted") && job.has_warned_of("diverged")), "it has halted as diverged");
-    job.finish();
-}
-
-fn assert_reads_again_or_halts(how: &str, line: &str) {
-    let mut job = killed_after_a_python_in_the_background(how);
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    if job.has_warned_of("halted") {
-        job.assert_halts(&["shares a descriptor of", "/input"]);
-    } else {
-        assert!(job.finish().read("seen") == line, "it read another line");
-    }
-}
-
-#[test]
-fn a_script_reads_the_same_line_again_beside_a_python_in_the_background() {
-    assert_reads_again_or_halts("python-beside-shell", "one\n");
-}
-
-#[test]
-fn so_it_does_if_that_python_had_yet_to_read() {
-    assert_reads_again_or_halts("python-about-to-read", "one\n");
-}
-
-#[test]
-fn so_it_does_if_that_python_had_read_first() {
-    assert_reads_again_or_halts("python-reading-first", "two\n");
-}
-
-#[test]
-fn a_python_in_the_background_that_leaves_the_scripts_input_alone_halts_nothing() {
-    assert_eq!(killed_after_a_python_in_the_background("python-not-reading").finish().read("seen"), "one\n");
-}
-
-#[test]
-fn nor_does_one_whose_input_the_script_has_opened_for_itself() {
-    assert_eq!(killed_after_a_python_in_the_background("python-same-input").finish().read("seen"), "one\n");
-}
-
-#[test]
-fn such_a_read_does_not_hide_one_through_the_descriptor_that_they_share() {
-    assert_reads_again_or_halts("python-same-input-too", "one\n");
-}
-
-#[test]
-fn wc_and_stat_may_print_to_a_long_log_again() {
-    assert_eq!(run_again("counting").read("notes").lines().count(), 300_002);
-}
-
-#[test]
-fn the_length_of_a_log_counts_what_python_has_printed_to_it() {
-    assert_eq!(run_again("asking-the-kind").read("seen"), "8\n");
-}
-
-#[test]
-fn a_script_does_not_seek_to_the_end_of_its_later_lines() {
-    let mut job = wrapped("seeking");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/notes the first time"]);
-}
-
-#[test]
-fn nor_does_it_through_a_descriptor_for_appending() {
-    assert!(
-        run_again("seeking-to-append").read("seen") == "0\n",
-        "it was shown the length of its later lines"
-    );
-}
-
-#[test]
-fn nor_by_another_name_of_the_file() {
-    assert_eq!(run_again("seeking-by-a-link").read("seen"), "2\n");
-}
-
-#[test]
-fn such_a_seek_halts_the_job_if_the_length_is_not_followed() {
-    let mut job = wrapped("seeking-in-a-long-log");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had changed", "/notes the first time"]);
-}
-
-/// A known issue. Nothing shows that the script ignores the length.
-#[test]
-#[should_panic(expected = "it has halted for its log")]
-fn a_script_that_asks_whether_a_long_log_is_a_pipe_runs_again() {
-    let mut job = wrapped("asking-of-a-long-log");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!(job.has_warned_of("halted") && job.has_warned_of("/notes")), "it has halted for its log");
-    assert_eq!(job.finish().read("notes").lines().count(), 300_001);
-}
-
-/// A known issue, likewise.
-#[test]
-#[should_panic(expected = "it has halted for its log")]
-fn so_does_one_that_only_opens_such_a_log_for_appending() {
-    let mut job = wrapped("opening-a-long-log");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!(job.has_warned_of("halted") && job.has_warned_of("/notes")), "it has halted for its log");
-    assert_eq!(job.finish().read("notes").lines().count(), 300_000);
-}
-
-#[test]
-fn a_file_that_is_made_for_appending_and_an_old_directory_keep_their_order_in_time() {
-    assert_eq!(run_again("ordering-more").read("seen"), "a b . a b\n");
-}
-
-/// A known issue. The second run would have to make its changes to a copy, which every later look would have to find.
-#[test]
-#[should_panic(expected = "the script could not run again")]
-fn a_script_that_edits_its_input_in_place_runs_again() {
-    let mut job = wrapped("editing");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["had to run again", "input"]);
-    panic!("the script could not run again");
 }
 
 #[test]
@@ -990,29 +554,6 @@ fn a_restored_rank_does_not_signal_whoever_has_its_scripts_id() {
     let mut job = watched_by("signals-parent");
     job.tell("stop");
     job.assert_halts(&["sends a signal to the script"]);
-}
-
-#[test]
-fn a_script_that_runs_again_takes_the_directory_that_it_made_the_first_time() {
-    let mut job = wrapped("numbered");
-    job.wait_for_line("waiting").kill_rank(0).tell("go").wait_for_recovery();
-    assert_eq!(job.stop().read("run.1/state"), "done\n");
-}
-
-#[test]
-fn a_script_that_runs_again_empties_a_file_that_it_had_not_come_to() {
-    let mut job = wrapped("emptied");
-    std::fs::write(job.path("out"), "the longer output of an earlier run\n").unwrap();
-    job.wait_for_line("waiting").kill_rank(0).wait_for_recovery();
-    job.tell("go");
-    assert_eq!(job.stop().read("out"), "step 1\nstep 2\n");
-}
-
-#[test]
-fn a_driver_that_is_replayed_does_not_go_on_with_a_placeholder_for_its_log() {
-    let mut job = early("plain", "driver.py");
-    job.wait_for_line("under way").kill_rank(0).tell("go").tell("stop");
-    job.assert_halts(&["/log open when it started another program"]);
 }
 
 #[test]

@@ -73,7 +73,8 @@ fn so_it_does_if_replay_comes_to_a_child_that_had_it() {
     let mut job = counting("child", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     job.assert_halts(&["it shared memory"]);
-    Job::run("-n 1", &Program::new("semaphores.c", "doomed")).assert_halts(&["it shared memory"]);
+    Job::run("-n 1", &Program::new("semaphores.c", "doomed"))
+        .assert_halts(&["had started another program before MPI_Init"]);
 }
 
 /// Such a rank has a checkpoint before `MPI_Init` returns.

@@ -1,15 +1,17 @@
-//! A process behind a wrapper is killed by itself, while the rank is not between `MPI_Init` and `exit`.
+//! A process behind a wrapper is killed by itself. If it is the rank, that has failed. Otherwise the script goes on, as under MPICH.
 
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
+use std::path::Path;
+use std::process::{Command, Stdio};
 
 fn run(options: &str, how: &str) -> Job {
     Job::run(options, &Program::new("struck.c", how).through("struck.sh"))
 }
 
-/// The command whose last argument is `victim`, once that is under way.
-fn victim(job: &mut Job) -> Process {
-    let directory = job.wait_for_line("under way").path(".").canonicalize().unwrap();
+/// The command in `directory` whose last argument is `victim`.
+fn find_victim(directory: &Path) -> Option<Process> {
+    let directory = directory.canonicalize().unwrap();
     let is_named = |process: Process| {
         std::fs::read_link(format!("/proc/{}/cwd", process.pid)).is_ok_and(|it| it == directory)
             && process.read("cmdline").ends_with("\0victim\0")
@@ -17,7 +19,11 @@ fn victim(job: &mut Job) -> Process {
     // A shell's child has the same arguments until it runs its command.
     let is_original =
         |process: Process| process.parent().and_then(Process::find).is_some_and(|it| !is_named(it));
-    job.wait("the victim", |_| Process::all().find(|&it| is_named(it) && is_original(it)))
+    Process::all().find(|&it| is_named(it) && is_original(it))
+}
+
+fn victim(job: &mut Job) -> Process {
+    job.wait_for_line("under way").wait("the victim", |job| find_victim(&job.path(".")))
 }
 
 /// Signals the victim, and lets its successor go on.
@@ -30,131 +36,118 @@ fn strike(mut job: Job, signal: Signal) -> Job {
     job
 }
 
+/// What a run has printed, and its files.
+fn results(directory: &Path, stdout: &str) -> (Vec<String>, [Option<String>; 3]) {
+    let mut lines = Vec::from_iter(stdout.lines().map(String::from));
+    lines.sort();
+    (lines, ["log", "made", "result"].map(|name| std::fs::read_to_string(directory.join(name)).ok()))
+}
+
+fn results_under_mpich(how: &str, signal: Signal) -> (Vec<String>, [Option<String>; 3]) {
+    let (directory, program) =
+        (tempfile::tempdir().unwrap(), Program::new("struck.c", how).through("struck.sh"));
+    let path = |name: &str| directory.path().join(name);
+    std::fs::create_dir(path("job")).unwrap();
+    let mut mpiexec = Command::new("timeout");
+    mpiexec.args(["5m", "mpiexec.mpich", "-n", "1"]).arg(&program.path).args(program.args.split_whitespace());
+    let printed = std::fs::File::create(path("printed")).unwrap();
+    let mut mpiexec = mpiexec.current_dir(&directory).stdin(Stdio::null()).stdout(printed).spawn().unwrap();
+    let stdout = || std::fs::read_to_string(path("printed")).unwrap();
+    std::fs::write(path("stop"), "").unwrap();
+    while !(stdout().contains("under way")
+        && find_victim(directory.path()).is_some_and(|it| it.signal(signal)))
+    {
+        assert!(mpiexec.try_wait().unwrap().is_none(), "{how} had no victim under MPICH");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    // A command that has outlived the victim must end too.
+    while find_victim(directory.path()).is_some() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    std::fs::write(path("go"), "").unwrap();
+    assert!(mpiexec.wait().unwrap().success(), "{how} has failed under MPICH");
+    results(directory.path(), &stdout())
+}
+
+fn assert_goes_on_as_under_mpich(mut job: Job, how: &str, signal: Signal) {
+    job.tell("stop");
+    let outcome = strike(job, signal).finish();
+    assert_eq!(results(&outcome.file("."), &outcome.stdout), results_under_mpich(how, signal), "{how}");
+}
+
 #[test]
-fn a_program_that_is_killed_before_mpi_init_is_restarted() {
-    for signal in [Signal::KILL, Signal::TERM] {
-        let outcome = strike(run("-n 1", "early"), signal).finish_with(0);
-        assert_eq!(outcome.read("log"), "ended with 0\n");
-        assert_eq!(outcome.read("result"), "whole\n");
+fn a_script_goes_on_as_under_mpich_when_a_command_before_beside_or_after_the_program_is_killed() {
+    for how in ["command", "preparing", "background", "finishing"] {
+        assert_goes_on_as_under_mpich(run("-n 1", how), how, Signal::KILL);
     }
 }
 
 #[test]
-fn so_is_one_whose_inner_wrapper_is_killed() {
-    assert_eq!(strike(run("-n 1", "early-inner"), Signal::KILL).finish_with(0).read("log"), "ended with 0\n");
-}
-
-/// A known issue. Nothing tells it from a helper that the script has ended.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn a_python_that_is_killed_before_the_program_runs_again() {
-    let outcome = strike(run("-n 1", "preparing"), Signal::KILL).finish_with(0);
-    assert!(outcome.file("made").exists(), "the script went on without its command");
-    assert_eq!(outcome.stdout, "under way\nended with 0\n");
-    assert_eq!(outcome.read("made"), "whole\n");
-}
-
-/// A halt is right too, since the lines after the program may have changed files.
-fn assert_last_lines_are_not_cut_short(job: Job) {
-    let mut job = strike(job, Signal::KILL);
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    if job.has_warned_of("halted") {
-        assert!(!job.assert_halts(&["the lines after the program"]).file("log").exists());
-    } else {
-        let outcome = job.finish_with(0);
-        assert!(outcome.file("made").exists(), "the script went on without its command");
-        assert_eq!(outcome.read("log"), "ended with 0\n");
-        assert_eq!(outcome.read("made"), "whole\n");
-    }
-}
-
-/// A known issue. Nothing tells it from a helper that the script has ended.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn a_script_does_not_go_on_without_a_python_that_is_killed_after_the_program() {
-    assert_last_lines_are_not_cut_short(run("-n 1", "finishing"));
-}
-
-/// A known issue. Nothing tells it from a helper that the script has ended.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn nor_does_a_restored_script_go_on_without_it() {
+fn a_restored_script_goes_on_as_under_mpich_when_a_command_is_killed() {
     let mut job = run("-n 1", "finishing-later");
     job.wait_for_line("joined").kill_rank(0).wait_for_recovery();
-    job.tell("stop");
-    assert_last_lines_are_not_cut_short(job);
+    assert_goes_on_as_under_mpich(job, "finishing-later", Signal::KILL);
 }
 
-/// A known issue. Nothing tells such a command from a helper that a user has ended on purpose.
 #[test]
-#[should_panic(expected = "the script went on without its command")]
-fn nor_does_a_script_go_on_without_any_other_command_that_is_killed() {
-    let outcome = strike(run("-n 1", "command"), Signal::KILL).finish_with(0);
-    assert!(outcome.file("made").exists(), "the script went on without its command");
-}
-
-/// A halt would be right too.
-fn assert_succeeds_only_with(mut job: Job, name: &str) {
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    if !job.has_warned_of("halted") {
-        assert!(job.finish_with(0).file(name).exists(), "the script went on without its command");
+fn a_script_goes_on_as_under_mpich_when_its_program_dies_before_mpi_init() {
+    for signal in [Signal::KILL, Signal::TERM, Signal::SEGV] {
+        assert_goes_on_as_under_mpich(run("-n 1", "early"), "early", signal);
+    }
+    for how in ["early-peeking", "early-unwatched", "early-beside", "unloaded"] {
+        assert_goes_on_as_under_mpich(run("-n 1", how), how, Signal::KILL);
     }
 }
 
-/// A known issue. Such a signal is taken for the command's own error, which the script may expect.
+/// MPICH would hang.
 #[test]
-#[should_panic(expected = "the script went on without its command")]
-fn a_program_that_dies_of_sigsegv_before_mpi_init_has_failed() {
-    assert_succeeds_only_with(strike(run("-n 1", "early"), Signal::SEGV), "result");
+fn a_script_that_ends_without_mpi_init_halts_the_job_if_another_rank_waits_there() {
+    for options in ["-n 2", "-n 2 --protection off", "-n 5 --machines 5"] {
+        strike(run(options, "early-of-two"), Signal::SEGV)
+            .assert_halts(&["it waits in MPI_Init for rank", "has exited with 0"]);
+    }
 }
 
-/// A known issue. Only `wait4` is looked at.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn so_has_one_that_is_killed_under_a_parent_that_uses_waitid() {
-    assert_succeeds_only_with(strike(run("-n 1", "early-peeking"), Signal::KILL), "result");
+/// Each of these would exit with 0, whatever became of the program.
+const HIDING: [&str; 7] = [
+    r#""$@"; echo done"#,
+    r#""$@" | tee log"#,
+    r#"time "$@" || true"#,
+    r#"/usr/bin/time "$@"; true"#,
+    r#"timeout 1h "$@"; true"#,
+    r#""$@" & wait"#,
+    r#"/usr/bin/python3 -c 'import subprocess, sys; subprocess.run(sys.argv[1:], close_fds=False)' "$@""#,
+];
+
+fn hidden_by(script: &str, options: &str, how: &str) -> Job {
+    let program = Program::new("struck.c", how).through("starting.sh");
+    let mut job = Job::init(&format!("-n 1 --machines 1 {options}"), &program);
+    std::fs::write(job.path("script"), script).unwrap();
+    job.start_nodes(1).attach();
+    job
 }
 
-/// A known issue. Only the parent is told how it has ended.
 #[test]
-#[should_panic(expected = "the script went on without its command")]
-fn so_has_one_that_is_killed_under_a_parent_that_cannot_be_watched() {
-    assert_succeeds_only_with(strike(run("-n 1", "early-unwatched"), Signal::KILL), "result");
+fn a_rank_that_dies_of_a_signal_is_restarted_though_its_wrapper_would_hide_that() {
+    for script in HIDING {
+        let mut job = hidden_by(script, "", "held");
+        let rank = job.wait_for_line("joined").process_of(0);
+        job.expect_restart_of(&[0]);
+        assert!(rank.signal(Signal::SEGV));
+        job.wait_for_recovery();
+        assert_eq!(job.stop().read("result"), "whole\n", "{script}");
+    }
 }
 
-/// A known issue. That program may have sent the signal.
 #[test]
-#[should_panic(expected = "the script went on without its command")]
-fn so_has_one_that_is_killed_beside_a_program_that_cannot_be_watched() {
-    let mut job = run("-n 1", "early-beside");
-    job.wait_for_line("beside");
-    assert_succeeds_only_with(strike(job, Signal::KILL), "result");
-}
-
-/// A known issue. The process has yet to note that it is an MPI program.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn so_has_one_that_is_killed_before_it_is_loaded() {
-    assert_succeeds_only_with(strike(run("-n 1", "unloaded"), Signal::KILL), "result");
-}
-
-/// A known issue. Nothing tells it from a monitor that a user has ended on purpose.
-#[test]
-#[should_panic(expected = "the script went on without its command")]
-fn a_script_does_not_go_on_without_a_python_that_is_killed_beside_the_rank() {
-    let mut job = run("-n 1", "background");
-    job.wait_for_line("joined");
-    let mut job = strike(job, Signal::KILL);
-    job.tell("stop");
-    assert_succeeds_only_with(job, "made");
-}
-
-/// A known issue. An exit with 0 before `MPI_Init` is taken to be orderly, whatever the other ranks do.
-#[test]
-#[should_panic(expected = "the other rank still waits")]
-fn no_rank_waits_for_one_whose_script_has_ended_before_mpi_init() {
-    let mut job = strike(run("-n 2", "early-of-two"), Signal::SEGV);
-    assert!(job.comes_within(15, Job::has_ended), "the other rank still waits");
+fn a_rank_that_always_crashes_fails_the_job_though_its_wrapper_would_hide_that() {
+    for (options, code) in [("", 128 + Signal::ABORT.as_raw()), ("--protection off", 70)] {
+        for how in ["crashing", "crashing-last"] {
+            for script in HIDING {
+                hidden_by(script, options, how).finish_with(code);
+            }
+        }
+    }
 }
 
 #[test]
@@ -177,14 +170,9 @@ fn after_the_program_it_may_so_end_a_helper_that_is_linked_with_mpi() {
     assert_eq!(run("-n 1", "unseen-later").finish().read("log"), "done\n");
 }
 
-/// A known issue. The signal is taken to have come from outside the job.
 #[test]
-#[should_panic(expected = "the script's own signal was a failure")]
-fn and_before_the_program_too() {
-    let mut job = run("-n 1", "unseen-early");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(job.path("result").exists(), "the script's own signal was a failure");
-    job.finish();
+fn before_the_program_a_script_may_end_a_helper_that_is_linked_with_mpi() {
+    assert_eq!(run("-n 1", "unseen-early").finish().read("result"), "whole\n");
 }
 
 #[test]
@@ -241,20 +229,17 @@ fn a_second_mpi_program_halts_a_job_that_has_had_no_failure() {
     }
 }
 
-/// The Python is recorded as the rank, and uses files all the time, when the program takes its place.
 #[test]
-fn a_program_takes_the_ranks_place_from_a_busy_python() {
+fn a_program_starts_beside_a_python_that_uses_files_all_the_time() {
     assert_eq!(run("-n 8", "beside-busy").finish().read("result"), "whole\n");
 }
 
 #[test]
-fn and_from_one_that_is_just_starting() {
+fn a_program_starts_beside_a_python_that_reads_its_output() {
     assert_eq!(run("-n 8", "beside-starting").finish().read("result"), "whole\n");
 }
 
-/// A known issue. The program waits for that Python's lock on the rank's link.
 #[test]
-#[should_panic(expected = "the program waits for a Python that is paused")]
 fn a_python_that_is_paused_in_the_background_does_not_hold_up_the_program() {
     let program = Program::new("unrepeated_lines.c", "none").through("paused_python.sh");
     let mut job = Job::run("-n 1", &program);
@@ -262,12 +247,14 @@ fn a_python_that_is_paused_in_the_background_does_not_hold_up_the_program() {
     assert!(has_started, "the program waits for a Python that is paused");
 }
 
-/// A known issue. Its script cannot be brought back once the main thread has gone.
+/// Its script cannot be brought back once the main thread has gone.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_restored_rank_behind_a_script_may_end_its_main_thread_first() {
+#[should_panic(expected = "its script could not be brought back")]
+fn known_issue_a_restored_rank_behind_a_script_may_end_its_main_thread_first() {
     let program = Program::new("outlived.c", "nested").through("wrappers.sh");
     let mut job = Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 200ms", &program);
     job.wait_for_checkpoints(3).kill_rank(0).wait_for_recovery();
-    job.stop();
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("cannot be brought back"), "its script could not be brought back");
+    job.finish();
 }

@@ -14,13 +14,12 @@ private) exec 3<>scratch; rm scratch; echo c >&3; "$@" 3>&-; cat /dev/fd/3 >fina
 reads) echo $'1\n2' >data; exec 3<data; read -r <&3; "$@" 3<&-; cat <&3 >final ;;
 ignores) echo 1 >data; exec 3<data; "$@" 3<&-; echo c >final ;;
 writes) exec 3>data; echo a >&3; ("$@" 3>&-; echo b >&3); echo c >&3 ;;
+logs) exec >data 2>&1; ("$@"; echo b); echo c ;;
 inside) mkdir -p inner; cd inner; (cd ..; "$@"); echo c >final ;;
 unlocks) exec 3>data; flock 3; "$@" 3>&-; exec 3>&-; flock -n data echo c >final ;;
 text) printf '"$@"\necho c >final\n' >data; bash -o pipefail data "$@" ;;
 unused) timeout 1h "$@" <<<1; echo c >final ;;
-emptied-lock) exec 9>lock; flock 9; "$@" ;;
 twice) "$@"; "$@" ;;
 fifo) mkfifo pipe; exec 3<>pipe; "$@" 3>&- ;;
 detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done' &); "$@"; echo end ;;
-locked) "$@"; if mkdir lock; then until [ -e more ]; do sleep 0.1; done; echo done >final; fi ;;
 esac

@@ -47,7 +47,6 @@ monitor.terminate(); monitor.wait(); open("log", "w").write("done\n")' "$1" "$ST
 abrupt) "$1" held abrupt; echo done >>log ;;
 nested) "$1" plain; "$3" run -n 2 --protection off --job inner -- "$1" plain && echo done >>log ;;
 early) "$1" early victim; echo "ended with $?" >>log ;;
-early-inner) sh -c '"$1" early; true' - "$1" victim; echo "ended with $?" >>log ;;
 preparing) $PYTHON -c "$STEP" go victim; echo "ended with $?"; "$1" plain ;;
 finishing) "$1" plain; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
 finishing-later) "$1" held; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
@@ -67,7 +66,6 @@ beside-busy)
     $PYTHON -c "$BUSY" busy.$$ done.$$ &
     until [ -e busy.$$ ] || [ ! -e job ]; do sleep 0.1; done
     "$1" plain; : >done.$$; wait ;;
-# As it starts, a Python that has the rank's place waits for two seconds for the end of a pipe that it has inherited.
 beside-starting) { sleep 1; "$1" plain; } | $PYTHON -c 'import sys; sys.stdin.read()' ;;
 early-unwatched) exec env -u LD_PRELOAD sh -c '"$1" early victim; true' - "$1" ;;
 early-peeking) exec $PYTHON -c 'import os, sys

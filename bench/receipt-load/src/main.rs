@@ -57,7 +57,6 @@ fn main() -> Result<(), Box<dyn Error>> {
 impl Generator {
     fn begin_incarnation(&mut self) -> Result<(), Box<dyn Error>> {
         let pid = std::process::id();
-        self.daemon.hold(pid);
         self.daemon.tell(&Record::Initialized { pid });
         if self.daemon.setup().incarnation == 0 {
             return Ok(());

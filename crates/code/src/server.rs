@@ -6,7 +6,7 @@
 use crate::mapped::Mapped;
 use crate::resolver::Asker;
 use crate::{Form, Found, Name, Resolver};
-use regrow_shm::{Board, Turn, fd};
+use regrow_shm::{Board, fd};
 use regrow_undo::outage::outlast;
 use rustix::fs::{Mode, OFlags};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
@@ -183,12 +183,12 @@ fn asker(pid: u32) -> io::Result<Asker> {
         }
     }
     let board = Board(File::open(format!("/proc/{pid}/fd/{}", fd::BOARD))?);
-    let (is_starting, is_first) = (board.rank_process().is_none(), board.turn() == Turn::First);
+    let is_starting = board.rank_process().is_none();
     Ok(Asker {
         pid: Some(pid),
         is_starting,
-        is_repeating: is_starting && !is_first,
-        may_have_made: is_first && board.has_changed_files(),
+        is_repeating: is_starting && board.incarnation() > 0,
+        may_have_made: board.has_changed_files(),
     })
 }
 

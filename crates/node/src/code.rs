@@ -3,7 +3,7 @@
 use crate::process::{Launcher, give_up};
 use regrow_code::{Client, Form, Name, Resolver, Store, unwatched};
 use regrow_job::JobDir;
-use regrow_shm::{Board, Turn};
+use regrow_shm::Board;
 use regrow_undo::outage::outlast;
 use std::ffi::OsStr;
 use std::io::Read;
@@ -96,7 +96,7 @@ fn is_go(program: &Path) -> bool {
 fn run_unwatched_only_once(program: &Path) {
     let Some(board) = Board::inherited() else { return };
     board.note_script();
-    if board.turn() != Turn::First {
+    if board.incarnation() > 0 {
         board.complain(&format!(
             "the script that starts it had to run again, and would have run {}, whose effects on files cannot be \
              seen. Start the program with a dynamically linked shell",

@@ -314,7 +314,7 @@ impl RankProcesses for DaemonIo<'_> {
     fn permit_effect(&mut self, rank: Rank, until: Time) {
         let (until, cut) = (self.state.end_of_lease(until), self.state.roster.archives.cut);
         if let Some(rank_process) = self.rank_process(rank) {
-            rank_process.link.permit_effect(until, cut);
+            rank_process.permit_effect(until, cut);
         }
     }
 
@@ -450,6 +450,7 @@ impl Consensus for DaemonIo<'_> {
         {
             let rank_process = self.state.rank_processes.get(&incarnation_id.rank);
             finish.is_terminated = rank_process.is_some_and(|it| it.is_terminated);
+            finish.is_absentee = rank_process.is_some_and(|it| it.is_absentee());
             finish.has_left_work = rank_process.is_some_and(|it| it.has_left_work());
         }
         tracing::debug!("proposes {proposal:?}");

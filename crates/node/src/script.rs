@@ -59,13 +59,6 @@ pub fn finish() -> ! {
         }
         ids.get(place as usize).into_iter().for_each(|id| forget_id(&board, id));
     }
-    if board.is_directory_owed() {
-        board.complain(
-            "it failed while the lines after the program were running, and the second time they have not made a \
-             directory that they made the first time. Run those after `regrow run`",
-        );
-        crash()
-    }
     let status = board.child_status();
     if libc::WIFEXITED(status) { std::process::exit(libc::WEXITSTATUS(status)) } else { crash() }
 }

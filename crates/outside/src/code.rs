@@ -26,8 +26,6 @@ static PROGRAM: OnceLock<Name> = OnceLock::new();
 static SCRIPT: OnceLock<Vec<u8>> = OnceLock::new();
 /// What the process had loaded when it became the rank. The error is a file that is not kept.
 static BUILD: OnceLock<Result<Vec<Name>, String>> = OnceLock::new();
-/// The addresses of the lists of arguments and variables. Set only if the process is the rank from its start.
-static START: OnceLock<[usize; 2]> = OnceLock::new();
 
 /// The process must have one thread.
 pub fn divert_loader() {
@@ -47,30 +45,10 @@ pub fn divert_loader() {
 /// Starts the process again from the kept copy of its program, unless it is that. Something that is not
 /// watched, such as a static launcher, has then started it. Nothing of the program's may have run yet.
 pub fn become_kept_program(arguments: *const *const c_char, environment: *const *const c_char) {
-    START.get_or_init(|| [arguments as usize, environment as usize]);
     if !loader::is_diverted() {
-        own_start().and_then(run_kept);
+        let args = [c"/proc/self/exe".as_ptr() as usize, arguments as usize, environment as usize, 0, 0, 0];
+        run_kept(Syscall { number: SYS_execve, args });
     }
-}
-
-/// The call that would start this program again as it was started.
-fn own_start() -> Option<Syscall> {
-    let &[arguments, environment] = START.get()?;
-    let args = [c"/proc/self/exe".as_ptr() as usize, arguments, environment, 0, 0, 0];
-    Some(Syscall { number: SYS_execve, args })
-}
-
-/// `None` if the program had been running before it became the rank.
-pub fn count_variables() -> Option<usize> {
-    Some(words(own_start()?, 2).len())
-}
-
-/// Starts the program again with these variables, each of which ends with a zero. It returns if that cannot be done.
-/// To set them here would be too late for the libraries that have read theirs, and would leave the stack elsewhere.
-pub fn start_again(variables: &[&[u8]]) -> Option<Returned> {
-    let path = [PROGRAM.get()?.origin().as_os_str().as_bytes(), b"\0"].concat();
-    let list = Vec::from_iter(variables.iter().map(|variable| variable.as_ptr() as usize).chain([0]));
-    run_kept(own_start()?.with(0, path.as_ptr() as usize).with(2, list.as_ptr() as usize))
 }
 
 /// A call by the loader, or one that asks where the program is.
@@ -93,9 +71,6 @@ pub fn route(call: Syscall) -> Option<Returned> {
 /// A call that is otherwise about to be made as it is.
 pub fn before_kernel(call: Syscall) -> Option<Returned> {
     let is_at_cwd = call.int(0) == AT_FDCWD;
-    if matches!(call.number, SYS_execve | SYS_execveat) && script::is_watched() {
-        script::note_exec();
-    }
     match call.number {
         SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call)
             .or_else(|| Some(execute(call, call.path(0).into(), words(call, 1), environment(call, false)))),

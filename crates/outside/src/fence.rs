@@ -34,8 +34,6 @@ pub enum Fence {
     /// The rank has handled a signal from another process.
     Signal,
     Datagram,
-    /// The script goes on after an exit that has no receipt.
-    Exit,
     /// The script has begun to act on a signal, and does not wait for the program yet.
     Trap,
     /// The script has changed a file before the program's first checkpoint.
@@ -50,8 +48,7 @@ const _: () = assert!((Fence::Command as usize) < KINDS);
 
 impl Fence {
     /// Those that every restart looks for. The others concern only one that gets as far as what they stand for.
-    pub const AT_RESTART: [Fence; 5] =
-        [Fence::Handler, Fence::Signal, Fence::Datagram, Fence::Exit, Fence::Trap];
+    pub const AT_RESTART: [Fence; 4] = [Fence::Handler, Fence::Signal, Fence::Datagram, Fence::Trap];
 
     /// The others are raised by processes that know no epoch.
     fn ends_with_checkpoint(self) -> bool {
@@ -60,7 +57,7 @@ impl Fence {
 
     /// Each incarnation has its own, so that one which has been replaced cannot lower its successor's.
     fn name(self, rank: u32, incarnation: u32) -> Vec<u8> {
-        let kinds = ["handler", "signal", "datagram", "exit", "trap", "start", "last-lines", "command"];
+        let kinds = ["handler", "signal", "datagram", "trap", "start", "last-lines", "command"];
         format!("fences/{}-{rank}.{incarnation}", kinds[self as usize]).into()
     }
 }

@@ -51,8 +51,8 @@ pub trait Recorder {
     /// After `await_lease`: the number of the latest archive's cut that the whole job has passed, or 0.
     fn cut(&mut self) -> u64;
 
-    /// Says how far the receipts have got, to whichever process may become the rank after this one.
-    fn bequeath(&mut self, is_leaving: bool);
+    /// No receipt leaves this process from now until it calls `MPI_Init`, since another may do that instead.
+    fn mute(&mut self);
 
     /// The text continues a sentence that starts with the rank's name.
     fn warn(&mut self, text: String);

@@ -96,6 +96,9 @@ pub fn begin(deed: &str) {
 
 fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
     let _lifted = crate::lift_limits();
+    if board.0.as_raw_fd() == fd::BOARD {
+        crate::script::before_change(&format!("run {}, which cannot be watched", show(program)));
+    }
     board.set_unseen_writes(true);
     let mark = |_| {
         crate::files::require_own_directory()?;

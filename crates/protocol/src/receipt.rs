@@ -44,6 +44,9 @@ pub enum Receipt {
     /// output, so that replay can be checked even while no console is there to ask.
     Printed(Mark),
     Forecast(Forecast),
+    /// The rank's script is about to do something that cannot be repeated. The daemon makes this receipt too, and a
+    /// successor that inherits it halts the job.
+    Fence,
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.

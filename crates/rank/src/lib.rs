@@ -42,7 +42,6 @@ pub fn init() -> (u32, u32, bool) {
     let may_have_scripts = regrow_shm::Board::inherited().is_some();
     let (rank, size) = with(Runtime::init);
     regrow_outside::take_over_from_tee();
-    with(|_| regrow_outside::require_same_changes());
     with(Runtime::outlive_script);
     (rank, size, may_have_scripts)
 }

@@ -53,7 +53,7 @@ impl Link {
     pub fn give_up(&mut self, record: fn(String) -> Record, reason: String) -> ! {
         let Some(daemon) = self.daemon() else { die(&reason) };
         daemon.tell(&record(reason.clone()));
-        if daemon.is_displaced() {
+        if daemon.is_muted() {
             let Some(board) = regrow_shm::Board::inherited() else { die(&reason) };
             regrow_outside::halt_by(&board, &reason);
         }

@@ -4,7 +4,7 @@ use crate::link::Link;
 use crate::runtime::ProgramBuffer;
 use regrow_protocol::rank::{Engine, Recalled, Stall};
 use regrow_protocol::receipt::{Call, Outcome};
-use regrow_shm::{Legacy, Record};
+use regrow_shm::Record;
 use std::time::Duration;
 
 /// A change to a file is begun only with this much of the lease left.
@@ -14,6 +14,7 @@ pub struct Recorder<'a> {
     pub engine: &'a mut Engine<ProgramBuffer>,
     pub link: &'a mut Link,
     pub has_joined: bool,
+    pub is_provisional: bool,
 }
 
 impl Recorder<'_> {
@@ -76,17 +77,19 @@ impl regrow_outside::Recorder for Recorder<'_> {
     }
 
     fn await_lease(&mut self) {
-        if let Some(daemon) = self.link.daemon() {
-            daemon.await_lease(LEASE_SLACK);
-            if daemon.is_displaced() {
-                regrow_outside::await_lease_as_rival();
-            }
+        if self.is_provisional {
+            regrow_outside::before_change("used a file from a second thread while the first was in MPI_Init");
+        }
+        match self.link.daemon() {
+            Some(daemon) if daemon.is_muted() => regrow_outside::await_lease_of_script(),
+            Some(daemon) => daemon.await_lease(LEASE_SLACK),
+            None => {}
         }
     }
 
     fn lease_end(&mut self) -> Option<Duration> {
         let daemon = self.link.daemon()?;
-        let board = daemon.is_displaced().then(regrow_shm::Board::inherited).flatten();
+        let board = daemon.is_muted().then(regrow_shm::Board::inherited).flatten();
         Some(board.map_or_else(|| daemon.lease_end(), |board| board.lease()))
     }
 
@@ -94,14 +97,8 @@ impl regrow_outside::Recorder for Recorder<'_> {
         self.link.daemon().map_or(0, |daemon| daemon.cut())
     }
 
-    fn bequeath(&mut self, is_leaving: bool) {
-        if self.has_joined {
-            return;
-        }
-        let (call, unreplayed) = self.engine.bookmark(self.link);
-        if let Some(daemon) = self.link.daemon() {
-            daemon.bequeath(Legacy { call, unreplayed }, is_leaving);
-        }
+    fn mute(&mut self) {
+        self.link.daemon().into_iter().for_each(|daemon| daemon.set_muted(true));
     }
 
     fn warn(&mut self, text: String) {

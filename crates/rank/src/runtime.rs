@@ -10,7 +10,7 @@ use regrow_outside::{Entrance, Outside, Patience, Session};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
-use regrow_shm::{HandoverLock, Record};
+use regrow_shm::{Board, Record};
 use rustix::io::FdFlags;
 use std::cell::UnsafeCell;
 use std::ops::Range;
@@ -62,6 +62,9 @@ pub struct Runtime {
     pub last_messages: Vec<Address>,
     /// Whether the program has called `MPI_Init`. Before that, another process may yet become the rank.
     has_joined: bool,
+    is_recording: bool,
+    /// Whether it has a script and no checkpoint, so that a successor would start afresh, without its receipts.
+    is_provisional: bool,
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
@@ -163,8 +166,10 @@ pub fn try_with(patience: Patience, mut action: impl FnMut(&mut Runtime)) {
 /// The way in for the program's diverted calls.
 fn enter(patience: Patience, action: &mut dyn FnMut(&mut Session)) {
     try_with(patience, |runtime| {
-        if runtime.has_joined || runtime.link.daemon().is_some_and(|it| it.is_vacant_or_held_by(runtime.pid))
-        {
+        let is_supplanted = !runtime.has_joined
+            && runtime.link.daemon().is_some_and(|daemon| daemon.is_muted())
+            && Board(inherited(fd::BOARD)).rank_process().is_some();
+        if !is_supplanted {
             // A call that might have gone unrecorded reads no file.
             runtime.look_outside(patience == Patience::Endless, &mut *action);
         } else {
@@ -178,28 +183,39 @@ impl Runtime {
     fn start() -> Runtime {
         let mut link = Link::open();
         let setup = link.daemon().map(|daemon| daemon.setup().clone());
-        let _lock = setup.is_some().then(HandoverLock::take);
         let is_protected = setup.as_ref().is_some_and(|setup| setup.protected);
         let timing = if is_protected { Timing::Ahead } else { Timing::After };
-        let mut runtime = Runtime {
+        link.daemon().into_iter().for_each(|daemon| daemon.set_muted(is_protected));
+        Runtime {
             engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing),
             checkpointer: Checkpointer::new(),
             outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),
             last_messages: Vec::new(),
             has_joined: false,
+            is_recording: false,
+            is_provisional: false,
             link,
             progress: 0,
             misses_in_a_row: 0,
             hold_out: HoldOut::default(),
-            pid: 0,
-        };
-        runtime.begin_incarnation();
-        if setup.is_some_and(|setup| setup.protected) {
-            let entrance = Entrance { enter, is_inside };
-            runtime.session(|session| session.intercept(entrance));
+            pid: own_pid(),
         }
-        runtime
+    }
+
+    /// Call as the program starts if it has no script, and otherwise in `MPI_Init`.
+    pub fn begin_recording(&mut self) {
+        if std::mem::replace(&mut self.is_recording, true) {
+            return;
+        }
+        let Some(daemon) = self.link.daemon() else { return };
+        let is_protected = daemon.setup().protected;
+        self.engine.skip_to(daemon.take_over());
+        self.is_provisional = is_protected && Board(inherited(fd::BOARD)).has_script();
+        self.begin_incarnation(!self.is_provisional);
+        if is_protected {
+            self.session(|session| session.intercept(Entrance { enter, is_inside }));
+        }
     }
 
     pub fn init(&mut self) -> (u32, u32) {
@@ -223,6 +239,8 @@ impl Runtime {
         if self.link.daemon().is_none_or(|daemon| daemon.setup().protected) {
             crate::lost_link::refuse_second();
         }
+        self.pid = own_pid();
+        self.begin_recording();
         self.join();
         self.link.place()
     }
@@ -232,13 +250,14 @@ impl Runtime {
     pub fn outlive_script(&mut self) {
         let mut nap = Duration::from_millis(1);
         while let Some(daemon) = self.link.daemon().filter(|daemon| daemon.setup().protected)
-            && regrow_shm::Board(inherited(fd::BOARD)).awaits_checkpoint()
+            && Board(inherited(fd::BOARD)).awaits_checkpoint()
         {
             daemon.wake_daemon();
             let _ = rustix::thread::nanosleep(&nap.try_into().expect("it is short"));
             nap = (nap + nap / 4).min(Duration::from_millis(50));
             self.checkpoint_if_due();
         }
+        self.is_provisional = false;
     }
 
     pub fn first_placement(&mut self) -> regrow_protocol::FirstPlacement {
@@ -252,7 +271,7 @@ impl Runtime {
             crate::lost_link::refuse();
             return crate::foreign_launcher::refuse();
         };
-        daemon.hold_for_good(self.pid);
+        daemon.set_muted(false);
         // If a script stands between this process and its daemon, it must not outlive the script.
         regrow_outside::die_with_parent();
         // With protection off, only the pipes show the daemon a child whose output is redirected.
@@ -355,8 +374,9 @@ impl Runtime {
     }
 
     pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
+        let (has_joined, is_provisional) = (self.has_joined, self.is_provisional);
         let mut recorder =
-            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined: self.has_joined };
+            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined, is_provisional };
         let result = action(&mut Session { outside: &mut self.outside, recorder: &mut recorder });
         self.note_outside_use(false);
         result
@@ -464,24 +484,21 @@ impl Runtime {
         if is_restored {
             // Its times are another machine's.
             self.hold_out = HoldOut::default();
-            self.begin_incarnation();
+            self.begin_incarnation(true);
             self.session(|session| session.lose_script());
             self.join();
         }
     }
 
-    fn begin_incarnation(&mut self) {
+    fn begin_incarnation(&mut self, replays: bool) {
         self.pid = own_pid();
         let Some(daemon) = self.link.daemon() else { return };
         daemon.note_progress(self.progress);
-        let legacy = daemon.hold(self.pid);
-        if let Some(legacy) = legacy {
-            self.engine.skip_to(legacy.call);
-        }
         if daemon.setup().incarnation > 0 {
             let resume = if daemon.setup().is_resumed { Engine::resume_from_cut } else { Engine::resume };
             self.session(|session| session.require_recording());
-            let receipts = read_last(inherited(fd::RECEIPTS), legacy.map(|legacy| legacy.unreplayed))
+            let receipts = if replays { read_all(inherited(fd::RECEIPTS)) } else { Ok(Vec::new()) };
+            let receipts = receipts
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
             resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
         }
@@ -519,14 +536,11 @@ pub fn own_pid() -> u32 {
     rustix::process::getpid().as_raw_nonzero().get() as u32
 }
 
-/// The last `len` bytes of `file`, or else all of it.
-fn read_last(file: BorrowedFd, len: Option<u64>) -> rustix::io::Result<Vec<u8>> {
-    let size = rustix::fs::fstat(file)?.st_size as u64;
-    let start = size - len.unwrap_or(size);
-    let mut bytes = vec![0; (size - start) as usize];
+fn read_all(file: BorrowedFd) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; rustix::fs::fstat(file)?.st_size as usize];
     let mut filled = 0;
     while filled < bytes.len() {
-        match rustix::io::pread(file, &mut bytes[filled..], start + filled as u64)? {
+        match rustix::io::pread(file, &mut bytes[filled..], filled as u64)? {
             0 => return Err(rustix::io::Errno::IO),
             read => filled += read,
         }

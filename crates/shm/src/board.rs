@@ -15,7 +15,6 @@ use std::time::Duration;
 /// Only the offsets are used.
 #[repr(C)]
 struct Layout {
-    turn: u32,
     has_changed_files: u32,
     first_process: u32,
     rank_process: u32,
@@ -27,7 +26,9 @@ struct Layout {
     rank: u32,
     has_script: u32,
     has_checkpoint: u32,
-    witness: u32,
+    wanted_fence: u32,
+    saved_fence: u32,
+    is_fenced: u32,
     awaited_ranks: u32,
     has_rank_left: u32,
     wants_lease: u32,
@@ -37,11 +38,7 @@ struct Layout {
     terminator: u32,
     is_terminated: u32,
     ending_signals: u32,
-    are_marks_awaited: u32,
-    blind_since: u64,
     has_finalized: u32,
-    has_looked: u32,
-    is_directory_owed: u32,
     is_script_lost: u32,
     has_unseen_writes: u32,
     is_script_signalled: u32,
@@ -72,9 +69,6 @@ struct Layout {
     pause: [u64; 2],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
-    /// Two tables of processes, in which the id decides the slot.
-    candidates: [u64; PROCESSES as usize],
-    signalled: [u32; PROCESSES as usize],
     /// A list of any length, so it comes last.
     left_behind: [u8; 0],
 }
@@ -90,20 +84,10 @@ pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
 const FAMILIES: u64 = 1024;
-const PROCESSES: u64 = 1024;
 /// A bit of `has_moved`.
 const HAS_STAYED: u32 = 1 << 31;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
-
-/// Whether the part of the script that runs now has been run by an earlier incarnation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Turn {
-    First,
-    Repeated,
-    /// It may have been, in whole or in part.
-    InDoubt,
-}
 
 pub struct Board<F>(pub F);
 
@@ -151,18 +135,6 @@ pub fn host_of(boot_id: &[u8]) -> u32 {
 }
 
 impl<F: AsFd> Board<F> {
-    pub fn turn(&self) -> Turn {
-        match self.word(at!(turn)) {
-            0 => Turn::First,
-            1 => Turn::Repeated,
-            _ => Turn::InDoubt,
-        }
-    }
-
-    pub fn set_turn(&self, turn: Turn) {
-        self.set_word(at!(turn), turn as u32);
-    }
-
     pub fn has_changed_files(&self) -> bool {
         self.word(at!(has_changed_files)) != 0
     }
@@ -173,20 +145,37 @@ impl<F: AsFd> Board<F> {
 
     /// Whether the rank must wait in `MPI_Init` for a checkpoint, so that its script will never run again.
     pub fn awaits_checkpoint(&self) -> bool {
-        (self.word(at!(has_script)) != 0 || self.has_changed_files()) && !self.has_checkpoint()
+        self.has_script() && !self.has_checkpoint()
     }
 
     pub fn has_checkpoint(&self) -> bool {
         self.word(at!(has_checkpoint)) != 0
     }
 
-    /// The incarnation whose file proves that the lines after the program have changed nothing, while that is so.
-    pub fn witness(&self) -> Option<u32> {
-        self.word(at!(witness)).checked_sub(1)
+    /// The number of the latest fence that the script has asked its daemon to save as a receipt, or zero.
+    pub fn wanted_fence(&self) -> u32 {
+        self.word(at!(wanted_fence))
     }
 
-    pub fn set_witness(&self, incarnation: Option<u32>) {
-        self.set_word(at!(witness), incarnation.map_or(0, |it| it + 1));
+    pub fn want_fence(&self, number: u32) {
+        self.set_word(at!(wanted_fence), number);
+    }
+
+    pub fn saved_fence(&self) -> u32 {
+        self.word(at!(saved_fence))
+    }
+
+    pub fn set_saved_fence(&self, number: u32) {
+        self.set_word(at!(saved_fence), number);
+    }
+
+    /// Whether this incarnation has inherited such a receipt.
+    pub fn is_fenced(&self) -> bool {
+        self.word(at!(is_fenced)) != 0
+    }
+
+    pub fn note_fenced(&self) {
+        self.set_word(at!(is_fenced), 1);
     }
 
     /// Whether the rank has passed `MPI_Finalize`, so that other ranks' scripts may be past their programs.
@@ -198,24 +187,6 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(has_finalized), 1);
     }
 
-    /// Whether the lines after the program have looked at any of the user's files.
-    pub fn has_looked(&self) -> bool {
-        self.word(at!(has_looked)) != 0
-    }
-
-    pub fn note_look(&self) {
-        self.set_word(at!(has_looked), 1);
-    }
-
-    /// Whether those lines have yet to make a directory again that has stayed from their first attempt.
-    pub fn is_directory_owed(&self) -> bool {
-        self.word(at!(is_directory_owed)) != 0
-    }
-
-    pub fn set_directory_owed(&self, is_owed: bool) {
-        self.set_word(at!(is_directory_owed), is_owed.into());
-    }
-
     /// The number of ranks in a resumed job, whose locks are known only once all have started. Otherwise zero.
     pub fn awaited_ranks(&self) -> u32 {
         self.word(at!(awaited_ranks))
@@ -223,6 +194,10 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_awaited_ranks(&self, ranks: u32) {
         self.set_word(at!(awaited_ranks), ranks);
+    }
+
+    pub fn has_script(&self) -> bool {
+        self.word(at!(has_script)) != 0
     }
 
     pub fn note_script(&self) {
@@ -337,49 +312,6 @@ impl<F: AsFd> Board<F> {
 
     pub fn note_ending_signal(&self, signal: i32) {
         self.set_word(at!(ending_signals), self.word(at!(ending_signals)) | 1 << signal);
-    }
-
-    /// This process could be the rank, or has started one that could. The kernel kills it after so many seconds of work.
-    pub fn note_candidate(&self, pid: u32, most_work: u32) {
-        let entry = u64::from(most_work) << 32 | u64::from(pid);
-        self.write_despite_limit(&entry.to_ne_bytes(), at!(candidates) + u64::from(pid) % PROCESSES * 8);
-    }
-
-    /// The seconds of work that this process is allowed, if it has been noted.
-    pub fn candidate(&self, pid: u32) -> Option<u32> {
-        let entry = self.long_word(at!(candidates) + u64::from(pid) % PROCESSES * 8);
-        (entry as u32 == pid).then_some((entry >> 32) as u32)
-    }
-
-    pub fn candidates(&self) -> impl Iterator<Item = u32> {
-        (0..PROCESSES).map(|slot| self.long_word(at!(candidates) + slot * 8) as u32).filter(|&pid| pid != 0)
-    }
-
-    /// A process of a job is about to send this one a signal that is meant to end it.
-    pub fn note_signalled(&self, pid: u32) {
-        self.set_word(at!(signalled) + u64::from(pid) % PROCESSES * 4, pid);
-    }
-
-    pub fn is_signalled(&self, pid: u32) -> bool {
-        self.word(at!(signalled) + u64::from(pid) % PROCESSES * 4) == pid
-    }
-
-    /// When the job was made, if an earlier run of the script may have noted its changes in another job directory.
-    pub fn blind_since(&self) -> Option<Duration> {
-        Some(Duration::from_nanos(self.long_word(at!(blind_since)))).filter(|time| !time.is_zero())
-    }
-
-    pub fn set_blind_since(&self, time: Duration) {
-        self.set_long_word(at!(blind_since), time.as_nanos() as u64);
-    }
-
-    /// The daemon has yet to hear from the job directory, and may then take back [`Board::blind_since`].
-    pub fn are_marks_awaited(&self) -> bool {
-        self.word(at!(are_marks_awaited)) != 0
-    }
-
-    pub fn set_marks_awaited(&self, are_awaited: bool) {
-        self.set_word(at!(are_marks_awaited), are_awaited.into());
     }
 
     /// For a process of the script that has been restored: how its child ended, as `wait` would say.

@@ -293,12 +293,6 @@ impl DaemonEnd {
         self.header().from_rank.missed.load(Acquire)
     }
 
-    /// Whether any process has taken up the rank's receipts.
-    pub fn has_been_held(&self) -> bool {
-        let words = &self.header().from_rank;
-        words.holder.load(Acquire) != 0 || words.call.load(Acquire) != 0
-    }
-
     pub fn progress(&self) -> u64 {
         self.header().from_rank.progress.load(Relaxed)
     }

@@ -42,7 +42,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow20");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow21");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,13 +100,6 @@ pub struct FromRank {
     pub progress: AtomicU64,
     /// The bytes of receipts that replay had left at the latest of those, or zero before the first.
     pub left_to_replay: AtomicU64,
-    /// The process that is the rank, or zero. Until `MPI_Init`, one may follow another.
-    pub holder: AtomicU32,
-    /// Nonzero once that process has called `MPI_Init`.
-    pub is_held_for_good: AtomicU32,
-    /// The [`Legacy`](crate::Legacy) of the last such process. No call is numbered zero.
-    pub call: AtomicU64,
-    pub unreplayed: AtomicU64,
     /// Odd while neither the rank nor a program that it has started can be using a file. It only ever grows.
     pub outside: AtomicU64,
     /// Counts the news that should not wait for the daemon's next tick.

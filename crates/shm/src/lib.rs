@@ -11,7 +11,6 @@ mod daemon_end;
 mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
-mod handover;
 mod holds;
 #[cfg(all(test, loom))]
 mod interleavings;
@@ -35,12 +34,11 @@ mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
-pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Turn, host_of, start_of};
+pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, host_of, start_of};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
-pub use handover::HandoverLock;
 pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};
-pub use rank_end::{Legacy, RankEnd, wake_self};
+pub use rank_end::{RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};

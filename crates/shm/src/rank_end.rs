@@ -2,7 +2,6 @@
 
 use crate::doorbell::ASLEEP;
 use crate::fd;
-use crate::handover::HandoverLock;
 use crate::holds::{Hold, Reasons};
 use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
 use crate::layout::{Header, MAPPED_AHEAD, Mapping, Setup, VERSION};
@@ -42,13 +41,6 @@ pub fn wake_self() {
     crate::wake_socket::wake_owner(fd::inherited(fd::WAKE));
 }
 
-/// How far a process had got with the rank's receipts, when it made way for another.
-#[derive(Clone, Copy, Debug)]
-pub struct Legacy {
-    pub call: u64,
-    pub unreplayed: u64,
-}
-
 pub struct RankEnd {
     setup: Setup,
     empty_pages: Reader,
@@ -84,8 +76,7 @@ pub struct RankEnd {
     has_stamped: bool,
     captures: u32,
     scratch: Vec<u8>,
-    /// This process, for as long as another may take its place.
-    tenant: Option<u32>,
+    is_muted: bool,
     mapping: Mapping,
 }
 
@@ -97,13 +88,6 @@ impl RankEnd {
             return Ok(None);
         }
         RankEnd::of(fd::inherited(fd::LINK)).map(Some)
-    }
-
-    /// The process that is the rank just now, for one that has the link and has not mapped it.
-    pub fn inherited_holder() -> Option<u32> {
-        let (mut word, at) = ([0; 4], std::mem::offset_of!(Header, from_rank.holder));
-        rustix::io::pread(fd::inherited(fd::LINK), &mut word[..], at as u64).ok()?;
-        Some(u32::from_ne_bytes(word)).filter(|&pid| pid != 0)
     }
 
     /// Opens the link that is in this file.
@@ -144,7 +128,7 @@ impl RankEnd {
             has_stamped: false,
             captures: 0,
             scratch: Vec::with_capacity(256),
-            tenant: None,
+            is_muted: false,
             setup,
             mapping,
         }
@@ -162,78 +146,20 @@ impl RankEnd {
         &self.setup
     }
 
-    pub fn is_vacant_or_held_by(&self, pid: u32) -> bool {
-        self.holder_other_than(pid).is_none()
+    /// The outbox can have only one writer. So a process that may not be the one to call `MPI_Init` tells the daemon nothing.
+    pub fn set_muted(&mut self, is_muted: bool) {
+        self.is_muted = is_muted;
     }
 
-    pub fn holder_other_than(&self, pid: u32) -> Option<u32> {
-        Some(self.header().from_rank.holder.load(Acquire)).filter(|holder| ![0, pid].contains(holder))
+    pub fn is_muted(&self) -> bool {
+        self.is_muted
     }
 
-    /// Takes the rank's place for `pid` if that is vacant, or else says who has it. Of several that try at once, one succeeds.
-    pub fn claim(&self, pid: u32) -> Result<(), u32> {
-        match self.header().from_rank.holder.compare_exchange(0, pid, SeqCst, SeqCst) {
-            Err(holder) if holder != pid => Err(holder),
-            _ => Ok(()),
-        }
-    }
-
-    /// Makes `pid` the rank for now, unless another process is that for good.
-    pub fn hold(&mut self, pid: u32) -> Option<Legacy> {
-        let _lock = HandoverLock::take();
-        self.tenant = Some(pid);
-        let words = &self.header().from_rank;
-        if words.is_held_for_good.load(Acquire) == 0 {
-            words.holder.store(pid, Release);
-        }
-        let legacy = Legacy { call: words.call.load(Acquire), unreplayed: words.unreplayed.load(Acquire) };
-        (legacy.call != 0).then_some(legacy)
-    }
-
-    /// Makes `pid` the rank for good, whoever has been.
-    pub fn hold_for_good(&mut self, pid: u32) {
-        let _lock = HandoverLock::take();
-        self.tenant = None;
-        self.header().from_rank.holder.store(pid, Release);
-        self.header().from_rank.is_held_for_good.store(1, Release);
+    /// Goes on from where any other process has left the outbox. Returns the latest miss that the daemon has been told of.
+    pub fn take_over(&mut self) -> u64 {
+        self.is_muted = false;
         self.outbox.resume();
-    }
-
-    /// Whether another process has taken this one's place. The daemon then hears no more from this one.
-    #[inline]
-    pub fn is_displaced(&self) -> bool {
-        self.tenant.is_some_and(|pid| !self.is_vacant_or_held_by(pid))
-    }
-
-    /// Runs `action` unless this process is displaced, and keeps it from being so meanwhile.
-    #[inline]
-    fn as_holder(&mut self, action: impl FnOnce(&mut RankEnd)) {
-        let _lock = match self.tenant {
-            None => None,
-            Some(_) => match self.lock_as_tenant() {
-                None => return,
-                lock => lock,
-            },
-        };
-        action(self);
-    }
-
-    #[cold]
-    fn lock_as_tenant(&mut self) -> Option<HandoverLock> {
-        let lock = (!self.is_displaced()).then(HandoverLock::take).filter(|_| !self.is_displaced())?;
-        self.outbox.resume();
-        Some(lock)
-    }
-
-    pub fn bequeath(&mut self, legacy: Legacy, is_leaving: bool) {
-        self.as_holder(|end| {
-            let words = &end.header().from_rank;
-            words.unreplayed.store(legacy.unreplayed, Release);
-            words.call.store(legacy.call, Release);
-            if is_leaving {
-                words.holder.store(0, Release);
-            }
-        });
+        self.header().from_rank.missed.load(Acquire)
     }
 
     /// Puts a record in the outbox, waiting for room. A short one allocates nothing.
@@ -245,12 +171,13 @@ impl RankEnd {
     /// The same, for a record that can wait for the daemon's next tick.
     fn mention(&mut self, record: &Record) {
         let only = if let Record::Appended { to, .. } = *record { Some(Counted::BytesFor(to)) } else { None };
-        self.as_holder(|end| {
-            while let Some(reading) = end.counters.next_to_repeat(&end.mapping.header().counters, only) {
-                end.push(&Record::Counter(reading));
-            }
-            end.push(record);
-        });
+        if self.is_muted {
+            return;
+        }
+        while let Some(reading) = self.counters.next_to_repeat(&self.mapping.header().counters, only) {
+            self.push(&Record::Counter(reading));
+        }
+        self.push(record);
     }
 
     #[inline]
@@ -490,18 +417,14 @@ impl RankEnd {
     pub fn note_outside_use(&self, is_using: bool) {
         let word = &self.header().from_rank.outside;
         let count = word.load(Relaxed);
-        if count.is_multiple_of(2) != is_using && !self.is_displaced() {
+        if count.is_multiple_of(2) != is_using && !self.is_muted {
             word.store(count + 1, Release);
         }
     }
 
     /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
-    /// that changes files for at least `slack`. A process that [is displaced](Self::is_displaced) gets no lease here.
+    /// that changes files for at least `slack`. It must not be muted.
     pub fn await_lease(&mut self, slack: Duration) {
-        self.as_holder(|end| end.await_own_lease(slack));
-    }
-
-    fn await_own_lease(&mut self, slack: Duration) {
         self.note_outside_use(true);
         // Either a daemon that ends the lease sees that, or we see that it has.
         sync::fence(SeqCst);
@@ -745,7 +668,9 @@ impl Port for RankEnd {
 
     fn missed(&mut self, call: u64) {
         self.has_unsaved = true;
-        self.as_holder(|end| end.header().from_rank.missed.store(call, Release));
+        if !self.is_muted {
+            self.header().from_rank.missed.store(call, Release);
+        }
     }
 
     #[inline]
@@ -781,11 +706,16 @@ mod tests {
     }
 
     #[test]
-    fn only_the_first_claim_on_a_vacant_place_succeeds() {
-        let (_daemon, mut rank) = link(0, 4096);
-        assert_eq!([7, 8, 7].map(|pid| rank.claim(pid)), [Ok(()), Err(7), Ok(())]);
-        rank.bequeath(Legacy { call: 1, unreplayed: 0 }, true);
-        assert_eq!(rank.claim(8), Ok(()));
+    fn a_muted_process_leaves_the_outbox_to_the_rank() {
+        let (mut daemon, mut rank) = link(0, 4096);
+        rank.missed(7);
+        rank.set_muted(true);
+        rank.missed(8);
+        rank.tell(&Record::Exiting);
+        assert_eq!(rank.take_over(), 7);
+        rank.tell(&Record::Finalized);
+        daemon.look();
+        assert!(matches!(daemon.next_record(&mut Default::default()), Ok(Some(Record::Finalized))));
     }
 
     #[test]

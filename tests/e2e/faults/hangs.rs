@@ -1,7 +1,7 @@
 //! While a store or a file server hangs, only what needs it waits. Heartbeats, messages and `status` go on.
 
 use super::{SEVEN, at, go_on_to_the_end};
-use regrow_tests::{Cluster, DiskCall, Process, Program};
+use regrow_tests::{Cluster, DiskCall, Program};
 
 /// `status` calls a machine suspect if its event loop does not answer.
 fn wait_for_answers(cluster: &mut Cluster, name: &str) {
@@ -101,54 +101,6 @@ fn so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing() {
     cluster.end_orphans();
 }
 
-/// Only the job directory can show that the script's first run had not made the file `go`.
-#[test]
-fn a_script_that_runs_again_waits_for_the_job_directory_and_does_not_halt() {
-    let program = Program::new("loose_ends.c", "temporary").through("wrappers.sh");
-    let mut cluster = Cluster::run("-n 1 --machines 1 --checkpoint-every 1h", &program);
-    cluster.wait_for_line("waiting");
-    cluster.hang_in_job_directory("m0", "begun").kill_rank(0);
-    cluster.wait_for_hang(&["m0"], DiskCall::JobDirectory).tell("go").tell("stop");
-    // The script would look at the file, and halt, in far less time.
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    cluster.mend_disk("m0");
-    cluster.finish();
-}
-
-/// The rank fails again while the mark of its first restart is on its way to the job directory.
-fn with_a_mark_held_up(options: &str) -> Cluster {
-    let program = Program::new("loose_ends.c", "temporary").through("wrappers.sh");
-    let mut cluster = Cluster::run(options, &program);
-    cluster.wait_for_line("waiting");
-    cluster.hang_in_job_directory("m0", "begun/0.1").kill_rank(0);
-    cluster.wait_for_hang(&["m0"], DiskCall::JobDirectory);
-    cluster.wait_to_see("the restart", |it| it.ranks[0].incarnation == 1 && it.ranks[0].pid.is_some());
-    cluster
-}
-
-#[test]
-fn nor_does_it_halt_if_it_overtakes_the_mark_of_an_earlier_restart() {
-    let mut cluster = with_a_mark_held_up("-n 1 --machines 1 --checkpoint-every 1h");
-    // The rank does not count as running, since its script waits for the marks.
-    let script = cluster.wait_to_see("its script", |it| it.ranks[0].pid.is_some()).ranks[0].pid;
-    assert!(script.and_then(Process::find).unwrap().signal(rustix::process::Signal::KILL));
-    cluster.wait_to_see("the next restart", |it| it.ranks[0].incarnation == 2);
-    cluster.tell("go").tell("stop");
-    // Its script would halt in far less time.
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    cluster.mend_disk("m0");
-    cluster.finish();
-}
-
-/// A known issue. The job directory looks just as it would if that machine had had a copy of it.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn nor_if_that_mark_is_lost_with_its_machine() {
-    let mut cluster = with_a_mark_held_up("-n 1 --machines 5 --checkpoint-every 1h");
-    cluster.lose(&["m0"]).tell("go").tell("stop");
-    cluster.finish();
-}
-
 #[test]
 fn a_rank_is_restored_on_a_spare_whose_store_hangs() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1");
@@ -181,4 +133,14 @@ fn a_store_that_is_slow_but_answers_does_not_spoil_an_archive() {
     cluster.mend_disk("m1").wait_for_archive();
     assert!(!cluster.regrow("events job").contains("has not answered"));
     cluster.end_orphans();
+}
+
+#[test]
+fn a_script_that_has_changed_nothing_starts_afresh_after_two_failures() {
+    let program = Program::new("loose_ends.c", "waiting").through("wrappers.sh");
+    let mut cluster = Cluster::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
+    cluster.wait_for_line("waiting").kill_rank(0);
+    cluster.wait_to_see("the restart", |it| it.ranks[0].incarnation == 1 && it.ranks[0].pid.is_some());
+    cluster.lose(&["m0"]).tell("go").tell("stop");
+    cluster.finish();
 }

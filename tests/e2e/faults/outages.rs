@@ -111,24 +111,24 @@ fn and_halts_the_job_if_it_fails_all_the_same() {
     }
 }
 
-/// The script runs again, and finds one line in `file`.
-fn assert_is_checked_despite_an_outage(how: &str, words: &str) {
+/// The script would find one line in `file` if it ran again.
+fn assert_is_checked_despite_an_outage(how: &str) {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("outage.c", how));
     job.wait_for_line("waiting");
     std::fs::write(job.path("file"), "line\n").unwrap();
     job.kill_rank(0).tell("go").wait("the job to end", |job| job.has_ended().then_some(()));
     assert_eq!(std::fs::read_to_string(job.path("file")).ok().as_deref(), Some("line\n"));
-    job.assert_halts(&["had to run again", words]);
+    job.assert_halts(&["it failed before its first checkpoint"]);
 }
 
 #[test]
 fn an_outage_during_the_checks_does_not_let_a_script_append_twice() {
-    assert_is_checked_despite_an_outage("early-append", "append to");
+    assert_is_checked_despite_an_outage("early-append");
 }
 
 #[test]
 fn nor_does_it_let_one_remove_a_newer_file() {
-    assert_is_checked_despite_an_outage("early-remove", "delete");
+    assert_is_checked_despite_an_outage("early-remove");
 }
 
 /// Until then, nothing shows that it needs the lease.
@@ -358,21 +358,6 @@ fn a_start_outlasts_an_error_that_the_dynamic_loader_meets() {
         drop(job);
         panic!("one error has halted the job: {stderr}");
     }
-    job.finish();
-}
-
-/// A known issue. The daemon knows that error only by the line that the loader prints.
-#[test]
-#[should_panic(expected = "one error has halted the job")]
-fn so_it_does_if_a_script_sends_the_loaders_line_to_a_file() {
-    let program = Program::new("uninitialized.c", "").path.display().to_string();
-    let program = Program::new("unreadable.c", &program).through("errors_to_file.sh");
-    let mut job = Job::run("-n 1 --machines 5", &program);
-    job.wait_for_line("ready").tell("errors").kill_rank(0).tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    let has_met_it =
-        std::fs::read_to_string(job.path("log")).unwrap().contains("while loading shared libraries");
-    assert!(!(has_met_it && job.has_warned_of("halted")), "one error has halted the job");
     job.finish();
 }
 

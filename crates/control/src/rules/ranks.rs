@@ -212,6 +212,9 @@ impl Ledger {
 
     fn note_finish(&mut self, rank: Rank, finish: Finish) {
         self.finishes.insert(rank, finish);
+        if finish.is_absentee {
+            self.revise().absentee.get_or_insert(rank);
+        }
         if finish.is_terminated {
             self.notes.entry(rank).or_default().is_terminated = true;
         }

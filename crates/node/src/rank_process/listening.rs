@@ -4,12 +4,12 @@ use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
 use crate::tokens;
 use mio::Registry;
-use regrow_protocol::machine::{Exit, RankEvent, TICK, diverged};
+use regrow_protocol::machine::{Exit, RankEvent, TICK};
 use regrow_protocol::rank::{Capture, Report};
-use regrow_protocol::receipt::Deliveries;
+use regrow_protocol::receipt::{Deliveries, Receipt};
 use regrow_protocol::roster::{Circumstance, Doubt, Proposal};
 use regrow_protocol::{Destination, Rank, Time};
-use regrow_shm::{Corrupt, Record, Span, Turn};
+use regrow_shm::{Corrupt, Record, Span};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Whether the board of any rank here has said so. The others need not ask the job directory until then.
@@ -54,6 +54,11 @@ impl RankProcess {
         if is_look_due {
             self.next_look_at_board = now + TICK / 2;
             news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
+            let wanted = self.board.wanted_fence();
+            if wanted > self.fence {
+                self.fence = wanted;
+                news.events.extend([RankEvent::Report(Report::Receipt(Receipt::Fence)), RankEvent::Effect]);
+            }
         }
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
@@ -298,12 +303,6 @@ impl RankProcess {
         let exit = match (std::mem::replace(&mut self.phase, Phase::Accounted), death) {
             (Phase::Accounted, _) => return,
             _ if complaint.is_some() => return news.events.extend(complaint.map(RankEvent::Halt)),
-            (Phase::Starting, Death::Exited(_))
-                if self.board.turn() == Turn::Repeated && !self.link.has_been_held() =>
-            {
-                let how = "the script ended without starting the program, which it did start the first time";
-                return news.events.push(RankEvent::Halt(diverged(how)));
-            }
             (Phase::Aborted(code), _) => Exit::Abort(code),
             (phase, Death::Killed(signal)) => {
                 let circumstance = if signal == libc::SIGKILL && self.oom_kills.has_grown() {
@@ -341,7 +340,10 @@ impl RankProcess {
             (Phase::Initialized, Death::Exited(code)) => Exit::Early(code),
             // Ranks that did call `MPI_Init` would wait for this one for ever.
             (Phase::Starting, Death::Exited(code)) if code != 0 => Exit::Early(code),
-            (Phase::Starting | Phase::Finalized, Death::Exited(code)) => Exit::Orderly(code),
+            (phase @ (Phase::Starting | Phase::Finalized), Death::Exited(code)) => {
+                self.is_absentee = phase == Phase::Starting;
+                Exit::Orderly(code)
+            }
         };
         self.push_after_misses(RankEvent::Exited(exit), self.link.missed(), news);
     }

@@ -28,17 +28,18 @@ use mio::Registry;
 use regrow_job::Pauses;
 use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
+use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Doubt, Proposal};
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank, Time};
-use regrow_shm::{Board, DaemonEnd, Setup, Turn};
+use regrow_shm::{Board, DaemonEnd, Setup};
 use regrow_undo::outage::outlast;
 use regrow_vault::Vault;
 use rustix::fs::{MemfdFlags, Mode};
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How far the program has come, which decides what its death means.
@@ -115,10 +116,14 @@ pub struct RankProcess {
     oom_kills: OomKills,
     pub board: Board<File>,
     next_look_at_board: Time,
+    /// The number of the script's latest fence that has been made a receipt.
+    fence: u32,
     pid: u32,
     ranks: u32,
     phase: Phase,
     is_exiting: bool,
+    /// It has exited with 0, and has never called `MPI_Init`.
+    is_absentee: bool,
     /// What the board says, once that has been proposed.
     pub is_terminated: bool,
     has_lost_log: bool,
@@ -180,11 +185,9 @@ impl RankProcess {
         board.set_real_address(job.protection && has_real_address);
         board.set_spans_hosts(job.hosts.len() > 1 && has_real_address);
         board.set_first_cut(job.resumed.iter().flat_map(|it| it.past.kept.last()).map(|it| it.number).sum());
-        board.set_turn(match (incarnation_id.incarnation, receipts) {
-            (0, _) => Turn::First,
-            (_, []) => Turn::InDoubt,
-            _ => Turn::Repeated,
-        });
+        if Receipt::all(receipts).any(|(receipt, _)| receipt == Receipt::Fence) {
+            board.note_fenced();
+        }
         let spawn = {
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
@@ -192,9 +195,6 @@ impl RankProcess {
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
-                if checkpoint.is_none() && job.description().protection {
-                    note_beginning(&job, &board, blocking)?;
-                }
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =
                     if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
@@ -244,6 +244,7 @@ impl RankProcess {
             has_unread: false,
             pacing: Default::default(),
             next_look_at_board: Time::ZERO,
+            fence: 0,
             pid: 0,
             board,
             inherited: Some(receipts_file),
@@ -259,6 +260,7 @@ impl RankProcess {
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
+            is_absentee: false,
             is_terminated: false,
             has_lost_log: false,
             proposed_doubt: None,
@@ -330,6 +332,27 @@ impl RankProcess {
         }
     }
 
+    pub fn permit_effect(&mut self, until: Duration, cut: u64) {
+        self.link.permit_effect(until, cut);
+        if self.fence != 0 {
+            self.board.set_saved_fence(self.fence);
+        }
+    }
+
+    /// It would wait in `MPI_Init` for ever for a rank that has ended without calling that.
+    pub fn check_absentee(&mut self, absentee: Option<Rank>) -> Option<Proposal> {
+        let absentee = absentee.filter(|_| matches!(self.phase, Phase::Initialized))?;
+        let reason = format!(
+            "it waits in MPI_Init for rank {absentee}, which has exited with 0 without calling that. If its program \
+             died, have the script exit with the program's code"
+        );
+        Some(Proposal::Halt { incarnation_id: self.incarnation_id, reason })
+    }
+
+    pub fn is_absentee(&self) -> bool {
+        self.is_absentee
+    }
+
     pub fn writes_made(&self) -> [u64; 2] {
         self.board.writes_made()
     }
@@ -386,55 +409,6 @@ pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error)
         incarnation_id,
         reason: format!("cannot start {}: {error}", job.description().program.display()),
     }
-}
-
-/// A script that runs again learns from the job directory what it changed before. A copy of that directory lacks the
-/// notes of other machines, and shows it by lacking the marks of their incarnations. One that is missing is safe.
-///
-/// A recovery does not wait for the job directory. So a successor counts as blind until the marks have been seen.
-fn note_beginning(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<()> {
-    OWED_MARKS.lock().expect("nothing panics with it").insert(mark(job, board, board.incarnation()));
-    if board.incarnation() == 0 {
-        exchange_marks(job, board, blocking);
-        return Ok(());
-    }
-    board
-        .set_blind_since(job.description().created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default());
-    board.set_marks_awaited(true);
-    let (own_job, own_board) = (job.clone(), Board(board.0.try_clone()?));
-    if crate::blocking::spawn("marks", move |blocking| exchange_marks(&own_job, &own_board, blocking))
-        .is_err()
-    {
-        exchange_marks(job, board, blocking);
-    }
-    Ok(())
-}
-
-/// Those of incarnations that have begun here, which are not known to be made. A successor may overtake their threads.
-static OWED_MARKS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-
-fn mark(job: &Job, board: &Board<File>, incarnation: u32) -> PathBuf {
-    job.claims().join(format!("begun/{}.{incarnation}", board.rank()))
-}
-
-#[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn exchange_marks(job: &Job, board: &Board<File>, _: &Blocking) {
-    let (marks, owed) = (job.claims().join("begun"), || OWED_MARKS.lock().expect("nothing panics with it"));
-    let mark = |incarnation: u32| mark(job, board, incarnation);
-    for own in (0..=board.incarnation()).map(mark).filter(|it| owed().contains(it)) {
-        let make = || {
-            let _ = [&job.claims(), &marks].map(|directory| rustix::fs::mkdir(directory, Mode::RWXU));
-            File::create(&own)
-        };
-        // The first start waits for this.
-        if if board.incarnation() == 0 { make() } else { outlast(make) }.is_ok() {
-            owed().remove(&own);
-        }
-    }
-    if (0..board.incarnation()).all(|earlier| outlast(|| fs::metadata(mark(earlier))).is_ok()) {
-        board.set_blind_since(Duration::ZERO);
-    }
-    board.set_marks_awaited(false);
 }
 
 /// In a resumed leg the first rank to start here does this, and the others wait for it.

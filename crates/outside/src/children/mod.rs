@@ -120,6 +120,10 @@ fn flags_of(call: Syscall) -> i32 {
     }
 }
 
+pub fn starts_thread(call: Syscall) -> bool {
+    flags_of(call) & CLONE_THREAD != 0
+}
+
 pub fn suspends_parent(call: Syscall) -> bool {
     flags_of(call) & CLONE_VFORK != 0
 }
@@ -245,11 +249,9 @@ pub fn leave(call: Syscall) -> Option<Returned> {
         session.settle();
         session.require_no_late_call(true);
         if call.number != SYS_exit_group && !session.recorder.has_joined() {
-            session
-                .refuse_placeholders(|fd| rustix::io::fcntl_getfd(borrow(fd)).is_ok_and(|it| it.is_empty()));
+            session.become_script();
         }
         session.release_all_locks();
-        session.recorder.bequeath(call.number == SYS_exit_group);
         session.outside.children.has_left = session.recorder.has_joined();
         if call.number != SYS_exit_group && session.recorder.has_joined() {
             session.become_another_program(call);
@@ -310,15 +312,12 @@ impl Session<'_> {
         let is_a_copy = !suspends_parent(call);
         let runs_program = matches!(origin, Origin::Fork | Origin::Vfork);
         if runs_program {
-            self.share_semaphores(self.recorder.has_joined());
+            self.share_semaphores();
         }
         if !self.recorder.has_joined() {
             // The child is part of the script, and may even become the rank.
-            self.settle();
-            self.refuse_placeholders(|_| true);
-            self.recorder.bequeath(false);
+            self.become_script();
             pipes::hand_to_script();
-            regrow_shm::Board::inherited().inspect(|board| board.note_script());
             return Start::Unrecorded;
         }
         let Intent { before: (is_unseen, home), in_doubt } =
@@ -399,17 +398,6 @@ impl Session<'_> {
     fn require_traceless_child(&mut self, home: Option<Key>) {
         if self.require_no_trace(home).is_err() {
             self.halt_for_child();
-        }
-    }
-
-    /// Before `MPI_Init`, another process is about to become the rank, perhaps. Then nothing would put real files in
-    /// the places of this one's placeholders.
-    fn refuse_placeholders(&mut self, is_kept: impl Fn(i32) -> bool) {
-        if let Some(name) = self.outside.files.only_placeholder(is_kept) {
-            self.recorder.halt(format!(
-                "the script that starts it had to run again, and had {name} open when it started another program. \
-                 Close that first"
-            ));
         }
     }
 

@@ -102,7 +102,20 @@ pub fn hand_over(is_replayed: bool, given: Given) -> Option<()> {
     (!is_given(REPLAYED, given)).then_some(())
 }
 
-/// A child that replay will run again is about to start.
+/// Lists what the process has made before it was recorded.
+pub fn adopt(descriptors: &[RawFd]) {
+    let access = |fd| rustix::fs::fcntl_getfl(borrow(fd)).map(|flags| flags.bits() as i32 & O_ACCMODE);
+    for &fd in descriptors.iter().filter(|&&fd| fd > STDERR_FILENO) {
+        let is_other_end = |&other: &RawFd| inode(other) == inode(fd) && access(other) != access(fd);
+        match files::path_of(fd) {
+            name if name.starts_with(b"pipe:") && descriptors.iter().any(is_other_end) => set(fd, OWN),
+            name if name.starts_with(b"socket:") || name == b"anon_inode:[eventfd]" => set(fd, UNRECORDED),
+            _ => note_opened(fd),
+        }
+    }
+}
+
+/// A child that is part of the script is about to start.
 pub fn hand_to_script() {
     change_all(OWN, UNRECORDED);
 }

@@ -4,7 +4,7 @@ use super::descriptors::replace_descriptor;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::mapping::Mapping;
 use super::read::Asked;
-use super::table::{Found, Kind, Sharing, State, examine, inode_of, version};
+use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
 use crate::outage::{is_outage, waited_in_vain};
@@ -110,7 +110,7 @@ impl Session<'_> {
         (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
-            (file.state, file.is_reopened_by_script, file.is_in_inventory) = (State::Detached, false, false);
+            (file.state, file.is_in_inventory) = (State::Detached, false);
             file.follow(file.captured_offset.unwrap_or(file.found.offset));
         }
         self.restore_scratch_attributes();
@@ -233,11 +233,6 @@ impl Session<'_> {
                 None => self.open_again(&file.found.clone(), patience)?,
             },
         };
-        // A script that has opened the file again shares its offset with the rank, so that description stays.
-        let identify = |fd| Some((inode_of(&examine(fd, b"").ok()?), rustix::fs::fcntl_getfl(fd).ok()?));
-        let is_same = fd >= 0 && identify(borrow(fd)).is_some_and(|it| Some(it) == identify(opened.as_fd()));
-        let kept = is_same.then(|| rustix::io::fcntl_dupfd_cloexec(borrow(fd), 0).ok()).flatten();
-        let opened = kept.unwrap_or(opened);
         let table = &mut self.outside.files.table;
         if fd == AT_FDCWD {
             rustix::process::fchdir(&opened).map_err(|errno| errno.to_string())?;
@@ -248,13 +243,7 @@ impl Session<'_> {
             // Unless a listing has begun, ext4 does not notice a later return to its start.
             let _ = RawDir::new(&opened, &mut [MaybeUninit::uninit(); 512]).next();
         }
-        // Before `MPI_Init`, a child is part of the script and has run again. `follow_offset` will find how far it got.
-        let is_ahead = || rustix::fs::tell(&opened).is_ok_and(|offset| offset > file.found.offset);
-        if self.recorder.has_joined() || !is_same || file.sharing == Sharing::None && !is_ahead() {
-            let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
-        } else if rustix::fs::tell(&opened).is_ok_and(|offset| offset < file.found.offset) {
-            file.sharing = Sharing::OutOfStep;
-        }
+        let _ = rustix::fs::seek(&opened, SeekFrom::Start(file.found.offset));
         if file.is_copy {
             file.found.version = version(opened.as_fd()).unwrap_or(file.found.version);
         }
@@ -264,7 +253,7 @@ impl Session<'_> {
             at.host = at.host.map(|_| own_disk::this_host());
         }
         file.inode = examine(opened.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
-        (file.state, file.is_reopened_by_script, file.locks.is_lapsed) = (State::Attached, false, true);
+        (file.state, file.locks.is_lapsed) = (State::Attached, true);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Calls that take a descriptor: which are recorded, and which module deals with each.
 
 use super::read::{Asked, Filled};
-use super::table::{Sharing, State, is_listed};
+use super::table::{State, is_listed};
 use super::turns::{self, Ask};
 use super::{MOST_RECORDED, copy, in_pieces, locks, refuse};
 use crate::Session;
@@ -159,19 +159,7 @@ pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&session.outside.files.table[fd].name());
         }
-        let before = session.outside.files.table[fd].found.offset;
-        let result = action(session);
-        if !session.recorder.has_joined() && is_listed(fd) {
-            // Replay moves no offset by itself, and a script that shares this one may go on from there.
-            let file = &session.outside.files.table[fd];
-            if file.state == State::Detached
-                && file.found.offset != before
-                && file.sharing != Sharing::OutOfStep
-            {
-                let _ = rustix::fs::seek(borrow(fd), rustix::fs::SeekFrom::Start(file.found.offset));
-            }
-        }
-        result
+        action(session)
     })
 }
 

@@ -386,6 +386,7 @@ fn name_of_stamps(file: Key) -> Vec<u8> {
 
 /// Gives an empty file the time at which a script has made it again. That is written down first, so that a rank with a
 /// lock on it does not suspect a stranger.
+#[allow(dead_code)]
 pub fn restamp(log: &Log, file: BorrowedFd, path: &[u8], time: Timespec) -> rustix::io::Result<()> {
     let (Ok(at), Some(old)) = (Location::of(file), version(file)) else { return Ok(()) };
     let note =

@@ -7,7 +7,7 @@ use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::paths::Place;
 use super::read::Asked;
-use super::table::{File, Found, Inode, Kind, Sharing, State, examine, inode_of};
+use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
 use super::{join, parent, show};
 use crate::Session;
 use crate::children::pipes;
@@ -452,11 +452,10 @@ impl Session<'_> {
         self.persist("list its descriptors", |_| open_descriptors())
     }
 
-    /// Lists what the process was started with: its working directory, its stdin, and whatever a script redirected.
+    /// Lists what the process has as recording begins: its working directory, its stdin, and whatever it or a script has opened.
     pub(crate) fn adopt_inherited_files(&mut self) {
         let mut inodes = Vec::new();
-        // A script that has run again may have found other files, and chosen other arguments.
-        let question = Question::new(SYS_execve, &std::fs::read("/proc/self/cmdline").unwrap_or_default());
+        let question = Question::about(SYS_execve, 0);
         let (inherited, locks) = self.remember(question, |session| {
             let mut inherited: Vec<(RawFd, Result<Found, RawFd>)> = Vec::new();
             let descriptors = session.inherited_descriptors();
@@ -485,19 +484,7 @@ impl Session<'_> {
         for (index, (fd, found)) in inherited.into_iter().enumerate() {
             match found {
                 Err(original) => self.outside.files.table.duplicate(original, fd),
-                Ok(found) => {
-                    let inode = inodes.get(index).copied();
-                    let is_read = matches!(found.kind, Kind::Regular | Kind::Input)
-                        && found.flags & (O_WRONLY | O_APPEND | O_PATH) == 0;
-                    let sharing = match is_read {
-                        false => Sharing::None,
-                        true if crate::script::has_read_beside_rank(&found.at.path) => Sharing::OutOfStep,
-                        true => Sharing::Script,
-                    };
-                    self.list(fd, found, inode);
-                    let file = &mut self.outside.files.table[fd];
-                    (file.is_reopened_by_script, file.sharing) = (inode.is_none(), sharing);
-                }
+                Ok(found) => self.list(fd, found, inodes.get(index).copied()),
             }
         }
         self.change_directory(None, Asked::plain(question));

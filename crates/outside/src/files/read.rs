@@ -3,7 +3,7 @@
 
 use super::MOST_RECORDED;
 use super::location::{THOROUGH, path_of, reopen};
-use super::table::{Kind, Sharing, State};
+use super::table::{Kind, State};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer, returned};
@@ -130,13 +130,6 @@ impl Session<'_> {
             return false;
         }
         let recalled = self.recorder.recall();
-        // A child that is part of the script runs again, and may have moved it since the last receipt.
-        if matches!(recalled, Recalled::Live)
-            && !self.recorder.has_joined()
-            && !self.outside.files.run.is_in_doubt
-        {
-            self.attach();
-        }
         let file = &self.outside.files.table[fd];
         let is_real = file.state == State::Attached && !self.outside.files.run.is_in_doubt;
         let (known, question) = (file.found.offset, Question::about(SYS_lseek, fd as usize));
@@ -162,35 +155,9 @@ impl Session<'_> {
         is_real
     }
 
-    pub(super) fn sharing(&self, fd: RawFd) -> Sharing {
-        if self.recorder.has_joined() { Sharing::None } else { self.outside.files.table[fd].sharing }
-    }
-
-    /// [`Session::follow_offset`] for a call that `moves` it, or else only asks for it.
-    pub(super) fn take_offset(&mut self, fd: RawFd, moves: bool) -> bool {
-        let is_real = self.follow_offset(fd);
-        if self.sharing(fd) == Sharing::None {
-            return is_real;
-        }
-        let file = &mut self.outside.files.table[fd];
-        if file.state == State::Detached
-            && rustix::fs::tell(borrow(fd)).is_ok_and(|it| it != file.found.offset)
-        {
-            file.sharing = Sharing::OutOfStep;
-        }
-        if moves && file.sharing == Sharing::OutOfStep {
-            let name = file.name();
-            self.recorder.halt(format!(
-                "the script that starts it had to run again, and shares a descriptor of {name} with a Python or an MPI \
-                 program that runs beside it. Wait for that first, or let it open the file itself"
-            ));
-        }
-        is_real
-    }
-
     pub(super) fn read(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
         if at.is_none() {
-            self.take_offset(fd, true);
+            self.follow_offset(fd);
         }
         if self.is_private_scratch(fd) {
             return self.read_despite_outage(fd, buffer, at);
@@ -284,15 +251,8 @@ impl Session<'_> {
     /// Only a seek that depends on the file's contents needs a receipt. HDF5 seeks before every write.
     pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
         let fd = call.int(0);
-        let (is_from_here, is_shared) = (call.int(2) == SEEK_CUR, self.sharing(fd) != Sharing::None);
-        let moves = !is_from_here || call.args[1] != 0;
-        let is_real = (is_from_here || is_shared) && self.take_offset(fd, moves);
-        let is_relative = is_real && is_from_here;
+        let is_relative = call.int(2) == SEEK_CUR && self.follow_offset(fd);
         let file = &self.outside.files.table[fd];
-        // Every Python asks this of its stdin, which the script may be reading meanwhile.
-        if is_shared && !moves {
-            return file.found.offset as Returned;
-        }
         let known = match call.int(2) {
             _ if !matches!(file.found.kind, Kind::Regular | Kind::Input)
                 || file.found.flags & O_PATH != 0 =>

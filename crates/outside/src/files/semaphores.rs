@@ -33,8 +33,6 @@ pub struct Semaphores {
     own: BTreeMap<usize, (String, Inode)>,
     /// A child has been given them, and has not been proved to be gone.
     may_be_shared: bool,
-    /// Some were made by replay.
-    are_replayed: bool,
     /// The program's action for `SIGSEGV`, while it is displaced.
     action: [usize; 4],
 }
@@ -189,22 +187,16 @@ impl Session<'_> {
         }
         self.end_mapping(slot);
         let semaphores = &mut self.outside.files.semaphores;
-        semaphores.are_replayed |= is_replayed;
         semaphores.own.extend(shared_pages("self").remove(&address).map(|it| (address, (it, shown))));
         self.outside.files.table.reserved = semaphores.own.values().map(|it| it.1).collect();
     }
 
-    /// A child is about to be given the rank's memory, or a copy. Replay halts there if the start is recorded. If it is
-    /// not, the child would run again.
-    pub(crate) fn share_semaphores(&mut self, is_recorded: bool) {
+    /// A child is about to be given the rank's memory, or a copy. Replay halts there.
+    pub(crate) fn share_semaphores(&mut self) {
         let semaphores = &mut self.outside.files.semaphores;
         if semaphores.are_any_own() {
             semaphores.forget_closed();
             semaphores.may_be_shared |= semaphores.are_any_own();
-        }
-        if !is_recorded && (semaphores.may_be_shared && semaphores.are_replayed || IS_TRAPPING.load(Relaxed))
-        {
-            self.halt_for_unseen_exchange();
         }
     }
 

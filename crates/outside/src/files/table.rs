@@ -88,16 +88,6 @@ pub enum State {
     Scratch,
 }
 
-/// Who else may move a file's offset before `MPI_Init`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sharing {
-    None,
-    /// The script has opened it for reading. That runs again for real, while replay skips the rank's waiting.
-    Script,
-    /// So the two may not come to it in the order of the first time.
-    OutOfStep,
-}
-
 /// One open file description, which duplicated descriptors share.
 pub struct File {
     pub found: Found,
@@ -122,9 +112,6 @@ pub struct File {
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
     pub captured_offset: Option<u64>,
-    /// A script opened it before the program started, and has just done so again.
-    pub is_reopened_by_script: bool,
-    pub sharing: Sharing,
     /// This incarnation has told the inventory that it changes the file, if that was needed.
     pub is_in_inventory: bool,
     /// Of a directory that the program is listing.
@@ -147,8 +134,6 @@ impl File {
             is_copy: false,
             is_in_inventory: false,
             captured_offset: None,
-            is_reopened_by_script: false,
-            sharing: Sharing::None,
             listing: None,
         }
     }

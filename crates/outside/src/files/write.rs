@@ -175,7 +175,7 @@ impl Session<'_> {
     ) -> Returned {
         let has_flag = self.outside.files.table[fd].found.flags & libc::O_APPEND != 0;
         if at.is_none() || appends.unwrap_or(has_flag) {
-            self.take_offset(fd, true);
+            self.follow_offset(fd);
         }
         let file = &self.outside.files.table[fd];
         let flag = appends.filter(|&appends| appends != has_flag);
@@ -246,9 +246,6 @@ impl Session<'_> {
         };
 
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
-        if !self.recorder.has_joined() && crate::script::is_watched() {
-            crate::script::lengths::extend(fd, start, len as u64);
-        }
         let files = &mut self.outside.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         files.remade.note_write(file.found.at.id, start, &bytes[..len]);
@@ -709,15 +706,7 @@ impl Session<'_> {
         *run = Run { made_here: run.made_here, ..Run::default() };
         for fd in written {
             self.put_off_sync(fd);
-            let file = &mut self.outside.files.table[fd];
-            file.written = None;
-            if std::mem::take(&mut file.is_reopened_by_script)
-                && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| it.st_size == 0)
-            {
-                let name = file.name();
-                self.recorder
-                    .halt(format!("the script that starts it had to run again, and has emptied {name}"));
-            }
+            self.outside.files.table[fd].written = None;
         }
     }
 }

@@ -4,12 +4,12 @@
 
 use super::sharing::{Named, argument};
 use super::waiting::{IMAGE, REFUSAL};
-use super::{board, family, last_lines, nameless, witness};
+use super::{board, family, nameless};
 use crate::Session;
 use crate::files::Found;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
-use regrow_shm::{Turn, fd};
+use regrow_shm::fd;
 use rustix::fs::MemfdFlags;
 use rustix::io::FdFlags;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
@@ -18,6 +18,10 @@ use std::time::Duration;
 
 /// An ancestor is given this long to come to its wait. One that reads the rank's output never does.
 const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
+/// So many attempts are allowed for a command that fills the program's input to end.
+const FOR_WRITERS: u32 = 200;
+/// The most that the kernel lets a pipe hold by default.
+const PIPE_CAPACITY: usize = 1 << 20;
 
 /// Whether the rank has a script that is to go on after it, and whether that has to be restored first. An exit that
 /// gets no session must know.
@@ -61,7 +65,6 @@ pub fn leave_unrecorded() {
              while another thread was running a command. End the script with `exec`",
         );
     }
-    board().set_witness(Some(witness::UNRECORDED));
 }
 
 #[derive(Default)]
@@ -114,7 +117,7 @@ impl Script {
 fn image_of(pid: u32) -> Result<Vec<u8>, String> {
     let path = format!("fd/{}", fd::IMAGE);
     let mut reason = "it does not simply wait for the rank".into();
-    for _ in 0..PATIENCE.0 {
+    for attempt in 0..PATIENCE.0 {
         let name = family::link(pid, &path);
         let is = |kind: &str| name.starts_with(format!("/memfd:{kind}").as_bytes());
         if is(IMAGE) {
@@ -126,7 +129,7 @@ fn image_of(pid: u32) -> Result<Vec<u8>, String> {
         };
         if is(REFUSAL) {
             reason = String::from_utf8_lossy(&family::read(pid, &path)).into_owned();
-            if is_final() {
+            if attempt >= FOR_WRITERS && is_final() {
                 break;
             }
         }
@@ -166,6 +169,12 @@ impl Session<'_> {
 
     fn keep_ancestors(&mut self) {
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
+        for fd in self.inherited_descriptors() {
+            if rustix::io::ioctl_fionread(borrow(fd)).is_ok_and(|held| held > 0) {
+                let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
+            }
+        }
         let images = match ancestors.is_empty() {
             true => Err("it has left the rank running in the background".into()),
             false => ancestors.iter().copied().map(image_of).collect(),
@@ -198,6 +207,7 @@ impl Session<'_> {
 
     /// This process has just been restored.
     pub fn lose_script(&mut self) {
+        super::fences::require_none();
         let script = std::mem::take(&mut self.outside.script);
         self.outside.script = match self.outside.detached.take().map_or(script, |it| Script::Kept(Err(it))) {
             Script::Kept(Ok(images)) => Script::Lost(images),
@@ -237,8 +247,7 @@ impl Session<'_> {
         if matches!(self.outside.script, Script::None) {
             return;
         }
-        let intent = self.intend(Question::about(libc::SYS_exit_group, 0), |_| witness::leave());
-        let in_doubt = intent.in_doubt;
+        let in_doubt = self.intend(Question::about(libc::SYS_exit_group, 0), |_| ()).in_doubt;
         self.await_lease_for_others();
         if let Some(name) = self.file_locked_by_script().filter(|_| in_doubt) {
             self.recorder.halt(format!(
@@ -254,14 +263,8 @@ impl Session<'_> {
                  they have ended. Wait for a file instead"
                     .into(),
             );
-        } else if in_doubt && let Err(reason) = last_lines::begin_again(intent.before) {
-            self.recorder.halt(format!(
-                "it failed while the lines after the program were running, and {reason}. Run those after `regrow run`"
-            ));
         }
-        board().set_witness(Some(intent.before));
         board().note_rank_left();
-        board().set_turn(Turn::First);
         if matches!(self.outside.script, Script::Lost(_))
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
         {

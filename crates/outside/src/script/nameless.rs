@@ -40,7 +40,8 @@ impl Held {
 
     /// All event counters have one inode.
     fn is(&self, other: &Held) -> bool {
-        self.inode == other.inode && (self.kind != FileType::Unknown || !are_distinct(self.by, other.by))
+        self.inode == other.inode
+            && (self.kind != FileType::Unknown || are_distinct(self.by, other.by) != Some(true))
     }
 
     /// A copy of a pipe's end will do if it only writes, or if nothing will ever come. No process can be captured

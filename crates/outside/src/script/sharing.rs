@@ -95,10 +95,11 @@ fn is_shared_with_rank(own: RawFd, other: (u32, RawFd)) -> bool {
     seen != before
 }
 
-/// For two that have the same file, flags and offset. That has to do where a sandbox forbids asking.
-pub fn are_distinct(one: (u32, RawFd), other: (u32, RawFd)) -> bool {
+/// Whether they have two descriptions. `None` where a sandbox forbids asking.
+pub fn are_distinct(one: (u32, RawFd), other: (u32, RawFd)) -> Option<bool> {
     let args = [one.0 as usize, other.0 as usize, KCMP_FILE, one.1 as usize, other.1 as usize, 0];
-    Syscall { number: libc::SYS_kcmp, args }.execute_for_regrow() > 0
+    let order = Syscall { number: libc::SYS_kcmp, args }.execute_for_regrow();
+    (order >= 0).then_some(order > 0)
 }
 
 impl Session<'_> {
@@ -121,13 +122,24 @@ impl Session<'_> {
                 let found = found.ok_or_else(|| unknown("an open file"))?;
                 let own = own.iter().find(|&&own| is_shared_with_rank(own, (pid, fd)));
                 let own = own.map(|&own| self.watch_description(own));
+                let mut is_known = true;
                 let same = all.iter_mut().find(|Named { found: other, own: others_own, holders, .. }| {
                     let first = (ancestors[holders[0].0], holders[0].1);
                     first.1 != AT_FDCWD
                         && (&other.at.path, other.flags, other.offset, *others_own)
                             == (&found.at.path, found.flags, offset, own)
-                        && !are_distinct(first, (pid, fd))
+                        && (own.is_some() || {
+                            let answer = are_distinct(first, (pid, fd));
+                            is_known &= answer.is_some();
+                            answer != Some(true)
+                        })
                 });
+                if !is_known {
+                    let name = show(&found.at.path);
+                    return Err(format!(
+                        "the system does not say whether its descriptors of {name} share an offset"
+                    ));
+                }
                 match same {
                     Some(same) => same.holders.push((place, fd)),
                     None => all.push(Named::new(found, own, (place, pid, fd))),

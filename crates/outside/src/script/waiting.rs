@@ -2,7 +2,7 @@
 //! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
 
 use super::sharing::descriptors;
-use super::{TURN, board, end_incarnation, family, kills, witness};
+use super::{board, end_incarnation, family};
 use crate::fence::{self, Fence};
 use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
@@ -147,16 +147,14 @@ fn action_of(signal: i32) -> [usize; 4] {
 
 pub fn wait(call: Syscall) -> Returned {
     let mut status = 0;
-    // SAFETY: zeroes are a valid value.
-    let mut usage: rusage = unsafe { std::mem::zeroed() };
-    let (call_for_us, mut nap) =
-        (call.with(1, &raw mut status as usize).with(3, &raw mut usage as usize), NAPS.0);
+    let (call_for_us, mut nap) = (call.with(1, &raw mut status as usize), NAPS.0);
     IS_HEEDLESS.store(is_untrapped_bash(call), Relaxed);
     let result = loop {
         let is_patient = call.int(2) & WNOHANG == 0;
         let has_joined = is_patient && leave_image();
         if let child @ 1.. = ENDED_CHILD.swap(0, Relaxed) {
             status = board().child_status();
+            call.output(3, [0u8; size_of::<rusage>()]);
             break child.into();
         }
         let options = call.int(2) | if has_joined { 0 } else { WNOHANG };
@@ -178,17 +176,12 @@ pub fn wait(call: Syscall) -> Returned {
             // The rank will be restarted, so what follows it in the script is not due yet.
             end_incarnation(&board());
         }
-        board().set_witness(Some(witness::UNRECORDED));
         board().note_rank_left();
     } else if is_rank && WIFEXITED(status) {
         // It may have exited without the C library.
         board().note_rank_left();
-    } else if WIFSIGNALED(status) && kills::is_failure(result as u32, WTERMSIG(status), &usage) {
-        end_incarnation(&board());
     }
-    TURN.store(board().turn() as u8, Relaxed);
     call.output(1, status);
-    call.output(3, usage);
     result
 }
 

@@ -49,7 +49,11 @@ impl ReplayLog {
         loop {
             scout = match self.at(scout) {
                 Some((
-                    Receipt::Delivery { .. } | Receipt::Sent(_) | Receipt::Printed(_) | Receipt::Forecast(_),
+                    Receipt::Delivery { .. }
+                    | Receipt::Sent(_)
+                    | Receipt::Printed(_)
+                    | Receipt::Fence
+                    | Receipt::Forecast(_),
                     next,
                 )) => next,
                 Some((Receipt::Missed { through }, next)) if through < call => next,

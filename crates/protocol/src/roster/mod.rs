@@ -41,6 +41,8 @@ pub struct Roster {
     pub orders: Arc<Orders>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
+    /// The first rank that has exited without calling `MPI_Init`, in which any other would wait for it.
+    pub absentee: Option<Rank>,
     pub end: Option<End>,
     /// Of the ranks that had exited or aborted by the end. Empty until then.
     pub finishes: Arc<BTreeMap<Rank, Finish>>,
@@ -149,6 +151,8 @@ pub struct Finish {
     pub is_terminated: bool,
     /// A process that it left running was given up, and may have a file to finish. So its 0 counts as 1.
     pub has_left_work: bool,
+    /// It never called `MPI_Init`.
+    pub is_absentee: bool,
 }
 
 /// Ends the reason of a [`Proposal::Unfit`] whose rank has had only errors from a file server for a long time.

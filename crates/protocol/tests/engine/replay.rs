@@ -123,23 +123,13 @@ fn nor_is_a_wait_for_the_message_that_has_followed_it() {
 }
 
 #[test]
-fn a_program_goes_on_from_where_its_script_left_the_receipts() {
-    let mut script = Solo::plain();
-    script.read(1).unwrap();
-    let (call, _) = script.engine.bookmark(&mut script.link);
-    let mut program = Solo::plain();
-    program.link = script.link;
-    program.engine.skip_to(call);
-    program.read(2).unwrap();
-
-    // The next incarnation is one process all along, which shows that the calls were numbered as one's.
-    let mut second = program.successor();
-    assert_eq!(second.read(8), Ok(Some(Outcome::Number(1))));
-    let mut rest = Vec::new();
-    program.receipts().last().unwrap().encode(&mut rest);
-    assert_eq!(second.engine.bookmark(&mut second.link), (call, rest.len() as u64));
-    assert_eq!(second.engine.left_to_replay(), rest.len() as u64);
-    assert_eq!(second.read(9), Ok(Some(Outcome::Number(2))));
+fn an_engine_that_takes_over_numbers_its_calls_after_those_of_the_last() {
+    let (mut first, mut second) = (Solo::plain(), Solo::plain());
+    first.read(1).unwrap();
+    second.engine.skip_to(first.engine.position().0);
+    second.engine.skip_to(0);
+    second.read(2).unwrap();
+    assert!(second.engine.position().0 > first.engine.position().0);
 }
 
 /// The program knows that its data has come by something that the same source sent later.

@@ -67,12 +67,7 @@ impl HostedRank {
                 }
                 self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
                 let is_early = !matches!(exit, Exit::Orderly(_));
-                let finish = Finish {
-                    printed: self.log.printed(),
-                    is_early,
-                    is_terminated: false,
-                    has_left_work: false,
-                };
+                let finish = Finish { printed: self.log.printed(), is_early, ..Finish::default() };
                 cx.world.propose(match exit {
                     Exit::Orderly(code) | Exit::Early(code) => {
                         Proposal::Exited { incarnation_id, code, finish }

@@ -194,15 +194,9 @@ impl<B: Buffer> Engine<B> {
         self.call += 1;
     }
 
-    /// For an engine in another process to go on from, before any message has been sent or received:
-    /// the latest call, and how many bytes of receipts are still to be replayed.
-    pub fn bookmark(&mut self, port: &mut impl Port) -> (Call, u64) {
-        self.record_misses(port);
-        (self.call, self.replay_log.remaining() as u64)
-    }
-
+    /// Numbers the calls from here on higher than `call`, which an engine in another process has made.
     pub fn skip_to(&mut self, call: Call) {
-        self.call = call;
+        self.call = self.call.max(call);
     }
 
     /// The rank's last word to others: sends the acknowledgements that it still owes.

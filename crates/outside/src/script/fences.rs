@@ -1,0 +1,96 @@
+//! What a script does before the first checkpoint or after the program is not recorded, so it may be done again only
+//! if no other process can have noticed. The first thing that one could notice raises a fence.
+//!
+//! The daemon saves each such fence as a receipt too, before the script goes on. That one reaches a successor whose job
+//! directory is only a copy, and an incarnation that has been replaced can save none. The file has the words.
+
+use super::{board, halt};
+use crate::Session;
+use crate::fence::{self, Fence};
+use crate::files::{Place, flags_of, path_of, trail};
+use crate::outage::patiently;
+use crate::session::Question;
+use crate::syscall::Syscall;
+use libc::*;
+use rustix::thread::Timespec;
+
+const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+
+/// The fence that a change would need now and that is not saved yet, and its number on the board.
+fn due() -> Option<(Fence, u32)> {
+    let board = board();
+    let due = match () {
+        () if board.has_rank_left() => (Fence::LastLines, 2),
+        () if board.awaits_checkpoint() => (Fence::Start, 1),
+        () => return None,
+    };
+    (board.saved_fence() < due.1 && !board.is_dismissed()).then_some(due)
+}
+
+/// Comes before a process of the script does something that cannot be repeated. `what` continues "it had".
+pub fn before_change(what: &str) {
+    let Some((fence, number)) = due() else { return };
+    let (when, advice) = match fence {
+        Fence::Start => {
+            ("before its first checkpoint", "Start the job again, or do that before `regrow run`")
+        }
+        _ => ("while the lines after the program were running", "Run those after `regrow run`"),
+    };
+    let _lifted = crate::lift_limits();
+    let name = rustix::thread::name().unwrap_or_default();
+    fence::raise(fence, &format!("it failed {when}, and `{}` had {what}. {advice}", name.to_string_lossy()));
+    board().want_fence(number);
+    while due().is_some_and(|(_, due)| due == number) {
+        super::await_lease_of_script();
+        let _ = rustix::thread::nanosleep(&NAP);
+    }
+}
+
+/// Comes before each call by a script.
+pub fn before_call(call: Syscall, place: Option<Place>) {
+    if may_make_code(call, place) {
+        board().note_changed_files();
+    }
+    let Some((fence, _)) = due() else { return };
+    // A fresh start may choose another seed, say. Its stdout is compared with what has been shown, and its stderr is not.
+    if fence == Fence::Start && matches!(call.number, SYS_write | SYS_writev) && is_stderr(call.int(0)) {
+        before_change("printed to stderr");
+    } else if let Some(what) = patiently(|_| trail::judge(call)).unwrap_or(Some("used a file".into())) {
+        before_change(&what);
+    }
+}
+
+fn is_stderr(fd: i32) -> bool {
+    fd >= 0 && path_of(fd) == path_of(regrow_shm::fd::OUTPUTS[1])
+}
+
+/// To open a log, make a directory or take a lock leaves every program as it was.
+fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
+    !matches!(call.number, SYS_mkdir | SYS_mkdirat | SYS_flock | SYS_fcntl | SYS_execve | SYS_execveat)
+        && place.is_none_or(|place| {
+            flags_of(call, place).is_none() && super::is_a_file(call.path(place.argument))
+        })
+        && super::may_change(call, place)
+}
+
+/// Call as an incarnation begins.
+pub fn require_none() {
+    if board().is_fenced() {
+        let words = fence::standing(Fence::LastLines).or_else(|| fence::standing(Fence::Start));
+        halt(words.as_deref().unwrap_or(
+            "its script had done something that cannot be repeated, before the first checkpoint or after the program",
+        ));
+    }
+}
+
+impl Session<'_> {
+    /// A program that has been recorded from its start is about to start a process or call `exec`, before `MPI_Init`.
+    /// Replay could not repeat what that does. It may even be the one to call `MPI_Init`.
+    pub(crate) fn become_script(&mut self) {
+        // A predecessor that had got any further would have left its fence.
+        while self.intend(Question::about(SYS_clone, 3), |_| ()).in_doubt {}
+        board().note_script();
+        before_change("started another program before MPI_Init");
+        self.recorder.mute();
+    }
+}

@@ -1,0 +1,170 @@
+//! A failure before the first checkpoint. A rank that has a script starts afresh, unless it has raised a fence.
+
+use regrow_tests::{Job, Program};
+
+const ALONE: &str = "-n 1 --machines 1 --checkpoint-every 1h";
+const FENCED: &str = "it failed before its first checkpoint";
+
+/// The job has been made, and has not started.
+fn with_script(options: &str, script: &str, how: &str) -> Job {
+    let job = Job::init(options, &Program::new("starting.c", how).through("starting.sh"));
+    std::fs::write(job.path("script"), script).unwrap();
+    std::fs::write(job.path("input"), "one\ntwo\n").unwrap();
+    job
+}
+
+fn waiting(script: &str, how: &str) -> Job {
+    let mut job = with_script(ALONE, script, how);
+    job.start_nodes(1).attach().wait_for_line("waiting");
+    job
+}
+
+fn killed(mut job: Job) -> Job {
+    job.kill_rank(0).tell("go");
+    job
+}
+
+#[test]
+fn whatever_a_script_has_done_that_others_could_notice_halts_a_fresh_start() {
+    for (line, words) in [
+        ("mkdir out", "`mkdir` had changed out"),
+        ("exec 3>notes", "had changed notes"),
+        ("touch grid", "`touch` had changed grid"),
+        ("rm input", "`rm` had changed input"),
+        ("sed -i s/one/new/ input", "`sed` had changed"),
+        ("ln -s input link", "`ln` had changed link"),
+        ("chmod 600 input", "`chmod` had changed input"),
+        ("mktemp -d work.XXXXXX >/dev/null", "`mktemp` had changed work."),
+        ("exec 3<input; flock -s 3", "`flock` had used a lock"),
+        ("echo seed $RANDOM >&2", "had printed to stderr"),
+        ("kill -WINCH $$", "had sent a signal"),
+        ("echo x 2>/dev/null >/dev/udp/127.0.0.1/9", "had used a socket"),
+        ("env -i /bin/true", "had run /bin/true, which cannot be watched"),
+    ] {
+        killed(waiting(&format!("{line}; \"$@\""), "plain")).assert_halts(&[FENCED, words]);
+    }
+}
+
+#[test]
+fn nothing_is_appended_twice_by_any_process_that_starts_before_mpi_init() {
+    for (script, how, log) in [
+        (r#"echo 1 >>log; "$@""#, "plain", "1\n"),
+        (r#"/usr/bin/python3 -c 'print(1, file=open("log", "a"))'; "$@""#, "plain", "1\n"),
+        (r#"exec "$@""#, "appending", "1\n"),
+        (r#""$@" | tee -a log"#, "plain", "waiting\n"),
+    ] {
+        let mut job = waiting(script, how);
+        job.wait_for_growth_from("log", 0);
+        assert_eq!(killed(job).assert_halts(&[FENCED, "had changed log"]).read("log"), log, "{script}");
+    }
+}
+
+#[test]
+fn a_script_that_has_only_read_starts_afresh_and_changes_files_once() {
+    let script = r#"ulimit -c 0; /usr/bin/python3 -c 'print(1)' | /usr/bin/python3 -c 'input()'
+        export GIVEN=$(head -1 input); "$@"; echo $GIVEN >>log"#;
+    let job = waiting(script, "plain");
+    std::fs::write(job.path("input"), "new\n").unwrap();
+    let outcome = killed(job).stop();
+    assert_eq!(
+        [outcome.read("log"), outcome.stdout],
+        ["new\n", "waiting\njoined\nheard nothing given new\n"]
+    );
+}
+
+#[test]
+fn a_fresh_start_reads_stdin_from_its_beginning() {
+    let directory = tempfile::tempdir().unwrap();
+    let script = directory.path().join("script");
+    std::fs::write(&script, r#"read -r GIVEN; export GIVEN; "$@"; true"#).unwrap();
+    let program = Program::new("starting.c", "reading");
+    let args = format!("{} {} reading", script.display(), program.path.display());
+    let mut job = Job::run_with_input(ALONE, &Program { path: "/bin/bash".into(), args }, "one\ntwo\n");
+    job.wait_for_line("waiting");
+    assert!(killed(job).stop().stdout.ends_with("heard two given one\n"));
+}
+
+#[test]
+fn a_fresh_start_that_prints_something_else_halts_the_job() {
+    killed(waiting(r#"exec "$@""#, "boasting"))
+        .assert_halts(&["what it printed differs from the first time"]);
+}
+
+#[test]
+fn a_fence_holds_on_a_machine_that_has_only_a_copy_of_the_job_directory() {
+    // Only the rank that starts on m2 and moves to m3 would make the file.
+    let script = r#"! grep -qzx 'm[23]' /proc/$PPID/cmdline || [ -e grid ] || echo north >grid; "$@""#;
+    let mut job = with_script("-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h", script, "plain");
+    job.start_node_from_copy("m3").start_nodes(3).attach().wait_for_growth_from("grid", 0);
+    job.wait_until("a machine to spare", |status| status.is_up("m3") && status.can_lose > 0);
+    job.kill_machines(&["m2"]).tell("go");
+    job.assert_halts(&["its script had done something that cannot be repeated"]);
+}
+
+#[test]
+fn a_fence_falls_with_the_checkpoint_in_mpi_init() {
+    let mut job = waiting(r#"mkdir out && echo 1 >>log && "$@""#, "appending");
+    job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("log"), "1\n1\n");
+}
+
+#[test]
+fn input_that_the_program_has_yet_to_read_from_a_long_pipe_comes_back() {
+    let mut job = waiting(r#"seq 100 50000 | "$@""#, "late");
+    job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
+    assert!(job.stop().stdout.ends_with("heard 100 given nothing\n"));
+}
+
+/// Replay may halt, as whenever one thread uses files while another calls MPI.
+#[test]
+fn a_thread_that_appends_all_through_mpi_init_repeats_nothing() {
+    let mut job = waiting(r#"exec "$@""#, "counting");
+    job.wait_for_growth_from("numbers", 0).tell("go").wait_for_line("joined").kill_rank(0).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let outcome =
+        if job.has_warned_of("halted") { job.assert_halts(&["replay diverged"]) } else { job.finish() };
+    let numbers = outcome.read("numbers");
+    assert!(numbers.lines().zip(0..).all(|(line, number)| line == number.to_string()), "{numbers}");
+}
+
+fn plain(how: &str) -> Job {
+    let mut job = Job::run(ALONE, &Program::new("starting.c", how));
+    job.wait_for_line("waiting");
+    job
+}
+
+#[test]
+fn a_program_without_a_script_is_replayed_from_its_start() {
+    assert_eq!(killed(plain("appending")).stop().read("log"), "1\n");
+}
+
+#[test]
+fn a_python_without_a_script_is_replayed_from_its_start() {
+    let mut job = Job::run(ALONE, &Program::script("starting.py"));
+    job.wait_for_line("waiting");
+    assert_eq!(killed(job).stop().read("log"), "1\n");
+}
+
+#[test]
+fn a_program_that_starts_another_before_mpi_init_is_fenced_until_then() {
+    for how in ["commanding", "turning"] {
+        let outcome =
+            killed(plain(how)).assert_halts(&[FENCED, "had started another program before MPI_Init"]);
+        assert_eq!(outcome.read("log"), "1\n");
+
+        let mut job = plain(how);
+        job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().read("log"), "1\n");
+    }
+}
+
+#[test]
+fn a_copy_of_the_program_that_calls_mpi_init_runs_and_cannot_be_restored() {
+    let mut job = plain("forking");
+    job.tell("go");
+    job.stop();
+
+    let mut job = plain("forking");
+    job.tell("go").wait_for_line("joined").kill_rank(0);
+    job.assert_halts(&["what it did to files was not recorded"]);
+}

@@ -1,2 +1,0 @@
-#!/bin/sh
-exec "$@" 2>log

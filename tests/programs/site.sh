@@ -1,0 +1,15 @@
+#!/bin/bash
+# A wrapper as computing centres write them. The variable HOW says how it starts the program.
+set -e
+ulimit -s unlimited 2>/dev/null || ulimit -s hard
+ulimit -c 0
+source /usr/share/modules/init/bash
+module load null dot
+mkdir -p out
+case $HOW in
+numactl) exec numactl --localalloc "$@" ;;
+time) time /usr/bin/time numactl --localalloc "$@" ;;
+redirection) /usr/bin/time -a -o out/times "$@" >>out/log 2>&1 ;;
+tee) time numactl --localalloc "$@" 2>&1 | tee -a out/log ;;
+esac
+echo done >>out/ends
