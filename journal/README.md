@@ -35,6 +35,7 @@ The [bugs](#bugs) follow the decisions.
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |
 | [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
+| [Scripts are fenced, and not repeated](script-fences.md) | a rank that has a script records nothing before `MPI_Init`, and starts afresh unless it has made a change |
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
 | [Orphans](orphans.md) | the daemon is a subreaper, and an orphan of no known rank counts for all |
 | [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
