@@ -35,6 +35,7 @@ mod locks;
 mod loose_ends;
 mod models;
 mod mpi;
+mod old_releases;
 mod other_ways;
 mod output;
 mod own_calls;

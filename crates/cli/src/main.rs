@@ -51,7 +51,7 @@ fn dispatch() -> Result<i32> {
         "mpicc" => compiler::compile(Language::C, &arguments()?),
         "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
         "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
-        _ => match help::parse() {
+        _ => match handed_over(help::parse())? {
             Command::Run(options) => run::run(&options, Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
             Command::Node(args) => node::node(&args),
@@ -73,6 +73,12 @@ fn dispatch() -> Result<i32> {
             Command::Events(question) => events::events(&question),
         },
     }
+}
+
+/// Returns only if this build is the one to carry the command out.
+fn handed_over(command: Command) -> Result<Command> {
+    command.existing_job().map_or(Ok(()), launch::build::hand_over_other_format)?;
+    Ok(command)
 }
 
 fn arguments() -> Result<Vec<String>> {

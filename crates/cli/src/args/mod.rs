@@ -5,7 +5,7 @@ mod values;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use values::{duration, size, variable};
 
@@ -77,6 +77,25 @@ pub enum Command {
     Examine { name: Option<String> },
     #[command(name = "__trial", hide = true)]
     Trial,
+}
+
+impl Command {
+    /// The job that it looks at or gives orders to. `node` and `resume` choose the job's build themselves.
+    pub fn existing_job(&self) -> Option<&Path> {
+        match self {
+            Command::Join { job }
+            | Command::Attach { job, .. }
+            | Command::Stop { job }
+            | Command::Status(Question { job, .. })
+            | Command::Events(Question { job, .. })
+            | Command::Top { job, .. }
+            | Command::Report { job, .. }
+            | Command::Targets { job }
+            | Command::Drain(DrainArgs { job, .. })
+            | Command::Kill(KillArgs { job, .. }) => Some(job),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug, Args)]
