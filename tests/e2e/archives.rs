@@ -491,7 +491,7 @@ fn a_job_that_has_written_to_its_stdin_can_be_resumed() {
 /// A known issue. A child needs a lease to start, and only the daemon's log says why there is none.
 #[test]
 #[should_panic(expected = "it stood still without a word")]
-fn a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
+fn known_issue_a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
     let mut job = Job::run("-n 1", &Program::new("running_true.c", ""));
     job.wait_for_line("10").stop_with_archive();
     job.resume("").wait_for_line("");
@@ -577,11 +577,18 @@ fn nor_after_the_job_has_been_put_back_from_a_backup() {
     assert_is_fenced("rm -r job && mv backup/job . && cat backup/log >log", "job");
 }
 
-/// A known issue. The leg's directory is still the one that the daemon opened, and a job can do without the files in it.
 #[test]
-#[should_panic(expected = "the old leg changed a file")]
-fn nor_after_only_the_files_of_its_directory_have_been_moved() {
-    assert_is_fenced("cp -a job moved && find job ! -type d -delete", "moved");
+fn a_paused_job_changes_no_file_after_only_the_files_of_its_directory_have_been_moved() {
+    assert_is_fenced("cp -al job moved && find job ! -type d -delete", "moved");
+}
+
+#[test]
+fn a_copy_is_refused_while_the_original_has_its_key_and_so_grants_leases() {
+    let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
+    job.wait_for_line("100").stop_with_archive();
+    job.resume("").wait_for_growth("log").pause_everything();
+    shell(&job, "cp -al job moved && rm job/legs/1/job.json");
+    job.assert_refuses("resume moved --no-start", "would write to that job's files");
 }
 
 #[test]
@@ -592,7 +599,7 @@ fn nor_if_that_was_done_in_place() {
 }
 
 #[test]
-fn a_job_goes_on_when_its_directory_is_back_and_needs_neither_key_nor_description_there() {
+fn a_job_goes_on_when_its_directory_is_back_and_needs_only_its_key_there() {
     let mut job = Job::run("-n 1", &Program::new("counting.c", ""));
     job.wait_for_line("100").stop_with_archive();
     shell(job.resume("").wait_for_growth("log"), "mv job renamed");
@@ -600,12 +607,12 @@ fn a_job_goes_on_when_its_directory_is_back_and_needs_neither_key_nor_descriptio
         let said = fs::read_to_string(job.path("renamed/logs/m0.log")).unwrap_or_default();
         said.contains("the job directory is not at").then_some(())
     });
-    shell(&job, "mv renamed/legs/1/key renamed/legs/1/job.json . && mv renamed job");
+    shell(&job, "mv renamed/legs/1/job.json . && mv renamed job");
     let until = Instant::now() + Duration::from_secs(4);
     while Instant::now() < until {
         job.wait_for_growth("log");
     }
-    shell(&job, "mv key job.json job/legs/1");
+    shell(&job, "mv job.json job/legs/1");
     job.cut_all_power();
 }
 

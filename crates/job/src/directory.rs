@@ -128,13 +128,18 @@ impl JobDir {
             && JobDir::open(&self.path).is_ok_and(|there| there.description.id != self.description.id)
     }
 
-    /// The key is much shorter than the description.
     fn has_own_key(&self) -> bool {
-        fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex())
+        self.has_key_in(&self.path)
     }
 
-    /// Whether this is the job's latest leg. `None` while its directory is away from its path. A lease runs from
-    /// before this call, so it opens only two things if all is well.
+    /// Whether the job directory at `path` has this leg's key, so that a daemon which looks there grants leases.
+    pub fn has_key_in(&self, path: &Path) -> bool {
+        fs::read_to_string(legs::path(path, self.leg).join(KEY))
+            .is_ok_and(|key| key.trim() == self.key.to_hex())
+    }
+
+    /// Whether this is the job's latest leg. `None` while its key is not at its path: wherever that has gone, the job
+    /// may have been resumed. A lease runs from before this call, so it opens only two things if all is well.
     pub fn is_latest(&self) -> std::io::Result<Option<bool>> {
         if legs::latest(&self.path)? > self.leg {
             return Ok(Some(false));
@@ -150,15 +155,7 @@ impl JobDir {
         if self.is_replaced() || JobDir::open(&self.path).is_ok_and(is_namesake) {
             return Ok(Some(false));
         }
-        Ok(self.is_in_place().then_some(true))
-    }
-
-    /// Whether the path still leads to this job's directory, though its key is not there. One sign is enough, since a
-    /// running job can do without its key and its description, and a file system may be mounted again.
-    fn is_in_place(&self) -> bool {
-        let id = format!("\"id\": {},", self.description.id);
-        fs::read_to_string(self.leg_path.join(DESCRIPTION)).is_ok_and(|it| it.contains(&id))
-            || self.identity.is_some() && identify(&self.path, self.leg) == self.identity
+        Ok(None)
     }
 
     /// Whether this machine has lost its way to the directory, which then shows nothing of how the job is.
@@ -243,10 +240,8 @@ impl JobDir {
     /// Deletes this leg's store, if Regrow chose it and it is still this leg's. Call once its daemons are gone or superseded.
     pub fn remove_own_store(&self) {
         let store = &self.description.store;
-        let has_kept_its_name =
-            || fs::read_to_string(self.leg_path.join(KEY)).is_ok_and(|key| key.trim() == self.key.to_hex());
         // Any other has a random name.
-        let is_own = self.description.has_own_store && (!store.ends_with(STORE) || has_kept_its_name());
+        let is_own = self.description.has_own_store && (!store.ends_with(STORE) || self.has_own_key());
         if is_own && ownership::check_store(store).is_ok() {
             let _ = fs::remove_dir_all(store);
         }

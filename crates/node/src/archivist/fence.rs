@@ -51,7 +51,7 @@ impl Fence {
                     Ok(None) if is_wanted => {
                         if missed.is_zero() {
                             tracing::warn!(
-                                "ranks cannot change files while the job directory is not at {}",
+                                "ranks cannot change files while the job directory is not at {}, or lacks its key",
                                 job.path().display()
                             );
                         }

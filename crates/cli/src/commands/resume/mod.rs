@@ -165,9 +165,9 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
 fn refuse_copy_beside_original(job: &JobDir) -> Result<()> {
     let Description { home: Some(home), id, cwd, .. } = job.description() else { return Ok(()) };
     let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    if inode(home) == inode(job.path())
-        || !JobDir::open(home).is_ok_and(|there| there.description().id == *id)
-    {
+    let is_there =
+        job.has_key_in(home) || JobDir::open(home).is_ok_and(|there| there.description().id == *id);
+    if inode(home) == inode(job.path()) || !is_there {
         return Ok(());
     }
     let (copy, home, cwd) = (job.path().display(), home.display(), cwd.display());
