@@ -2,6 +2,7 @@
 
 use regrow_tests::{Cluster, Job, Outcome, Program, succeed};
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
 const ONE: &str = "-n 1 --machines 5";
@@ -320,27 +321,35 @@ fn what_the_dynamic_loader_has_appended_for_a_child_is_the_jobs_own() {
     assert_eq!(fs::read_to_string(job.path("data")).unwrap(), "old\n");
 }
 
-const COMPLAINING: &str = "LD_PRELOAD=$LD_PRELOAD:/missing.so /bin/true 2>>data";
-
-/// A known issue. A file's old length is recorded before the first write that Regrow sees.
 #[test]
-#[should_panic(expected = "the complaint has stayed")]
-fn so_it_is_if_it_was_the_first_thing_to_be_appended() {
-    let job = cut_after_command(COMPLAINING);
-    assert!(fs::read_to_string(job.path("data")).unwrap().contains("missing.so"));
-    job.regrow("resume job --no-start");
-    assert!(fs::read_to_string(job.path("data")).unwrap() == "old\n", "the complaint has stayed");
+fn a_complaint_of_the_loaders_that_no_record_covers_is_refused() {
+    let starts = "LD_PRELOAD=$LD_PRELOAD:/missing.so /bin/true 2>>data";
+    let fails = "mkdir bad; echo >bad/libc.so.6; LD_LIBRARY_PATH=bad /bin/true 2>>data; true";
+    for command in [starts, fails, &format!("{starts}; echo own >>data")] {
+        let mut job = cut_after_command(command);
+        assert!(fs::read_to_string(job.path("data")).unwrap().contains(".so"));
+        job.assert_refuses("resume job --no-start", "the dynamic loader may have written to");
+    }
 }
 
-/// A known issue. Nothing of Regrow's runs in a program that cannot be loaded.
 #[test]
-#[should_panic(expected = "the complaint has stayed")]
-fn so_it_is_if_the_program_could_not_be_loaded() {
-    let job =
-        cut_after_command("mkdir bad; echo >bad/libc.so.6; LD_LIBRARY_PATH=bad /bin/true 2>>data; true");
-    assert!(fs::read_to_string(job.path("data")).unwrap().contains("while loading shared"));
-    job.regrow("resume job --no-start");
-    assert!(fs::read_to_string(job.path("data")).unwrap() == "old\n", "the complaint has stayed");
+fn another_jobs_line_is_refused_whatever_way_a_command_has_written_the_file() {
+    let commands = [
+        "echo own >>data; LD_PRELOAD=$LD_PRELOAD:/missing.so /bin/true 2>>data",
+        "for line in $(seq 1100); do echo $line >>data; done",
+        "echo own >data",
+        "cp command data",
+        "cat command | tee data",
+        "sed -i s/old/new/ data",
+        "fallocate -l 1000 data",
+    ];
+    for command in commands {
+        let mut job = cut_after_command(command);
+        assert_eq!(job.command("resume job --check").0, 0, "{command}");
+        let mut data = fs::OpenOptions::new().append(true).open(job.path("data")).unwrap();
+        data.write_all(b"B\n").unwrap();
+        job.assert_refuses("resume job --no-start", "seems to have appended to");
+    }
 }
 
 #[test]
@@ -367,11 +376,15 @@ fn so_it_is_after_a_command_that_was_not_found() {
 }
 
 #[test]
-fn what_the_launcher_has_printed_is_the_jobs_own_if_the_next_prints_there_too() {
-    let job = cut_after_command("echo >>console.out");
-    let log = fs::OpenOptions::new().append(true).open(job.path("console.out")).unwrap();
-    let mut check = Command::new(regrow_tests::staged_build().join("bin/regrow"));
-    assert!(check.args(["resume", "--check"]).arg(job.path("job")).stdout(log).status().unwrap().success());
+fn a_log_that_ranks_share_with_the_resume_loses_no_line() {
+    let job = cut_after_command("echo own >>data");
+    let mut log = fs::OpenOptions::new().append(true).open(job.path("data")).unwrap();
+    log.write_all(b"the scheduler's\n").unwrap();
+    let mut resume = Command::new(regrow_tests::staged_build().join("bin/regrow"));
+    resume.args(["resume", "--no-start"]).arg(job.path("job")).stderr(log);
+    assert!(resume.status().unwrap().success());
+    let log = fs::read_to_string(job.path("data")).unwrap();
+    assert!(log.starts_with("old\nown\nthe scheduler's\n") && log.contains("data whole"), "{log}");
 }
 
 /// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.

@@ -36,7 +36,7 @@ mod times;
 pub use error::Error;
 pub use identity::is_on_own_disk;
 pub use keeping::apart::is_keepers_thread;
-pub use keeping::{At, Keeper, Move};
+pub use keeping::{At, Keeper, Length, Move};
 pub use rolling::{OnDoubt, Report};
 pub use times::Changed;
 

@@ -3,19 +3,14 @@
 use crate::files::{Place, flags_of, parts};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
-use regrow_undo::{At, Keeper, Move};
+use regrow_undo::{At, Keeper, Length, Move};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// For a change to a file's length or attributes alone.
 const NO_BYTES: Range<u64> = 0..0;
-/// Counting an append costs a rename, which a child that makes more than this would feel. A rank's own are all counted.
-const MOST_COUNTED: u64 = 1000;
-
-static APPENDS: AtomicU64 = AtomicU64::new(0);
 
 pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
     if call.number == SYS_openat2 {
@@ -29,18 +24,45 @@ pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
         return keep_for_path(keeper, call, place);
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
-    match appended(call).filter(|_| range.is_empty() && APPENDS.fetch_add(1, Relaxed) < MOST_COUNTED) {
-        Some(len) => keeper.before_appending(borrow(fd), len),
-        None => keeper.before_writing(borrow(fd), range),
+    keeper.before_changing(borrow(fd), range.clone(), length_after(call, range))
+}
+
+/// What the call does to the length of the file in which it changes `range`.
+fn length_after(call: Syscall, range: Range<u64>) -> Length {
+    let argument = |index: usize| call.args[index] as u64;
+    let copied = |from: RawFd, at: Option<u64>| range.end.min(range.start.saturating_add(left_in(from, at)));
+    match call.number {
+        SYS_write | SYS_pwrite64 if range.is_empty() => Length::Plus(argument(2)),
+        SYS_writev | SYS_pwritev | SYS_pwritev2 if range.is_empty() => {
+            Length::Plus(parts(call).map(|part| part.len() as u64).sum())
+        }
+        SYS_sendfile => Length::AtLeast(copied(call.int(1), call.input(2))),
+        SYS_copy_file_range | SYS_splice => Length::AtLeast(copied(call.int(0), call.input(1))),
+        SYS_fallocate if call.int(1) & FALLOC_FL_INSERT_RANGE != 0 => Length::Plus(argument(3)),
+        SYS_fallocate if call.int(1) & (FALLOC_FL_KEEP_SIZE | FALLOC_FL_COLLAPSE_RANGE) == 0 => {
+            Length::AtLeast(argument(2).saturating_add(argument(3)))
+        }
+        SYS_fallocate | SYS_mmap => Length::Same,
+        SYS_ioctl if argument(1) == FICLONE => Length::AtLeast(left_in(call.int(2), Some(0))),
+        SYS_ioctl => call.input::<[u64; 4]>(2).map_or(Length::Same, |[from, at, _, to]| {
+            Length::AtLeast(to.saturating_add(left_in(from as RawFd, Some(at))))
+        }),
+        _ => Length::after(&range),
     }
 }
 
-/// How much a call adds, if it is an append.
-fn appended(call: Syscall) -> Option<u64> {
-    match call.number {
-        SYS_write | SYS_pwrite64 => Some(call.args[2] as u64),
-        SYS_writev | SYS_pwritev | SYS_pwritev2 => Some(parts(call).map(|part| part.len() as u64).sum()),
-        _ => None,
+/// The most that one call can copy from a descriptor. `cp` asks for all that there could ever be.
+fn left_in(fd: RawFd, at: Option<u64>) -> u64 {
+    let Some(file) = (fd >= 0).then(|| borrow(fd)) else { return 0 };
+    let has_length = |status: &rustix::fs::Stat| {
+        status.st_mode & S_IFMT == S_IFREG
+            && rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type != PROC_SUPER_MAGIC)
+    };
+    match rustix::fs::fstat(file).ok().filter(has_length) {
+        Some(status) => {
+            (status.st_size as u64).saturating_sub(at.or(rustix::fs::tell(file).ok()).unwrap_or(0))
+        }
+        None => rustix::pipe::fcntl_getpipe_size(file).map_or(u64::MAX, |size| size as u64),
     }
 }
 

@@ -3,6 +3,7 @@
 use super::Keeper;
 use super::looking::{At, Reach, Seen, follow, glance, look, through};
 use super::names::Fate;
+use super::shares::Length;
 use crate::as_path;
 use crate::attributes::Attributes;
 use crate::directory::open_unnoticed;
@@ -37,21 +38,33 @@ pub fn cut_short(path: &[u8]) -> String {
 }
 
 impl Keeper {
-    /// The bytes in `range` are about to change or go. With an empty one, only the length or the attributes are.
+    /// The bytes in `range` are about to be written, or cut off if it has no end. With an empty one, the attributes change.
     pub fn before_writing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
-        let is_kept = |device| {
-            let id = self.volumes.get(&device)?.identify(file).ok()?;
+        self.before_changing(file, range.clone(), Length::after(&range))
+    }
+
+    /// Up to `len` bytes are about to be appended.
+    pub fn before_appending(&mut self, file: BorrowedFd, len: u64) -> Result<()> {
+        self.before_changing(file, 0..0, Length::Plus(len))
+    }
+
+    /// The bytes in `range` are about to change or go, with this effect on the `length`.
+    pub fn before_changing(&mut self, file: BorrowedFd, range: Range<u64>, length: Length) -> Result<()> {
+        let mut is_kept = |device| {
+            let volume = *self.volumes.get(&device)?;
+            let id = volume.identify(file).ok()?;
             let has = |record: Record| self.present.contains(&record.key());
-            let len = self.files.get(&id)?.unwrap_or(0);
-            self.is_within_share(id, len, &range).then_some(())?;
+            let len = if volume.reach == Reach::Needless { 0 } else { self.files.get(&id)?.unwrap_or(0) };
             let mut blocks = blocks_in(&range, len);
-            Some(blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it))))
+            let has_bytes =
+                blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it)));
+            Some(has_bytes && self.add_to_share(id, file, length, !volume.outlasts_marks))
         };
         match glance(file) {
             Err(Errno::BADF) => Ok(()),
             Ok((kind, ..)) if !kind.is_file() && !kind.is_dir() => Ok(()),
             Ok((FileType::RegularFile, device, _)) if is_kept(device) == Some(true) => Ok(()),
-            _ => self.durably(|keeper| keeper.keep_change(follow(&At(file, b"").path())?, range)),
+            _ => self.durably(|keeper| keeper.keep_change(follow(&At(file, b"").path())?, range, length)),
         }
     }
 
@@ -64,7 +77,7 @@ impl Keeper {
             if !range.is_empty() {
                 keeper.at_names([at], Keeper::follow_links, |keeper, [path]| keeper.meet_at(path))?;
             }
-            keeper.keep_change(follow(&at.path())?, range)?;
+            keeper.keep_change(follow(&at.path())?, range.clone(), Length::after(&range))?;
             // By the time of the call the path may lead to another file. The next write will then find that short.
             keeper.files.clear();
             Ok(())
@@ -73,13 +86,13 @@ impl Keeper {
 
     /// The attributes of what `at` names are about to change, even if that is a symbolic link.
     pub fn before_touching(&mut self, at: At) -> Result<()> {
-        self.durably(|keeper| keeper.keep_change(look(&at.path())?, 0..0))
+        self.durably(|keeper| keeper.keep_change(look(&at.path())?, 0..0, Length::Same))
     }
 
-    fn keep_change(&mut self, seen: Option<Seen>, range: Range<u64>) -> Result<()> {
+    fn keep_change(&mut self, seen: Option<Seen>, range: Range<u64>, length: Length) -> Result<()> {
         let Some(seen) = seen else { return Ok(()) };
         match seen.kind {
-            FileType::RegularFile => self.keep_growth(&seen, range),
+            FileType::RegularFile => self.keep_with_share(&seen, range, length),
             FileType::CharacterDevice | FileType::BlockDevice => Ok(()),
             _ if !range.is_empty() => Ok(()),
             _ => self.locate(&seen)?.map_or(Ok(()), |path| self.keep_every_name(&seen, &path)),

@@ -3,7 +3,7 @@
 use super::Keeper;
 use crate::as_path;
 use crate::directory::{list, open_unnoticed};
-use crate::identity::{FileId, is_on_own_disk, true_size};
+use crate::identity::{FileId, is_on_own_disk, is_own_disk, true_size};
 use crate::record::{Id, ancestors, parent};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::{Errno, Result};
@@ -146,12 +146,14 @@ pub struct Volume {
     id: u64,
     kind: i64,
     pub reach: Reach,
+    /// It is on a file server, and the job directory is not. A power cut could keep a change and lose its mark.
+    pub outlasts_marks: bool,
 }
 
 impl Volume {
     /// Whether only this computer has it. That of the job directory is shared, whatever its kind.
     pub fn is_own_disk(self) -> bool {
-        self.id != 0 && crate::identity::is_own_disk(self.kind)
+        self.id != 0 && is_own_disk(self.kind)
     }
 
     pub fn identify(self, file: BorrowedFd) -> Result<Id> {
@@ -229,13 +231,14 @@ impl Keeper {
             _ => Reach::Within,
         };
         let id = if is_with_job { 0 } else { xxhash_rust::xxh3::xxh3_64(top.unwrap_or_default()) };
-        if let Some(top) = top.filter(|_| matches!(reach, Reach::Within) && !is_with_job)
-            && !crate::identity::is_own_disk(kind)
-        {
+        let is_other_server = reach == Reach::Within && !is_with_job && !is_own_disk(kind);
+        if let Some(top) = top.filter(|_| is_other_server) {
             self.note(&crate::record::Record::Mounted(top.to_vec()))?;
         }
-        self.volumes.insert(seen.device, Volume { id, kind, reach });
-        Ok(Volume { id, kind, reach })
+        let outlasts_marks = is_other_server && is_own_disk(fs::statfs(&self.shelf.path)?.f_type);
+        let volume = Volume { id, kind, reach, outlasts_marks };
+        self.volumes.insert(seen.device, volume);
+        Ok(volume)
     }
 
     /// That of the nearest directory above `path` that exists.

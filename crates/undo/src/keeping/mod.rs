@@ -17,6 +17,7 @@ pub(crate) use contents::{cut_short, is_hidden};
 pub use looking::At;
 pub(crate) use looking::{Seen, found, look, refresh, through};
 pub use names::Move;
+pub use shares::Length;
 
 use crate::record::{Id, Key, Record, Was};
 use crate::shelf::Shelf;
@@ -45,7 +46,8 @@ pub struct Keeper {
     names: BTreeMap<Vec<u8>, Was>,
     /// The length that each had at the cut. `None` for one that needs no records.
     files: BTreeMap<Id, Option<u64>>,
-    shares: BTreeMap<Id, shares::Share>,
+    /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
+    shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
     /// Records whose presence is all that matters.
     present: BTreeSet<Key>,
     /// The names on which each thread has left its mark.

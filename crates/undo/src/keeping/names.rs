@@ -6,7 +6,7 @@
 use super::Keeper;
 use super::contents::ALL;
 use super::looking::{At, Reach, follow, found, look};
-use super::shares::{BROUGHT, MADE};
+use super::shares::{BROUGHT, Length, MADE};
 use crate::attributes::Attributes;
 use crate::directory::{list, open_unnoticed};
 use crate::record::{Record, Times, Was, ancestors, digest_of_names, key_of_name, key_of_times, parent};
@@ -69,8 +69,13 @@ impl Keeper {
                 {
                     match keeper.keep_range(&seen, 0..0)? {
                         Some(id) => keeper.note(&Record::Moved(id, to.to_vec()))?,
-                        // It may have been filled, unseen, while it had no name.
-                        None => keeper.mark_as_new(&seen).and_then(|()| keeper.keep_growth(&seen, 0..0))?,
+                        None => {
+                            keeper.mark_as_new(&seen)?;
+                            // It may have been filled, unseen, while it had no name.
+                            if let Some(status) = seen.status()?.filter(|it| it.stx_nlink == 0) {
+                                keeper.keep_with_share(&seen, 0..0, Length::Plus(status.stx_size))?;
+                            }
+                        }
                     }
                 }
                 keeper.keep_making(to)

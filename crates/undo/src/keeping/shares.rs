@@ -1,45 +1,116 @@
-//! Tells the job's share of a file that has grown, or of a new directory, from what somebody else has added.
+//! Tells the job's share of a file's length, or of a new directory, from what somebody else has added.
 //!
 //! ```text
-//! SHELF/marks/FILE.TOKEN.120.appended   a process has appended up to 120 bytes. It renames this before each append
-//! SHELF/marks/FILE.grown                the job may have made the file longer by any amount
-//! SHELF/marks/FILE.PID.120.loading      the dynamic loader may have written to it, unseen, since it had 120 bytes
-//! SHELF/marks/NAME.made                 the job has made this name, which has no record because its directory is new
-//! SHELF/marks/NAME.brought              the job has moved a directory here, so anything in it may be the job's
+//! SHELF/marks/FILE.TOKEN.120.0.0.false.share   one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.120.remade                  a roll-back has made the file again, with 120 bytes
+//! SHELF/marks/FILE.PID.120.loading             the dynamic loader may have written to it, unseen, since it had 120 bytes
+//! SHELF/marks/NAME.made                        the job has made this name, which has no record because its directory is new
+//! SHELF/marks/NAME.brought                     the job has moved a directory here, so any name in it may be the job's
 //! ```
 //!
-//! Each comes before its change, so they may say too much. They are not synced. One that is lost can only cause a refusal.
+//! Each comes before its change, so they may say too much. One that is lost can only cause a refusal.
 
 use super::Keeper;
-use super::looking::{Reach, Seen, follow, glance};
-use crate::At;
+use super::looking::{Reach, Seen, glance};
 use crate::identity::FileId;
-use crate::record::{Id, Key, digest, key_of_name};
-use rustix::fs::{self, FileType};
+use crate::record::{BLOCK, Id, Key, digest, key_of_name};
+use crate::{At, directory};
+use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
-pub const APPENDED: &str = "appended";
-pub const GROWN: &str = "grown";
+pub const SHARE: &str = "share";
+pub const REMADE: &str = "remade";
 pub const LOADING: &str = "loading";
 pub const MADE: &str = "made";
 pub const BROUGHT: &str = "brought";
 
-/// How much one process has said of a file.
-#[derive(Clone, Copy)]
-pub enum Share {
-    Appended { token: Key, len: u64 },
-    Any,
+/// What a change does to a file's length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Length {
+    Same,
+    /// An append adds up to this much.
+    Plus(u64),
+    /// A write ends here.
+    AtLeast(u64),
+    /// A truncation.
+    Exactly(u64),
+}
+
+impl Length {
+    /// For a write of these bytes, or a truncation if they have no end.
+    pub fn after(range: &Range<u64>) -> Length {
+        match range.end {
+            _ if range.is_empty() => Length::Same,
+            u64::MAX => Length::Exactly(range.start),
+            end => Length::AtLeast(end),
+        }
+    }
+}
+
+/// What one process, or the whole job, has done to a file's length.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Share {
+    appended: u64,
+    /// By how much its other changes went beyond the length that it saw.
+    grown: u64,
+    /// None of those went beyond this.
+    reach: u64,
+    has_truncated: bool,
+}
+
+impl Share {
+    /// `seen` may come from a cache. The job has accounted for any length that the file has had, so that is enough.
+    fn after(mut self, length: Length, seen: u64) -> Share {
+        match length {
+            Length::Same => {}
+            Length::Plus(more) => self.appended = self.appended.saturating_add(more),
+            // Rounding spares a large file that is rewritten in place a mark for each write.
+            Length::AtLeast(end) if (BLOCK..=seen).contains(&end) && end > self.reach => {
+                self.reach = end.next_power_of_two().min(seen);
+            }
+            Length::AtLeast(end) | Length::Exactly(end) => {
+                self.grown = self.grown.saturating_add(end.saturating_sub(seen));
+                self.reach = self.reach.max(end);
+                self.has_truncated |= length == Length::Exactly(end);
+            }
+        }
+        self
+    }
+
+    pub fn add(&mut self, other: Share) {
+        self.appended = self.appended.saturating_add(other.appended);
+        self.grown = self.grown.saturating_add(other.grown);
+        self.reach = self.reach.max(other.reach);
+        self.has_truncated |= other.has_truncated;
+    }
+
+    /// The most that the job can have made of a file of `old` bytes. Its truncations count only if they `were_made`.
+    pub fn most(self, old: u64, were_made: bool) -> u64 {
+        let kept = if self.has_truncated && were_made { 0 } else { old };
+        old.saturating_add(self.grown).min(kept.max(self.reach)).saturating_add(self.appended)
+    }
+
+    fn name(self, token: Key) -> String {
+        let Share { appended, grown, reach, has_truncated } = self;
+        format!("{token:032x}.{appended}.{grown}.{reach}.{has_truncated}.{SHARE}")
+    }
+
+    pub fn parse([appended, grown, reach, has_truncated]: [&str; 4]) -> Option<Share> {
+        let [appended, grown, reach] = [appended, grown, reach].map(|it| it.parse().ok());
+        Some(Share {
+            appended: appended?,
+            grown: grown?,
+            reach: reach?,
+            has_truncated: has_truncated.parse().ok()?,
+        })
+    }
 }
 
 /// It leaves out the file system, which a roll-back does not know of a new file.
 pub fn key_of_share(file: FileId) -> Key {
     digest(&file)
-}
-
-pub fn appended(token: Key, len: u64) -> String {
-    format!("{token:032x}.{len}.{APPENDED}")
 }
 
 /// The mark of this process for a regular file as it is now.
@@ -49,11 +120,17 @@ fn loading(file: BorrowedFd) -> Option<(Key, String)> {
     Some((key_of_share(FileId::of(file).ok()?), format!("{process}.{len}.{LOADING}")))
 }
 
+/// It asks no file server.
+fn cached_len(file: BorrowedFd) -> Result<u64> {
+    Ok(fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size)
+}
+
 impl Keeper {
     /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
     pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
         let Some((key, kind)) = loading(errors) else { return Ok(()) };
-        self.durably(|keeper| keeper.mark(key, &kind, b"-").map(drop))
+        let path = || fs::readlink(At(errors, b"").path(), Vec::new());
+        self.durably(|keeper| keeper.mark(key, &kind, path()?.as_bytes()).map(drop))
     }
 
     /// It has started. The mark stays if the file's length has changed.
@@ -61,62 +138,39 @@ impl Keeper {
         let _ = loading(errors).map(|(key, kind)| fs::unlink(self.path_of_mark(key, &kind)));
     }
 
-    /// Up to `len` bytes are about to be appended.
-    pub fn before_appending(&mut self, file: BorrowedFd, len: u64) -> Result<()> {
-        let Ok((FileType::RegularFile, device, _)) = glance(file) else { return Ok(()) };
-        let id = self.volumes.get(&device).and_then(|volume| volume.identify(file).ok());
-        if id.is_some_and(|id| self.add_to_share(id, len)) {
-            return Ok(());
-        }
-        self.durably(|keeper| {
-            let seen = follow(&At(file, b"").path())?;
-            let Some(id) = seen.map(|it| keeper.keep_shared(&it, 0..0)).transpose()?.flatten() else {
-                return Ok(());
-            };
-            let token = crate::shelf::random_key()?;
-            keeper.mark(key_of_share(id.file), &appended(token, len), b"-")?;
-            keeper.shares.insert(id, Share::Appended { token, len });
-            Ok(())
-        })
-    }
-
-    /// This fails if a fork of this keeper has renamed the mark. The next mark then counts only what follows.
-    fn add_to_share(&mut self, id: Id, more: u64) -> bool {
-        let Some(&Share::Appended { token, len }) = self.shares.get(&id) else {
-            return self.shares.contains_key(&id);
+    /// Says whether the change is counted now. This needs no descriptor, so it fails where a mark must be made or synced.
+    /// So it does if a fork of this keeper has renamed the mark. The next mark then counts only what follows.
+    pub(super) fn add_to_share(
+        &mut self,
+        id: Id,
+        file: BorrowedFd,
+        length: Length,
+        may_rename: bool,
+    ) -> bool {
+        let (token, before) = match self.shares.get(&id) {
+            Some(&Some(share)) => share,
+            known => return known.is_some() || length == Length::Same,
         };
-        let sum = len.saturating_add(more);
-        let [from, to] =
-            [len, sum].map(|len| self.path_of_mark(key_of_share(id.file), &appended(token, len)));
-        fs::rename(from, to).map(|()| self.shares.insert(id, Share::Appended { token, len: sum })).is_ok()
+        let Ok(now) = cached_len(file).map(|seen| before.after(length, seen)) else { return false };
+        let path = |share: Share| self.path_of_mark(key_of_share(id.file), &share.name(token));
+        let is_counted = now == before || may_rename && fs::rename(path(before), path(now)).is_ok();
+        is_counted && self.shares.insert(id, Some((token, now))).is_some()
     }
 
-    /// Whether a change to `range` of a file that had `len` bytes needs no mark. An empty one may change the length.
-    pub(super) fn is_within_share(&self, id: Id, len: u64, range: &Range<u64>) -> bool {
-        !range.is_empty() && range.end <= len || matches!(self.shares.get(&id), Some(Share::Any))
-    }
-
-    /// Says which file it is, even if it is new, unless no roll-back will look at it.
-    fn keep_shared(&mut self, seen: &Seen, range: Range<u64>) -> Result<Option<Id>> {
+    /// Keeps `range`, and counts what becomes of the length.
+    pub(super) fn keep_with_share(&mut self, seen: &Seen, range: Range<u64>, length: Length) -> Result<()> {
         let (old, volume) = (self.keep_range(seen, range)?, self.volume(seen)?);
-        if old.is_some() || !seen.kind.is_file() {
-            return Ok(old);
+        let id = old.map_or_else(|| volume.identify(seen.file.as_fd()), Ok)?;
+        if old.is_none() && volume.reach != Reach::Within {
+            self.shares.insert(id, None);
         }
-        let id = volume.identify(seen.file.as_fd())?;
-        if volume.reach != Reach::Within {
-            self.shares.insert(id, Share::Any);
+        if !self.add_to_share(id, seen.file.as_fd(), length, true) {
+            let share = Share::default().after(length, cached_len(seen.file.as_fd())?);
+            let token = crate::shelf::random_key()?;
+            self.mark(key_of_share(id.file), &share.name(token), b"-")?;
+            self.shares.insert(id, Some((token, share)));
         }
-        Ok(Some(id).filter(|_| volume.reach == Reach::Within))
-    }
-
-    pub(super) fn keep_growth(&mut self, seen: &Seen, range: Range<u64>) -> Result<()> {
-        if let Some(id) = self.keep_shared(seen, range.clone())?
-            && !self.is_within_share(id, self.files[&id].unwrap_or(0), &range)
-        {
-            self.mark(key_of_share(id.file), GROWN, b"-")?;
-            self.shares.insert(id, Share::Any);
-        }
-        Ok(())
+        if volume.outlasts_marks { directory::sync(&self.shelf.marks()) } else { Ok(()) }
     }
 
     pub(super) fn mark_name(&self, path: &[u8], kind: &str) -> Result<()> {

@@ -71,7 +71,7 @@ impl Undo {
             past.hold(self)?;
             // A link may have been refused where one was expected.
             let doubts = past.check(self, on_doubt)?;
-            report = Report { doubts, ..Rolling::run(self, &past)? };
+            report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past)? };
             past.shelves[1..].iter().rev().try_for_each(crate::shelf::Shelf::remove)?;
             // Those who left them are gone. One that stays costs only a needless copy.
             let _ = std::fs::remove_dir_all(past.shelves[0].marks());

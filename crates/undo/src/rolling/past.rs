@@ -2,6 +2,7 @@
 //!
 //! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
 
+use super::shares::Shares;
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, Original, Record, Times, Was, ancestors, key_of_file, key_of_name};
 use crate::shelf::Shelf;
@@ -11,6 +12,7 @@ use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 pub struct Name {
     pub was: Was,
@@ -46,6 +48,9 @@ pub struct Past {
     pub remote: BTreeSet<(Vec<u8>, Vec<u8>)>,
     /// Each continues "after the archive".
     pub unseen: BTreeSet<String>,
+    pub shares: Shares,
+    /// Logs that the job has added to, and that stay as they are.
+    pub spared: BTreeSet<PathBuf>,
 }
 
 /// What is at `path`, which is not followed if it is a symbolic link.
@@ -85,8 +90,10 @@ impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
         let shelves = cuts.map(|cut| undo.shelf(cut)).collect();
-        let (names, files, entered, modified, mounts, remote, unseen) = Default::default();
-        let mut past = Past { shelves, names, files, entered, modified, mounts, remote, unseen };
+        let (names, files, entered, modified, mounts, remote, unseen, shares, spared) = Default::default();
+        let mut past =
+            Past { shelves, names, files, entered, modified, mounts, remote, unseen, shares, spared };
+        past.shares.is_interrupted = undo.bound(crate::NEWEST)?.is_some();
         (0..past.shelves.len()).try_for_each(|shelf| past.add(shelf))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
@@ -121,11 +128,14 @@ impl Past {
                 ));
             }
         }
-        Ok(Past { files, ..past })
+        past.files = files;
+        past.spare_own_log();
+        Ok(past)
     }
 
     fn add(&mut self, index: usize) -> Result<(), Error> {
         let shelf = self.shelves[index].clone();
+        self.shares.read(&shelf.marks())?;
         let (mut records, mut damaged) = (Vec::new(), None);
         for key in shelf.keys()? {
             match shelf.open(key).and_then(|stored| stored.ok_or(Errno::BADMSG)?.verify()) {

@@ -13,6 +13,8 @@ pub struct Report {
     /// These held something that was not there at the cut.
     pub set_aside: BTreeSet<PathBuf>,
     pub set_aside_in: Option<PathBuf>,
+    /// Logs that the resume prints to, and that ranks and others have both added to.
+    pub spared: BTreeSet<PathBuf>,
     /// What could not be taken back, which the user has accepted. Each continues "after the archive".
     pub doubts: BTreeSet<String>,
 }
@@ -29,7 +31,13 @@ impl Report {
                 true => "the later versions of small files, or the ends of large ones,".into(),
                 false => format!("what was made after the archive ({})", some_paths(&self.set_aside)),
             };
-            lines.push(format!("set aside {what} in {directory}, which you may delete unless others have written to those files too"));
+            lines.push(format!("set aside {what} in {directory}, which you may delete"));
+        }
+        if !self.spared.is_empty() {
+            lines.push(format!(
+                "left {} whole, since it is this command's log too. What ranks added after the archive will appear there again",
+                some_paths(&self.spared)
+            ));
         }
         if !self.doubts.is_empty() {
             lines.push(format!(

@@ -1,35 +1,57 @@
-//! Finds what somebody else has added to a file that the job has appended to, or to a directory that it has made.
+//! A roll-back removes only bytes that the job's marks account for. This finds the others.
 
 use super::past::{Past, identify};
 use crate::identity::FileId;
-use crate::keeping::shares::{APPENDED, BROUGHT, GROWN, LOADING, MADE, appended, key_of_share};
+use crate::keeping::shares::{BROUGHT, LOADING, MADE, REMADE, SHARE, Share, key_of_share};
 use crate::record::{Key, Was, key_of_name};
-use crate::{Error, Undo, as_path, directory};
+use crate::{Error, as_path, directory};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// One of these is in each line that the dynamic loader writes.
+const LOADERS_WORDS: [&str; 6] = [
+    "ld.so",
+    "no version information",
+    "(required by",
+    "while loading shared",
+    "symbol lookup",
+    "re-linking",
+];
 
 /// What the marks of every shelf say, by the keys of files and of names.
 #[derive(Default)]
-struct Shares {
-    growth: BTreeMap<Key, u64>,
-    /// Where the dynamic loader may have begun to write.
-    loading: BTreeMap<Key, BTreeSet<u64>>,
+pub struct Shares {
+    lengths: BTreeMap<Key, Share>,
+    remade: BTreeMap<Key, u64>,
+    /// The file's path, and where the dynamic loader may have begun to write.
+    loading: BTreeMap<Key, (PathBuf, BTreeSet<u64>)>,
     made: BTreeSet<Key>,
     brought: BTreeSet<Key>,
+    /// A roll-back has been cut short, so a file may be partly put back.
+    pub is_interrupted: bool,
 }
 
 impl Shares {
-    fn add(&mut self, mark: &[u8]) -> Option<()> {
-        let parts = Vec::from_iter(str::from_utf8(mark).ok()?.split('.'));
+    pub fn read(&mut self, marks: &Path) -> Result<(), Error> {
+        let names = directory::list(marks).map_err(Error::io("read", marks))?;
+        names.iter().for_each(|name| _ = self.add(marks, name));
+        Ok(())
+    }
+
+    fn add(&mut self, marks: &Path, name: &[u8]) -> Option<()> {
+        let parts = Vec::from_iter(str::from_utf8(name).ok()?.split('.'));
         let key = Key::from_str_radix(parts[0], 16).ok()?;
         match parts[1..] {
-            [_, len, APPENDED] => {
-                let sum = self.growth.entry(key).or_default();
-                *sum = sum.saturating_add(len.parse().ok()?);
+            [_, a, b, c, d, SHARE] => self.lengths.entry(key).or_default().add(Share::parse([a, b, c, d])?),
+            [len, REMADE] => _ = self.remade.insert(key, len.parse().ok()?),
+            [_, len, LOADING] => {
+                let path = fs::read_link(marks.join(as_path(name))).ok()?;
+                self.loading.entry(key).or_insert((path, BTreeSet::new())).1.insert(len.parse().ok()?);
             }
-            [GROWN] => _ = self.growth.insert(key, u64::MAX),
-            [_, len, LOADING] => _ = self.loading.entry(key).or_default().insert(len.parse().ok()?),
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
             _ => {}
@@ -37,30 +59,50 @@ impl Shares {
         Some(())
     }
 
-    /// Its mark also stays if `exec` fails, or if somebody else appends just then.
-    fn has_loader_written(&self, id: FileId, path: &[u8]) -> bool {
-        let words = [
-            "ld.so",
-            "no version information",
-            "(required by",
-            "while loading shared",
-            "symbol lookup",
-            "re-linking",
-        ];
-        let has_words = |&at: &u64| {
+    /// Whether the file at `path`, which began with `old` bytes, is longer than the job can have made it.
+    fn has_more(&self, id: FileId, path: &[u8], old: u64) -> bool {
+        let Ok(len) = as_path(path).symlink_metadata().map(|it| it.len()) else { return false };
+        let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
+        // A mark comes before its truncation, which may never have been made.
+        let most = share.most(old, len != old && !self.is_interrupted);
+        len > most && len - most > self.written_by_loader(id, path)
+    }
+
+    /// Only whole lines of the loader's count, from where a mark says. It also stays if `exec` fails, or if another appends.
+    fn written_by_loader(&self, id: FileId, path: &[u8]) -> u64 {
+        let mut lines = BTreeMap::new();
+        for mut at in self.loading.get(&key_of_share(id)).into_iter().flat_map(|it| it.1.clone()) {
             let mut bytes = vec![0; 1 << 16];
-            let len = std::fs::File::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
-            let text = String::from_utf8_lossy(&bytes[..len.unwrap_or(0)]).to_lowercase();
-            words.iter().any(|word| text.contains(word))
-        };
-        self.loading.get(&key_of_share(id)).is_some_and(|starts| starts.iter().any(has_words))
+            let len = fs::File::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
+            let is_loaders = |line: &&[u8]| {
+                let text = String::from_utf8_lossy(line).to_lowercase();
+                LOADERS_WORDS.iter().any(|word| text.contains(word))
+            };
+            for line in
+                bytes[..len.unwrap_or(0)].split_inclusive(|&byte| byte == b'\n').take_while(is_loaders)
+            {
+                at += line.len() as u64;
+                lines.insert(at, line.len() as u64);
+            }
+        }
+        lines.values().sum()
     }
 }
 
 /// The kernel or a file system's client makes these for the job, with no call.
 fn is_made_by_system(path: &[u8]) -> bool {
     let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-    crate::keeping::is_hidden(path) || name == b"core" || name.starts_with(b"core.")
+    let is_core = (name == b"core" || name.starts_with(b"core.")) && {
+        let mut magic = [0; 4];
+        fs::File::open(as_path(path)).and_then(|it| it.read_exact_at(&mut magic, 0)).is_ok()
+            && magic == *b"\x7fELF"
+    };
+    is_core || crate::keeping::is_hidden(path)
+}
+
+/// The files to which this process prints.
+fn own_output() -> Vec<FileId> {
+    [std::io::stdout().as_fd(), std::io::stderr().as_fd()].into_iter().flat_map(FileId::of).collect()
 }
 
 impl Past {
@@ -70,69 +112,89 @@ impl Past {
         for (old, file) in &self.files {
             for path in &file.names {
                 if let Some((_, id)) = identify(path)?.filter(|it| it.1 != old.file) {
-                    let mark = format!("{:032x}.{}", key_of_share(id), appended(0, file.original.len));
+                    let mark = format!("{:032x}.{}.{REMADE}", key_of_share(id), file.original.len);
                     // Without it a later resume may be refused, which is no reason to refuse this one.
                     let _ = directory::make(&marks).and_then(|_| rustix::fs::symlink("-", marks.join(mark)));
                 }
             }
         }
+        let _ = marks.exists().then(|| directory::sync(&marks));
         Ok(())
     }
 
-    /// Each continues "after the archive".
-    pub fn added_by_others(&self, undo: &Undo) -> Result<BTreeSet<String>, Error> {
-        let (mut shares, mut doubts) = (Shares::default(), BTreeSet::new());
-        for shelf in &self.shelves {
-            let marks = directory::list(&shelf.marks()).map_err(Error::io("read", shelf.marks()))?;
-            marks.iter().for_each(|mark| _ = shares.add(mark));
-        }
-        // A launcher leaves no marks. The last one has probably printed where this one does, as in a batch job.
-        for output in [std::io::stdout().as_fd(), std::io::stderr().as_fd()] {
-            shares.growth.extend(FileId::of(output).map(|id| (key_of_share(id), u64::MAX)));
-        }
-        // A file server has a mark before the change is made, and so has one disk's journal. Another disk may not.
-        let job = std::fs::File::open(&undo.job).map_err(Error::io("look at", &undo.job))?;
-        let device = job.metadata().ok().filter(|_| crate::is_on_own_disk(job.as_fd())).map(|it| it.dev());
-        let look = |path: &[u8]| {
-            as_path(path).symlink_metadata().ok().filter(|it| device.is_none_or(|device| device == it.dev()))
+    /// The resume's own log, such as a batch job's, has lines of the launcher's and the scheduler's that have no marks.
+    /// If ranks have added to it too, it stays whole. Their lines then appear again, as the job's output does.
+    pub fn spare_own_log(&mut self) {
+        let own = own_output();
+        let is_log = |file: &super::past::File| {
+            let (id, path) = (file.original.id.file, &file.original.path);
+            own.contains(&id)
+                && (file.whole, file.blocks.len()) == (None, 0)
+                && file.names.iter().all(|name| self.is_untouched(name) && file.places.contains(name))
+                && self.shares.has_more(id, path, file.original.len)
         };
-        for (&id, file) in &self.files {
-            // One that is kept whole may have been written anew.
-            let Some(place) = file.places.first().filter(|_| file.whole.is_none()) else { continue };
-            let most =
-                file.original.len.saturating_add(*shares.growth.get(&key_of_share(id.file)).unwrap_or(&0));
-            if look(place).is_some_and(|it| it.len() > most) && !shares.has_loader_written(id.file, place) {
-                let path = as_path(&file.original.path).display();
+        for id in Vec::from_iter(self.files.values().filter(|it| is_log(it)).map(|it| it.original.id)) {
+            self.spared.extend(self.files.remove(&id).map(|file| as_path(&file.original.path).into()));
+        }
+    }
+
+    /// Each continues "after the archive".
+    pub fn added_by_others(&self) -> Result<BTreeSet<String>, Error> {
+        let (shares, mut doubts) = (&self.shares, BTreeSet::new());
+        // How much of each file stays.
+        let mut staying = BTreeMap::new();
+        for (id, file) in &self.files {
+            let (path, len) = (as_path(&file.original.path).display(), file.original.len);
+            staying.insert(id.file, len);
+            if file.places.first().is_some_and(|place| shares.has_more(id.file, place, len)) {
                 doubts.insert(format!(
-                    "something other than the job seems to have appended to {path}, which goes back to its first {} bytes",
-                    file.original.len
+                    "something other than the job seems to have appended to {path}, which goes back to its first {len} bytes"
                 ));
             }
         }
-        let old = BTreeSet::from_iter(self.files.keys().map(|id| id.file));
-        let new = self.names.iter().filter(|(path, name)| name.was == Was::Nothing && !self.is_doomed(path));
-        let mut paths = Vec::from_iter(new.map(|(path, _)| path.clone()));
-        while let Some(path) = paths.pop() {
-            let (Some(found), key) = (look(&path), key_of_name(&path)) else { continue };
-            let is_own =
-                || shares.made.contains(&key) || self.shelves.iter().any(|it| it.has(key) != Ok(false));
-            if found.is_dir() && !shares.brought.contains(&key) {
+        // What is set aside, whether each name there must have been marked, and whether the path is new.
+        let mut paths = Vec::new();
+        for (path, name) in self.names.iter().filter(|(path, _)| !self.is_doomed(path)) {
+            if name.is_cleared || identify(path)?.is_some_and(|(kind, _)| !kind.is_dir()) {
+                paths.push((path.clone(), name.was == Was::Nothing, name.was == Was::Nothing));
+            }
+        }
+        while let Some((path, needs_mark, is_new)) = paths.pop() {
+            let (Some((kind, id)), key) = (identify(&path)?, key_of_name(&path)) else { continue };
+            let shown = as_path(&path).display();
+            if kind.is_dir() {
+                let needs_mark = needs_mark && !shares.brought.contains(&key);
                 let names = directory::list(as_path(&path)).unwrap_or_default();
-                paths.extend(names.iter().map(|name| [&path, &b"/"[..], name].concat()));
-            } else if found.is_file() && !is_own() && !is_made_by_system(&path) {
-                let path = as_path(&path).display();
-                doubts.insert(format!(
-                    "something other than the job seems to have made {path}, which is set aside with the job's new directory"
-                ));
-            } else if found.is_file()
-                && let Some((_, id)) = identify(&path)?.filter(|it| !old.contains(&it.1))
-                // With no mark at all, the job has written it in a way that is not seen, or not at all.
-                && shares.growth.get(&key_of_share(id)).is_some_and(|&most| found.len() > most)
-                && !shares.has_loader_written(id, &path)
+                paths
+                    .extend(names.iter().map(|name| ([&path, &b"/"[..], name].concat(), needs_mark, is_new)));
+                continue;
+            } else if !kind.is_file() || staying.contains_key(&id) || is_made_by_system(&path) {
+                continue;
+            }
+            staying.insert(id, 0);
+            let remade = shares.remade.get(&key_of_share(id)).copied().unwrap_or(0);
+            if needs_mark
+                && !shares.made.contains(&key)
+                && self.shelves.iter().all(|it| it.has(key) == Ok(false))
             {
-                let path = as_path(&path).display();
                 doubts.insert(format!(
-                    "something other than the job seems to have appended to {path}, which is set aside"
+                    "something other than the job seems to have made {shown}, which is set aside with the job's new directory"
+                ));
+            } else if shares.has_more(id, &path, remade) && (is_new || !shares.is_interrupted) {
+                doubts.insert(format!(
+                    "something other than the job seems to have appended to {shown}, which is set aside"
+                ));
+            }
+        }
+        // The loader's write is not seen, so it may have come before the file's record, or there may be none.
+        for (key, (path, starts)) in &shares.loading {
+            let Some((_, id)) = identify(path.as_os_str().as_bytes())? else { continue };
+            let stays = staying.get(&id).copied().or_else(|| Some(path.metadata().ok()?.len()));
+            if key_of_share(id) == *key && stays > starts.first().copied() && !own_output().contains(&id) {
+                doubts.insert(format!(
+                    "the dynamic loader may have written to {}, beyond its first {} bytes",
+                    path.display(),
+                    starts.first().unwrap_or(&0)
                 ));
             }
         }

@@ -182,38 +182,44 @@ fn what_another_job_has_appended_is_refused_and_then_set_aside_however_long_the_
     assert_eq!(fs::read(aside.join("a.from-byte-20971520")).unwrap(), later[20 << 20..]);
 }
 
-fn assert_nothing_of_theirs_is_taken(mut world: World, changes: &[Change], name: &str) {
+/// The job's own changes can be taken back, until another job appends to `name`. The job then makes the `later` ones.
+fn assert_another_jobs_lines_are_refused(changes: &[Change], name: &str, later: &[Change]) {
+    let (mut world, _) = model(false);
     world.run(changes);
+    world.undo().check(1, OnDoubt::Refuse).unwrap();
     append_as_another_job(&world, name);
-    let _ = world.roll_back(1);
-    assert!(fs::read(world.path(name)).is_ok_and(|it| it.ends_with(b"theirs")), "their lines have gone");
+    world.run(later);
+    assert_refused(&mut world, "seems to have appended to");
 }
 
 #[test]
-fn another_jobs_lines_stay_in_a_file_that_this_one_made_after_its_archive() {
-    assert_nothing_of_theirs_is_taken(model(false).0, &[Append("c", 10)], "c");
-}
-
-/// A known issue. Only appends are counted.
-#[test]
-#[should_panic(expected = "their lines have gone")]
-fn so_do_they_in_one_that_it_has_lengthened_otherwise() {
-    assert_nothing_of_theirs_is_taken(model(false).0, &[Write("a", 100, 10)], "a");
-}
-
-/// A known issue. Without a mark, the job may have written it unseen.
-#[test]
-#[should_panic(expected = "their lines have gone")]
-fn so_do_they_in_one_that_it_has_made_and_never_written_to() {
-    assert_nothing_of_theirs_is_taken(model(false).0, &[Hold("c")], "c");
+fn another_jobs_lines_in_a_file_that_this_one_has_made_are_refused() {
+    for change in [Append("c", 10), Write("c", 0, 10), Hold("c")] {
+        assert_another_jobs_lines_are_refused(&[change], "c", &[]);
+    }
+    assert_another_jobs_lines_are_refused(&[Remove("a"), Write("a", 0, 10)], "a", &[]);
+    assert_another_jobs_lines_are_refused(&[Write("c", 0, 10), Move("c", "a")], "a", &[]);
+    assert_another_jobs_lines_are_refused(&[Move("d", "e"), Write("e/new", 0, 10)], "e/new", &[]);
 }
 
 #[test]
-fn an_append_that_is_not_counted_is_taken_back() {
+fn another_jobs_lines_in_a_file_that_this_one_has_changed_in_any_way_are_refused() {
+    let changes =
+        [Write("a", 100, 10), Write("a", 0, 10), Resize("a", 200), Resize("a", 50), Protect("a", 0o600)];
+    changes.into_iter().for_each(|change| assert_another_jobs_lines_are_refused(&[change], "a", &[]));
+    assert_another_jobs_lines_are_refused(&[Resize("a", 0), Write("a", 0, 10)], "a", &[]);
+}
+
+/// This is how Fortran appends.
+#[test]
+fn another_jobs_lines_between_writes_at_the_end_of_a_file_are_refused() {
+    assert_another_jobs_lines_are_refused(&[Write("a", 100, 10)], "a", &[Write("a", 116, 10)]);
+}
+
+#[test]
+fn a_file_that_was_about_to_be_emptied_is_taken_for_the_jobs_own() {
     let (mut world, at_cut) = model(false);
-    let mut file = OpenOptions::new().append(true).open(world.path("a")).unwrap();
-    world.keeper().before_writing(file.as_fd(), 0..0).unwrap();
-    file.write_all(b"own").unwrap();
+    world.keeper().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
     world.roll_back(1).unwrap();
     assert_eq!(world.listing(), at_cut);
 }
@@ -241,24 +247,20 @@ fn so_is_what_a_file_held_when_an_earlier_resume_made_it_again() {
     }
 }
 
-/// A known issue. Marks are not synced.
 #[test]
-#[should_panic(expected = "seems to have appended")]
-fn the_jobs_own_lines_are_taken_back_after_their_mark_is_lost() {
+fn bytes_whose_mark_is_lost_are_refused() {
     let (mut world, _) = model(false);
     world.run(&[Append("a", 10)]);
     fs::remove_dir_all(crate::shelf::Shelf::new(world.undo().directory(), 1).marks()).unwrap();
-    world.roll_back(1).unwrap();
+    assert_refused(&mut world, "seems to have appended");
 }
 
-/// A known issue. This is what a program does by its own system calls.
 #[test]
-#[should_panic(expected = "seems to have made")]
-fn so_is_a_file_that_it_has_made_unseen_in_its_new_directory() {
+fn a_file_without_a_mark_in_the_jobs_new_directory_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[MakeDirectory("e")]);
-    File::create(world.path("e/own")).unwrap();
-    world.roll_back(1).unwrap();
+    File::create(world.path("e/theirs")).unwrap();
+    assert_refused(&mut world, "seems to have made");
 }
 
 #[test]

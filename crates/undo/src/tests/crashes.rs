@@ -293,7 +293,7 @@ proptest! {
             match pending.take() {
                 Some(Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
                 Some(Call::Remove(name)) => drop(fs::remove_file(path(name))),
-                Some(Call::Rewrite(name)) => fs::write(path(name), world.bytes(200)).unwrap(),
+                Some(Call::Rewrite(name)) => world.write(keeper, Some(&File::create(path(name)).unwrap()), 0, 200).unwrap(),
                 None => match *pending.insert(next) {
                     Call::Move(from, to) => keeper.before_moving(at(&path(from)), at(&path(to)), crate::Move::Replacing),
                     Call::Remove(name) => keeper.before_removing(at(&path(name))),
