@@ -381,13 +381,13 @@ fn records_that_are_gone_or_out_of_date_are_not_taken_for_there_having_been_no_c
     assert_eq!(job.stop().read("log"), "line\n");
 }
 
-/// A known issue. Nothing outside the job directory says how far the job had come.
 #[test]
-#[should_panic(expected = "the job can go on")]
-fn nor_are_they_if_their_tallies_are_as_old() {
+fn records_and_tallies_that_are_both_emptied_or_from_a_backup_are_refused() {
     let mut job = with_a_backup_from_before_a_change("undo tallies");
-    shell(&job, "rm -rf job/undo job/tallies && cp -a backup/* job");
-    job.assert_refuses("resume job --check", "damaged or missing");
+    for harm in ["rm -rf job/undo/* job/tallies", "rm -r job/undo && cp -a backup/* job"] {
+        shell(&job, harm);
+        job.assert_refuses("resume job --check", "was not stopped at its archive");
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::process::Command;
 const OPTIONS: &str = "-n 3 --machines 5 --checkpoint-every 1h";
 const COPY: &str = "mkdir original && mv job out original && cp -a original/job original/out .";
 const RESTORE: &str = "tar cf backup job out && rm -r job out && tar xf backup";
+const NOT_AT_ITS_PATH: &str = "had been renamed or replaced while the job had it open";
 
 fn shell(job: &Job, line: &str) {
     succeed(Command::new("sh").args(["-c", line]).current_dir(job.path(".")));
@@ -62,12 +63,12 @@ fn a_file_that_was_lengthened_between_a_capture_and_the_cut_is_still_taken_for_t
 }
 
 #[test]
-fn one_that_was_replaced_then_is_not() {
+fn a_file_that_was_replaced_between_a_capture_and_the_cut_is_not_taken_for_the_copy() {
     let mut job = stopped(&doing("replaced"));
     shell(&job, COPY);
     // The program aborts if it reads the new file. It goes on if its capture came late enough to keep the old one.
     let (code, stderr) = job.tell("stop").command("resume job");
-    assert!(code == 0 || code == 70 && stderr.contains("the job has been copied"), "{code}: {stderr}");
+    assert!(code == 0 || code == 2 && stderr.contains(NOT_AT_ITS_PATH), "{code}: {stderr}");
 }
 
 #[test]
@@ -157,8 +158,8 @@ fn a_script_finds_its_files_after_a_reboot_too() {
     }
 }
 
-/// Rank 0 runs `change` after a stop has captured rank 1, and before its own capture. `line` copies the job, which is resumed.
-fn resumed_with_a_change_before_the_cut(change: &str, line: &str) -> Job {
+/// Rank 0 runs `change` after a stop has captured rank 1, and before its own capture. `line` then copies the job.
+fn copied_with_a_change_before_the_cut(change: &str, line: &str) -> Job {
     let program = Program::new("before_the_cut.c", "").through("noting_the_end.sh");
     let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &program);
     fs::write(job.wait_for_file("out/waits0").wait_for_file("out/waits1").path("change"), change).unwrap();
@@ -171,71 +172,53 @@ fn resumed_with_a_change_before_the_cut(change: &str, line: &str) -> Job {
     stop.ends_with(75);
     job.end_leg(75);
     shell(&job, line);
-    job.resume("");
     job
 }
 
-/// A halt that names the copy is no wrong answer.
-fn end_or_halt(mut job: Job) -> Option<Outcome> {
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    (!job.has_warned_of("the job has been copied")).then(|| job.finish())
-}
-
-/// A known issue. The two files have one size, and `tar` rounds their times to one second.
 #[test]
-#[should_panic(expected = "rank 1 read the file that had replaced its own")]
-fn a_backup_does_not_take_a_file_of_the_same_size_and_second_for_the_one_that_it_replaced() {
+fn a_copy_whose_open_file_was_replaced_before_the_cut_is_refused_unless_that_is_accepted() {
+    // The two files have one size, and `tar` rounds their times to one second.
     let change = "mv out/state out/old && echo new text >out/state && touch -d @1000000000.75 out/state";
-    if let Some(outcome) = end_or_halt(resumed_with_a_change_before_the_cut(change, RESTORE)) {
-        assert!(!outcome.stdout.contains("RESULT new"), "rank 1 read the file that had replaced its own");
-        assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
-    }
+    let mut job = copied_with_a_change_before_the_cut(change, RESTORE);
+    job.assert_refuses("resume job", &format!("out/state {NOT_AT_ITS_PATH}"));
+    job.resume("--accept-wrong-files").wait_for_warning(NOT_AT_ITS_PATH);
+    assert!(job.finish().stdout.contains("RESULT new"));
 }
 
-/// A known issue. Any file at the path of one that a script writes is taken for its copy.
+/// Rank 0 is captured after the change, and so knows the new name.
 #[test]
-#[should_panic(expected = "the script wrote to the file that had replaced its own")]
-fn nor_does_a_script_in_a_copy_write_to_a_file_that_replaced_its_own_before_the_cut() {
-    let change = "mv out/notes out/old && echo new >out/notes";
-    if let Some(outcome) = end_or_halt(resumed_with_a_change_before_the_cut(change, COPY)) {
-        assert_eq!(
-            outcome.read("out/notes"),
-            "new\n",
-            "the script wrote to the file that had replaced its own"
-        );
-        assert_eq!(outcome.read("out/old"), "ended\n".repeat(2));
-    }
-}
-
-/// A known issue. Only a file that has grown is taken for the one that was captured.
-#[test]
-#[should_panic(expected = "the copy halted for a file that it has")]
-fn a_file_that_was_shortened_between_a_capture_and_the_cut_is_taken_for_the_copy_too() {
-    let job = resumed_with_a_change_before_the_cut("truncate -s 3 out/state", COPY);
-    let outcome = end_or_halt(job).expect("the copy halted for a file that it has");
-    assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
+fn a_script_in_a_copy_does_not_write_to_a_file_that_replaced_its_own_before_the_cut() {
+    let mut job = copied_with_a_change_before_the_cut("mv out/notes out/old && echo new >out/notes", COPY);
+    job.resume("");
+    let outcome = job.finish();
+    assert_eq!([outcome.read("out/notes"), outcome.read("out/old")], ["new\n", "ended\nended\n"]);
 }
 
 #[test]
-fn a_script_in_a_copy_follows_its_directory_and_its_log_that_were_renamed() {
-    let only_the_job = "cp -a job copy && rm -r job && mv copy job";
-    for (line, is_restored) in [(only_the_job, false), (COPY, false), (RESTORE, true)] {
-        let program = Program::new("renaming.c", "script").through("working_apart.sh");
-        let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
-        job.wait_for_file("out/begun").wait_for_checkpoints(1);
-        if is_restored {
-            // From here on the script has no processes that could show where its files are.
-            job.stop_with_archive();
-            job.resume("");
-        }
-        job.tell("rename").wait_for_file("out/renamed").stop_with_archive();
-        shell(&job, line);
+fn a_copy_is_resumed_whatever_else_another_rank_did_before_the_cut() {
+    let elsewhere = "mkdir out/other && touch out/other/state && mv out/other/state out/other/old";
+    for change in ["truncate -s 3 out/state", elsewhere] {
+        let mut job = copied_with_a_change_before_the_cut(change, &COPY.replace("cp -a", "cp -r"));
         job.resume("");
-        let outcome = job.stop();
-        assert_eq!(outcome.read("out/notes"), "the second part\n", "{line}");
-        assert_eq!(outcome.read("out/old"), "before\nafter\n", "{line}");
-        assert_eq!(outcome.read("out/first/mark"), "ended\n", "{line}");
+        let outcome = job.finish();
+        assert!(outcome.stdout.contains("RESULT old"), "{change}: {}", outcome.stdout);
     }
+}
+
+#[test]
+fn a_script_whose_directory_and_log_were_renamed_goes_on_only_in_the_original() {
+    let program = Program::new("renaming.c", "script").through("working_apart.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
+    job.wait_for_file("out/begun").wait_for_checkpoints(1);
+    job.tell("rename").wait_for_file("out/renamed").stop_with_archive();
+    shell(&job, COPY);
+    job.assert_refuses("resume job", NOT_AT_ITS_PATH);
+    shell(&job, "rm -r job out && mv original/job original/out .");
+    job.resume("");
+    let outcome = job.stop();
+    assert_eq!(outcome.read("out/notes"), "the second part\n");
+    assert_eq!(outcome.read("out/old"), "before\nafter\n");
+    assert_eq!(outcome.read("out/first/mark"), "ended\n");
 }
 
 #[test]
@@ -247,45 +230,45 @@ fn a_copy_without_the_times_has_an_input_that_was_renamed_before_it_was_opened()
     job.stop();
 }
 
-/// A known issue. A claim's directory cannot be matched with a copied one, so only the last name is compared.
 #[test]
-#[should_panic(expected = "the copy halted for a file that it has")]
-fn and_one_whose_name_was_removed_from_another_directory_before_the_cut() {
-    let change = "mkdir out/other && touch out/other/state && mv out/other/state out/other/old";
-    let job = resumed_with_a_change_before_the_cut(change, &COPY.replace("cp -a", "cp -r"));
-    let outcome = end_or_halt(job).expect("the copy halted for a file that it has");
-    assert!(outcome.stdout.contains("RESULT old"), "{}", outcome.stdout);
-}
-
-/// A known issue. The roll-back knows files by their ids, which no copy has.
-#[test]
-#[should_panic(expected = "the copy was refused")]
-fn a_copy_of_a_job_that_crashed_after_its_archive_is_resumed() {
+fn a_copy_of_a_job_that_crashed_after_its_archive_is_refused_unless_that_is_accepted() {
     let mut job = resumed_after("true", &doing("own"));
     job.wait_for_growth("out/log1").wait_for_growth("out/log2").cut_all_power();
     shell(&job, COPY);
-    let (code, stderr) = job.command("resume job --check");
-    assert!(code != 2 || !stderr.contains("replaced by something else"), "the copy was refused: {stderr}");
-    job.resume("");
+    let original = fs::read(job.path("original/out/log1")).unwrap();
+    job.assert_refuses("resume job --check", "was not stopped at its archive");
+    job.resume("--accept-wrong-files")
+        .wait_for_warning("has NOT been taken back")
+        .wait_for_growth("out/log1");
+    assert_eq!(fs::read(job.stop().file("original/out/log1")).unwrap(), original);
+}
+
+#[test]
+fn a_backup_of_the_job_directory_alone_is_refused_once_the_files_have_gone_on() {
+    let mut job = resumed_after("cp -a job backup", &doing("own"));
+    job.wait_for_growth("out/log1").stop_with_archive();
+    shell(&job, "rm -r job && mv backup job");
+    job.assert_refuses("resume job", "has another length than when the job was stopped");
+}
+
+#[test]
+fn a_copy_that_crashes_before_its_first_archive_goes_on_with_its_own_files() {
+    let mut job = resumed_after(COPY, &doing("own"));
+    job.wait_for_growth("out/log1").cut_all_power().resume("").wait_for_warning("going on from");
+    job.wait_for_growth("out/log0");
     end(job);
 }
 
-/// A known issue. The link itself is taken for the copy of the directory.
 #[test]
-#[should_panic(expected = "the copy failed at the link")]
 fn a_working_directory_may_have_become_a_symbolic_link_to_its_copy() {
     let mut job = stopped(&doing("own").through("summing_up.sh"));
     shell(&job, &format!("{COPY} && mv out/script out/moved && ln -s moved out/script"));
-    job.resume("").tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
-    let has_failed = job.has_warned_of("Not a directory") || job.has_warned_of("could not be entered");
-    assert!(!has_failed, "the copy failed at the link");
-    assert_eq!(job.finish().read("out/moved/lines").lines().count(), 3);
+    job.resume("");
+    assert_eq!(job.stop().read("out/moved/lines").lines().count(), 3);
 }
 
-/// A known issue. Its captures must not wait for a file server, and a restored script has no process to ask.
 #[test]
-#[should_panic(expected = "the script went on in the directory that had replaced its own")]
-fn a_script_follows_its_renamed_directory_though_its_rank_uses_no_files() {
+fn a_copy_is_refused_if_the_directory_of_a_script_whose_rank_uses_no_files_was_replaced() {
     let program = Program::new("renaming.c", "idle").through("working_apart.sh");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
     job.wait_for_checkpoints(1).stop_with_archive();
@@ -293,11 +276,5 @@ fn a_script_follows_its_renamed_directory_though_its_rank_uses_no_files() {
     shell(&job, "mv out/run out/first && mkdir out/run");
     job.stop_with_archive();
     shell(&job, COPY);
-    job.resume("");
-    let outcome = job.stop();
-    assert!(
-        !outcome.file("out/run/mark").exists(),
-        "the script went on in the directory that had replaced its own"
-    );
-    assert_eq!(outcome.read("out/first/mark"), "ended\n");
+    job.assert_refuses("resume job", &format!("out/run {NOT_AT_ITS_PATH}"));
 }

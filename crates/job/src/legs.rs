@@ -110,9 +110,6 @@ impl Draft {
         }
         self.directory.disable_cleanup(true);
         files::sync_directory(&top.join(LEGS)).map_err(Error::io("write in", top))?;
-        // Ranks know a restored backup by its first key being another file, and `rsync` replaces only what has changed.
-        let first_key = File::options().write(true).open(top.join(crate::directory::KEY));
-        let _ = first_key.and_then(|it| it.set_modified(std::time::SystemTime::now()));
         Ok(JobDir::new(top.to_owned(), leg, description, key))
     }
 }

@@ -51,7 +51,7 @@ mod tree;
 pub mod tuning;
 mod waits;
 
-pub use archive::{Archive, ArchiveName, Index, Label};
+pub use archive::{Archive, ArchiveName, Index, Label, RankState};
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;

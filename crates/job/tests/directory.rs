@@ -201,7 +201,7 @@ fn a_job_that_has_been_moved_deletes_its_own_store_and_not_that_of_the_job_with_
 
 fn write_parts(job: &JobDir, number: u64) {
     for rank in 0..job.description().ranks {
-        job.own_archive(number).write_part(rank, 1, [0; 2], 100, |_, _| Ok(()), || true).unwrap();
+        job.own_archive(number).write_part(rank, Default::default(), 100, |_, _| Ok(()), || true).unwrap();
     }
 }
 

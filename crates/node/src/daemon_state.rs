@@ -432,7 +432,11 @@ impl ArchiveStore for DaemonIo<'_> {
                 {
                     state.archivist.sync_own_disk(archive);
                 }
-                state.archivist.expect(archive, id);
+                let running = state.rank_processes.get(&id.rank).filter(|it| it.is_running());
+                let open_files = running.map_or(Vec::new(), |it| it.open_files.clone());
+                let is_last =
+                    state.roster.archives.attempt.is_some_and(|it| it.number == archive && it.is_last);
+                state.archivist.expect(id, crate::archivist::Part { archive, is_last, open_files });
                 self.fetch(id, from);
             }
             Task::Publish { archive } => state.archivist.publish(archive, &state.member.view()),

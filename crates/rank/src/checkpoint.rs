@@ -88,6 +88,7 @@ impl Checkpointer {
                 if outside.has_had_helpers {
                     daemon.tell(&Record::LeftUnsynced);
                 }
+                outside.open_files().into_iter().for_each(|file| daemon.tell(&Record::OpenFile(file)));
                 daemon.finish_capture(capture, len);
                 daemon.tell(&Record::Resumed { after: clock() - began });
                 if let Some(flaw) = flaw_of(&unrestorable).filter(|_| unrestorable != self.reported) {

@@ -67,6 +67,8 @@ pub enum Record {
     Counter(Reading),
     /// The send that follows is held. This only serves to time it.
     Held(Hold),
+    /// A file that the capture has open, as `regrow_undo::copies::OpenFile` encodes it.
+    OpenFile(Vec<u8>),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

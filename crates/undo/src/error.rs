@@ -26,8 +26,8 @@ pub enum Error {
     Ambiguous(PathBuf),
     #[error(
         "{0} is missing, so what the job did to its files after the archive cannot be taken back. Bring it back \
-         from a backup that was made after the job ended. If the job was stopped at that archive, or writes no \
-         files, an empty directory will do."
+         from a backup that was made after the job ended. If the job was stopped at that archive, an empty directory \
+         will do."
     )]
     Missing(PathBuf),
     #[error(
@@ -37,6 +37,13 @@ pub enum Error {
         crate::rolling::some_of(.0, "; ")
     )]
     Doubtful(BTreeSet<String>),
+    #[error(
+        "the job directory, or its `undo`, is a copy or comes from a backup, and {}. A resumed job could give wrong \
+         results, so nothing has been touched. Resume the original, and `regrow stop` it before you copy it with its \
+         files. Or make sure that the files are as at the archive, and resume with --accept-wrong-files.",
+        crate::rolling::some_of(.0, "; ")
+    )]
+    Copy(BTreeSet<String>),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

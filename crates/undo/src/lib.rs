@@ -15,10 +15,12 @@
 //! | `shelf` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
+//! | `copies` | decides whether a copy of the job can be resumed, and which of its files is which |
 //! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
 mod attributes;
+pub mod copies;
 pub mod directory;
 mod error;
 pub mod identity;
@@ -59,6 +61,8 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/remade/   for each file that came back as a copy, which it was
 /// JOB/undo/changed/  for each time of change that a roll-back has left, the one that it stands for
 /// JOB/undo/touched   the paths that roll-backs have changed, which machines may have cached
+/// JOB/undo/token     shows whether all this is a copy
+/// JOB/undo/copies    in a copy, which file stands for each that was open
 /// JOB/tallies/7      the names once more, so that an `undo` which is empty or out of date shows
 /// JOB/set-aside/     what was in the way
 /// ```
@@ -99,7 +103,8 @@ impl Undo {
 
     /// Call before an archive is published, so that the loss of every record is not taken for there being none.
     pub fn begin(&self) -> std::io::Result<()> {
-        Ok(directory::make(&self.directory).and_then(|_| directory::sync(&self.job))?)
+        directory::make(&self.directory).and_then(|_| directory::sync(&self.job))?;
+        if self.is_copy()? { self.renew_token() } else { Ok(()) }
     }
 
     /// Frees the records that only archives before `cut` would need.
@@ -115,6 +120,7 @@ impl Undo {
     pub fn forget_all(&self) -> Result<(), Error> {
         self.forget_before(u64::MAX)?;
         unless_gone(fs::remove_file(self.directory.join(stale::TOUCHED)))
+            .and_then(|()| unless_gone(fs::remove_file(self.directory.join(copies::COPIES))))
             .and_then(|()| unless_gone(fs::remove_dir_all(self.directory.join(REMADE))))
             .and_then(|()| unless_gone(fs::remove_dir_all(self.directory.join(times::CHANGED))))
             .map_err(Error::io("write", &self.directory))

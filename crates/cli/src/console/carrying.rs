@@ -36,7 +36,7 @@ pub fn carry_over(
     let (mut reader, mut streams) = (Reader::new(from.leg_path(), id), Streams::default());
     let cut_of = |stream: StreamId| {
         let printed =
-            labels.get(stream.rank as usize)?.printed[usize::from(stream.to == Destination::Stderr)];
+            labels.get(stream.rank as usize)?.state.printed[usize::from(stream.to == Destination::Stderr)];
         Some(if is_from_stop { u64::MAX } else { printed })
     };
     let carry = |writer: &mut Writer, stream, at: u64, entry: Entry| match (entry, cut_of(stream)) {

@@ -10,7 +10,7 @@
 pub(crate) mod checked;
 mod part;
 
-pub use part::Label;
+pub use part::{Label, RankState};
 
 use crate::{JobDir, files};
 use regrow_control::Event;

@@ -1,7 +1,7 @@
 //! One rank's file in an archive.
 //!
 //! ```text
-//! | length of a chunk, u32 | the chunk | ... | label (`checked`) | length of that, u8 |
+//! | length of a chunk, u32 | the chunk | ... | label (`checked`) | length of that, u32 |
 //! ```
 //!
 //! Each chunk stands for [`CHUNK`] bytes of the checkpoint, or for its rest, and is compressed if it is shorter than that.
@@ -24,17 +24,26 @@ const BUFFER: u64 = 1 << 20;
 /// The room that an archive leaves on its disk, for the job's output and the program's own files.
 /// Every machine may be about to write a buffer, so it grows with them. It is a twentieth of the disk at most.
 const RESERVE: u64 = 256 << 20;
+/// Bounds what a damaged length makes a reader allocate.
+const LONGEST_LABEL: u64 = 256 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a resume needs to know of a rank, besides its checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankState {
+    /// The number of the checkpoint.
+    pub number: u64,
+    /// The positions that the rank's stdout and stderr had reached.
+    pub printed: [u64; 2],
+    pub open_files: Vec<regrow_undo::copies::OpenFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     /// These three say where it belongs.
     job: u64,
     archive: ArchiveName,
     rank: Rank,
-    /// The number of the checkpoint.
-    pub number: u64,
-    /// The positions that the rank's stdout and stderr had reached.
-    pub printed: [u64; 2],
+    pub state: RankState,
     /// The bytes before the label, which the digest is of, and those of the checkpoint.
     pub len: u64,
     original_len: u64,
@@ -46,8 +55,7 @@ impl Archive {
     pub fn write_part(
         &self,
         rank: Rank,
-        number: u64,
-        printed: [u64; 2],
+        state: RankState,
         original_len: u64,
         read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
         is_wanted: impl Fn() -> bool,
@@ -84,17 +92,9 @@ impl Archive {
         writer.into_inner()?;
         let digest = digest.digest();
         let job = self.job.description().id;
-        let mut label = checked::encode(&Label {
-            job,
-            archive: self.name,
-            rank,
-            number,
-            printed,
-            len,
-            original_len,
-            digest,
-        });
-        label.push(label.len().try_into().expect("a label is a few integers"));
+        let mut label =
+            checked::encode(&Label { job, archive: self.name, rank, state, len, original_len, digest });
+        label.extend((label.len() as u32).to_le_bytes());
         file.write_all(&label)?;
         file.sync_all()?;
         // It may never be read, and would push the program's files out of memory.
@@ -137,14 +137,18 @@ impl Archive {
             _ => cause,
         })?;
         let size = file.metadata()?.len();
-        let mut end = vec![0; size.min(256) as usize];
-        let start = size - end.len() as u64;
-        file.read_exact_at(&mut end, start)?;
-        let label = end.split_last().and_then(|(&len, rest)| {
-            let label: Label = checked::decode(&rest[rest.len().checked_sub(len.into())?..])?;
-            let belongs =
-                (label.job, label.archive, label.rank) == (self.job.description().id, self.name, rank);
-            (belongs && label.len == size - 1 - u64::from(len)).then_some(label)
+        // The last `len` bytes before `end`, if there are as many.
+        let before = |end: u64, len: u64| {
+            let Some(start) = end.checked_sub(len).filter(|_| len <= LONGEST_LABEL) else {
+                return Ok(Vec::new());
+            };
+            let mut bytes = vec![0; len as usize];
+            file.read_exact_at(&mut bytes, start).map(|()| bytes)
+        };
+        let len = before(size, 4)?.try_into().map_or(0, u32::from_le_bytes).into();
+        let label = checked::decode::<Label>(&before(size.saturating_sub(4), len)?).filter(|label| {
+            (label.job, label.archive, label.rank) == (self.job.description().id, self.name, rank)
+                && label.len == size - 4 - len
         });
         let label = label
             .ok_or_else(|| damaged(format!("the checkpoint of rank {rank} is cut short, or overwritten")))?;

@@ -1,12 +1,12 @@
 //! The part of the archivist that waits for the job directory.
 
-use super::Done;
+use super::{Done, Part};
 use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::log::LargeFile;
 use crate::member::Member;
 use crate::rank_process::{GIVEN_UP_AFTER, private_memory};
-use regrow_job::{Index, JobDir};
+use regrow_job::{Index, JobDir, RankState};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
 use regrow_protocol::{CheckpointId, Destination, IncarnationId, ORIGIN, Rank};
@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 
 /// They are done in order, so nothing is written after it has been discarded.
 pub enum Chore {
-    Write { archive: u64, id: CheckpointId, checkpoint: Fetched },
+    Write { part: Part, id: CheckpointId, checkpoint: Fetched },
     SyncOwnDisk { archive: u64 },
     Publish(Index),
     Discard { archive: u64, all: bool },
@@ -47,10 +47,11 @@ impl Desk {
         let mut parts: Vec<(u64, Rank)> = Vec::new();
         for chore in chores {
             let cleared = match chore {
-                Chore::Write { archive, id, checkpoint } => {
+                Chore::Write { part, id, checkpoint } => {
+                    let archive = part.archive;
                     parts.retain(|&(of, _)| of == archive);
                     parts.push((archive, id.rank));
-                    self.write(archive, id, checkpoint);
+                    self.write(part, id, checkpoint);
                     continue;
                 }
                 Chore::SyncOwnDisk { archive } => {
@@ -90,7 +91,7 @@ impl Desk {
         let archive = self.job.origin().expect("only a resumed job loads");
         let patience = crate::checkpoint::patience(self.job.description());
         let source = archive.clone();
-        let read = move |sink: &mut Sink| Ok(source.read_part(incarnation_id.rank, sink)?.number);
+        let read = move |sink: &mut Sink| Ok(source.read_part(incarnation_id.rank, sink)?.state.number);
         let loaded = copy(read, self.store.clone(), patience, GIVEN_UP_AFTER);
         let path = archive.path();
         match loaded {
@@ -122,12 +123,16 @@ impl Desk {
         }
     }
 
-    fn write(&self, archive: u64, id: CheckpointId, checkpoint: Fetched) {
+    fn write(&self, Part { archive, is_last, open_files }: Part, id: CheckpointId, checkpoint: Fetched) {
         let is_wanted = || archive > self.discarded.load(Ordering::Relaxed);
         let directory = self.job.own_archive(archive);
         let (source, printed) = (checkpoint.pin(), printed(&checkpoint.manifest));
         let read = |buffer: &mut [u8], at| source.read_at(buffer, at);
-        let write = |_| directory.write_part(id.rank, id.number, printed, source.len(), read, is_wanted);
+        let write = |_| {
+            let open_files = Undo::in_job(self.job.path()).look_at(&open_files, is_last)?;
+            let state = RankState { number: id.number, printed, open_files };
+            directory.write_part(id.rank, state, source.len(), read, is_wanted)
+        };
         match wait_out(|cause| may_pass(cause) && source.failure.get().is_none() && is_wanted(), write) {
             Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
             // The next attempt has another checkpoint.

@@ -29,11 +29,19 @@ pub enum Done {
     Loaded { incarnation_id: IncarnationId, number: u64, checkpoint: Fetched },
 }
 
+/// What goes into an archive with a rank's checkpoint.
+pub struct Part {
+    pub archive: u64,
+    /// The job stops with it.
+    pub is_last: bool,
+    pub open_files: Vec<regrow_undo::copies::OpenFile>,
+}
+
 pub struct Archivist {
     desk: Arc<Desk>,
     chores: Sender<Chore>,
     /// The checkpoints that are being fetched from vaults, and for which archive.
-    awaited: BTreeMap<CheckpointId, u64>,
+    awaited: BTreeMap<CheckpointId, Part>,
     /// The latest archive for which the disk has been synced. Once is enough, since that comes after the cut.
     synced_for: u64,
 }
@@ -68,17 +76,17 @@ impl Archivist {
         }
     }
 
-    pub fn expect(&mut self, archive: u64, id: CheckpointId) {
-        self.awaited.insert(id, archive);
+    pub fn expect(&mut self, id: CheckpointId, part: Part) {
+        self.awaited.insert(id, part);
     }
 
     /// The archive that a fetch which has now ended was for, if any.
-    pub fn claim(&mut self, id: CheckpointId) -> Option<u64> {
+    pub fn claim(&mut self, id: CheckpointId) -> Option<Part> {
         self.awaited.remove(&id)
     }
 
-    pub fn write(&self, archive: u64, id: CheckpointId, checkpoint: Fetched) {
-        self.assign(Chore::Write { archive, id, checkpoint });
+    pub fn write(&self, part: Part, id: CheckpointId, checkpoint: Fetched) {
+        self.assign(Chore::Write { part, id, checkpoint });
     }
 
     pub fn give_up(&self, number: u64, reason: String, is_lasting: bool) {

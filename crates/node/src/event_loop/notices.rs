@@ -79,16 +79,16 @@ impl EventLoop {
         now: Time,
     ) {
         match (outcome, self.state.archivist.claim(id)) {
-            (Ok(checkpoint), Some(archive)) => {
-                self.machine.handle_copy(archive, id.rank, false);
-                self.state.archivist.write(archive, id, checkpoint);
+            (Ok(checkpoint), Some(part)) => {
+                self.machine.handle_copy(part.archive, id.rank, false);
+                self.state.archivist.write(part, id, checkpoint);
             }
             (Ok(checkpoint), None) => {
                 if self.machine.handle_fetched(id, &checkpoint.manifest) {
                     self.state.fetched.insert(id.rank, checkpoint);
                 }
             }
-            (Err(reason), Some(archive)) => {
+            (Err(reason), Some(crate::archivist::Part { archive, .. })) => {
                 let reason = format!("the checkpoint of rank {} could not be fetched: {reason}", id.rank);
                 self.state.archivist.give_up(archive, reason, false);
             }

@@ -209,7 +209,11 @@ impl RankProcess {
             Record::Stamp(written) => self.unsaved.stamp(written.unwrap_or_else(regrow_shm::clock)),
             Record::Paused => {
                 (self.flaw, self.rooting) = (None, None);
+                self.open_files.clear();
                 news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
+            }
+            Record::OpenFile(file) => {
+                self.open_files.push(regrow_undo::copies::OpenFile::decode(&file).ok_or(Corrupt)?);
             }
             Record::LeftUnsynced => self.has_left_unsynced = true,
             Record::Flawed(flaw) => self.flaw = Some(flaw),

@@ -93,6 +93,8 @@ pub struct RankProcess {
     pub pinned: Option<Arc<Pinned>>,
     /// Why the latest capture could not be restored.
     pub flaw: Option<String>,
+    /// At its latest capture.
+    pub open_files: Vec<regrow_undo::copies::OpenFile>,
     pub has_left_unsynced: bool,
     pub left: BTreeMap<Destination, LeftOutput>,
     /// Something has happened to the process or its pipes, which has not been looked at.
@@ -238,6 +240,7 @@ impl RankProcess {
             staging,
             pinned: checkpoint.map(Fetched::pin),
             flaw: None,
+            open_files: Vec::new(),
             has_left_unsynced: false,
             left: BTreeMap::new(),
             stirred: false,

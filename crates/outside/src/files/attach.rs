@@ -52,12 +52,6 @@ impl Session<'_> {
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
         self.review_semaphores();
-        self.look_for_files_of_script();
-        let files = &mut self.outside.files;
-        let now = if files.has_a_file_open() { files.claims.peek_tick() } else { 0 };
-        for file in files.table.files() {
-            file.captured_tick = if file.state == State::Attached { now } else { 0 };
-        }
         let locked = self.locked_files();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
@@ -138,7 +132,6 @@ impl Session<'_> {
     fn attach_all(&mut self) {
         let _lifted = crate::lift_limits();
         self.require_children();
-        self.await_ranks_in_copy();
         self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
         self.require_unchanged_system();
         self.arrive();

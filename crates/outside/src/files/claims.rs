@@ -440,31 +440,6 @@ impl Log {
         Ok(latest.filter(|_| is_earlier && has_finished).map(|entry| entry.tick + 1))
     }
 
-    /// No later than now. It waits out no error, and does not change what the rank's next entry will say.
-    pub(super) fn peek_tick(&mut self) -> Tick {
-        let latest = self.latest;
-        let now = self.tick(false).unwrap_or(latest);
-        self.latest = latest;
-        now
-    }
-
-    /// When a rank that `counts` has claimed `what` for an action that does, at `since` or later. It gives one such
-    /// tick for each rank, the earliest that is left, and reads each log only when that is asked for.
-    pub(super) fn ticks_of(
-        &self,
-        what: Claim,
-        since: Tick,
-        counts: impl Fn(u32, Action) -> bool,
-    ) -> Result<impl Iterator<Item = Result<Tick>>> {
-        let first = move |(rank, parts): (u32, Vec<(u32, u32)>)| {
-            let (what, entries) = ([what.clone()], self.entries_left(rank, &parts, since)?.0);
-            let has =
-                |it: &&Entry| it.overlapping(&what, since).any(|it| it.is_exact() && counts(rank, it.action));
-            Ok(entries.iter().filter(has).map(|it| it.tick).min())
-        };
-        Ok(self.parts()?.into_iter().map(first).filter_map(Result::transpose))
-    }
-
     pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
         if self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);

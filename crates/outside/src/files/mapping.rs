@@ -9,7 +9,6 @@
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
 
 use super::claims::{Action, Claim, Log, Tick};
-use super::copied_job::{Fate, Fates, Sought};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::semaphores;
@@ -23,6 +22,7 @@ use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_snapshot::SharedMemory;
+use regrow_undo::copies::{Fate, Fates};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -108,8 +108,9 @@ impl Mapping {
         (self.is_replayed && !self.is_orphaned).then_some(&self.file)
     }
 
-    pub(super) fn sought(&self) -> Sought {
-        Sought::new(&self.file, self.seen, Some(self.since), self.is_orphaned || self.is_scratch)
+    /// Its file, unless a capture has all of it.
+    pub(super) fn needed_file(&self) -> Option<&Found> {
+        (!self.is_orphaned && !self.is_scratch).then_some(&self.file)
     }
 
     /// Live. `None` if the file has been deleted.

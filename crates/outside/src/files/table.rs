@@ -101,8 +101,6 @@ pub struct File {
     pub attributes: Option<Attributes>,
     /// At the latest capture, if it was then still at its path.
     pub captured_version: Option<Version>,
-    /// No later than when that was noted.
-    pub captured_tick: super::claims::Tick,
     /// The latest capture did not find it under any name.
     pub is_lost: bool,
     /// What it held then, if a copy can stand in for it (`deleted`).
@@ -128,7 +126,6 @@ impl File {
             written: None,
             attributes: None,
             captured_version: None,
-            captured_tick: 0,
             is_lost: false,
             remains: None,
             is_copy: false,

@@ -97,13 +97,15 @@ impl Script {
         named.iter().map(|it| &it.found)
     }
 
-    pub(crate) fn named(&mut self) -> &mut [Named] {
-        if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &mut images.named } else { &mut [] }
+    /// Those of its files of which a capture has no copy.
+    pub(crate) fn needed_files(&self) -> impl Iterator<Item = &crate::files::Found> {
+        let named =
+            if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &images.named[..] } else { &[] };
+        named.iter().filter(|it| !it.is_kept()).map(|it| &it.found)
     }
 
-    /// Whether it has been captured, and its processes are still there.
-    pub(crate) fn is_kept(&self) -> bool {
-        matches!(self, Script::Kept(Ok(_)))
+    pub(crate) fn named(&mut self) -> &mut [Named] {
+        if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &mut images.named } else { &mut [] }
     }
 
     /// It continues a sentence that starts with the rank's name.

@@ -6,7 +6,7 @@
 
 use super::family;
 use crate::Session;
-use crate::files::{Found, Kept, Sighting, keep_for_script, locks_shown_by, show};
+use crate::files::{Found, Kept, keep_for_script, locks_shown_by, show};
 use crate::syscall::{Syscall, borrow};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
@@ -23,7 +23,6 @@ pub struct Named {
     pub own: Option<u64>,
     /// Places in the line of ancestors, each with a descriptor or `AT_FDCWD`.
     pub holders: Vec<(usize, RawFd)>,
-    pub sighting: Option<Sighting>,
     /// Where `/proc` shows it, while the script lives.
     link: String,
     /// What it held at the latest capture, if it is an input that had been deleted.
@@ -35,17 +34,12 @@ pub struct Named {
 impl Named {
     fn new(found: Found, own: Option<u64>, (place, pid, fd): (usize, u32, RawFd)) -> Named {
         let link = if fd == AT_FDCWD { format!("/proc/{pid}/cwd") } else { format!("/proc/{pid}/fd/{fd}") };
-        Named { found, own, holders: vec![(place, fd)], sighting: None, link, remains: None, is_copy: false }
+        Named { found, own, holders: vec![(place, fd)], link, remains: None, is_copy: false }
     }
 
     /// Call at each capture while the script lives.
     pub(super) fn keep_if_deleted(&mut self) {
         self.remains = keep_for_script(&self.link, &self.found);
-    }
-
-    /// While the script lives. It asks nothing of the file server.
-    pub fn path_shown(&self) -> Option<Vec<u8>> {
-        rustix::fs::readlink(&self.link, Vec::new()).ok().map(|it| it.into_bytes())
     }
 
     pub fn is_kept(&self) -> bool {

@@ -3,7 +3,6 @@
 use crate::words::{Result, refusal, say};
 use regrow_job::{Archive, Index, JobDir, Label};
 use regrow_protocol::roster::Archived;
-use regrow_undo::OnDoubt;
 use std::io::{self, ErrorKind};
 use std::thread;
 
@@ -96,15 +95,6 @@ fn examine(archive: &Archive) -> io::Result<(Index, Vec<Label>)> {
 }
 
 impl Choice {
-    pub fn check_files(
-        &self,
-        job: &JobDir,
-        hosts: &[regrow_control::Founder],
-        on_doubt: OnDoubt,
-    ) -> Result<()> {
-        super::undo(job, hosts).check(self.archive.name.number, on_doubt).map_err(|cause| refusal!("{cause}"))
-    }
-
     /// A restore would find these out too, but only on the machines, and after the files had been put back.
     ///
     /// This computer's CPU counts only if ranks `may_run_here`.

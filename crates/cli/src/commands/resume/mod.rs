@@ -4,6 +4,7 @@
 //! program's files are put back, and the daemons start. If this is killed at any point, it can be run again.
 
 mod choice;
+mod files;
 
 use crate::args::ResumeOptions;
 use crate::console;
@@ -16,11 +17,12 @@ use crate::signals::Signals;
 use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
 use choice::Choice;
+use files::Files;
 use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
 use regrow_shm::late_input::{DATA, END};
-use regrow_undo::{OnDoubt, Undo};
+use regrow_undo::OnDoubt;
 use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -52,11 +54,14 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     // Another may have begun a leg before the lock was had.
     let last = JobDir::open_own(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
-    let choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
+    let mut choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     refuse_copy_beside_original(&last)?;
     let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
-    choice.check_files(&last, &description.hosts, on_doubt)?;
+    let files =
+        Files::check(&last, &choice, &description.hosts, has_run_on(&last, &survey, &choice), on_doubt)?;
+    // An earlier archive could be reached only through records of the originals.
+    choice.fallback.take_if(|_| files.are_copies());
     if !options.no_start {
         await_ports(&description, last.description())?;
     }
@@ -66,7 +71,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     thread::sleep(LEASE * 5 / 4);
     // A late call that has landed by now is taken back like any other.
     let _ = std::fs::remove_dir_all(job.path().join("late"));
-    roll_back(&job, &choice, on_doubt)?;
+    files.put_back()?;
     job.mark_ready()?;
     clear_up(&last, &job);
     say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
@@ -92,12 +97,13 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
         }
         job => job?,
     };
-    match judge(&job, &Survey::take_among_other_jobs(&job)?)? {
+    let survey = Survey::take_among_other_jobs(&job)?;
+    match judge(&job, &survey)? {
         Ok(choice) => {
             refuse_copy_beside_original(&job)?;
             check_input(&job, on_doubt)?;
             choice.check_build(&job, false)?;
-            choice.check_files(&job, &[], on_doubt)?;
+            Files::check(&job, &choice, &[], has_run_on(&job, &survey, &choice), on_doubt)?;
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }
@@ -222,13 +228,21 @@ fn await_ports(description: &Description, last: &Description) -> Result<()> {
     if description.has_own_store { Ok(()) } else { checks::store(description) }
 }
 
+fn is_from_stop(survey: &Survey, choice: &Choice) -> bool {
+    survey.view.state == JobState::Stopped
+        && survey.view.roster.archives.kept.last() == Some(&choice.index.archived)
+}
+
+fn has_run_on(last: &JobDir, survey: &Survey, choice: &Choice) -> bool {
+    last.has_started() && !is_from_stop(survey, choice)
+}
+
 fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Description) -> Result<JobDir> {
     if survey.end.is_some() {
         console::await_collector(last);
     }
     let draft = last.draft_next_leg()?;
-    let is_from_stop = survey.view.state == JobState::Stopped
-        && survey.view.roster.archives.kept.last() == Some(&choice.index.archived);
+    let is_from_stop = is_from_stop(survey, choice);
     console::carry_over(last, draft.path(), choice.archive.name, &choice.labels, is_from_stop).map_err(|cause| {
         refusal!(
             "cannot copy the job's output so far within {}: {cause}. Nothing was changed. Make room there, and resume again.",
@@ -242,22 +256,6 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     let begun = begun.max(last.description().resumed.as_ref().map_or(0, |resumed| resumed.past.begun));
     let past = Past { kept, begun, events: survey.view.events.to_vec(), doubts: choice.index.doubts.clone() };
     Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
-}
-
-/// `hosts` are those of the next leg, as far as they are known.
-fn undo(job: &JobDir, hosts: &[Founder]) -> Undo {
-    let Description { cwd, environment, .. } = job.description();
-    Undo::in_job(job.path())
-        .going_on_remotely(hosts.iter().any(|host| !address::is_local(host.address.ip())))
-        .working_in(cwd, environment.get("TMPDIR").map(Path::new).filter(|it| it.is_absolute()))
-}
-
-fn roll_back(job: &JobDir, choice: &Choice, on_doubt: OnDoubt) -> Result<()> {
-    let report = undo(job, &job.description().hosts)
-        .roll_back(choice.archive.name.number, on_doubt)
-        .map_err(|cause| refusal!("{cause}"))?;
-    report.lines().iter().for_each(say);
-    Ok(())
 }
 
 /// What is left only takes up room, so a failure is no reason to stay halted.

@@ -1,0 +1,201 @@
+//! A job that is resumed from a copy, or from a backup. Records and ranks know files by their ids, which no copy has.
+//!
+//! So a copy has only paths to go by. Those are right only if nothing has changed since the archive, and each file that
+//! a rank had open was at its path once all ranks stood still. A stop looks at that, and a resume of the copy then tells
+//! the ranks which file is whose.
+
+use crate::identity::FileId;
+use crate::keeping::{found, look};
+use crate::{Error, OnDoubt, Undo, as_path, directory, predecessors, shelf, sync};
+use rustix::fs::Statx;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+
+/// It holds its own id, which a copy of it has not.
+const TOKEN: &str = "token";
+pub(crate) const COPIES: &str = "copies";
+
+/// A file or directory that a rank or its script had open, mapped or as its working directory when it was captured.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenFile {
+    id: FileId,
+    /// In an archive, one in the job directory is relative to that.
+    path: Vec<u8>,
+    is_on_own_disk: bool,
+    at_cut: AtCut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum AtCut {
+    /// The job went on, so it was too late to look.
+    Unknown,
+    Elsewhere,
+    Directory,
+    File {
+        len: u64,
+    },
+}
+
+impl AtCut {
+    fn of(status: &Statx) -> AtCut {
+        match rustix::fs::FileType::from_raw_mode(status.stx_mode.into()).is_dir() {
+            true => AtCut::Directory,
+            false => AtCut::File { len: status.stx_size },
+        }
+    }
+}
+
+impl OpenFile {
+    /// As a rank sends it to its daemon.
+    pub fn encode(id: FileId, path: &[u8], is_on_own_disk: bool) -> Vec<u8> {
+        let file = OpenFile { id, path: path.to_vec(), is_on_own_disk, at_cut: AtCut::Unknown };
+        postcard::to_stdvec(&file).expect("a Vec has room")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<OpenFile> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// What has become of an [`OpenFile`] in the copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Fate {
+    /// `version` is its length and its time of modification.
+    Copied {
+        id: FileId,
+        path: Vec<u8>,
+        version: (u64, i64, u32),
+    },
+    Missing,
+}
+
+/// By the ids in the archive. A file that is still the same is left out.
+pub type Fates = BTreeMap<FileId, Fate>;
+
+/// For a rank that is restored from archive `cut`. `None` unless that is a copy. This does not call the C library.
+pub fn fates(undo: &[u8], cut: u64) -> rustix::io::Result<Option<Fates>> {
+    let Some(file) = found(directory::open_unnoticed(&as_path(undo).join(COPIES)))? else { return Ok(None) };
+    let bytes = shelf::read_at(&file, 0, rustix::fs::fstat(&file)?.st_size as u64)?;
+    let (of, fates): (u64, Fates) = postcard::from_bytes(&bytes).map_err(|_| rustix::io::Errno::BADMSG)?;
+    Ok((of == cut).then_some(fates))
+}
+
+impl Undo {
+    /// Gets a rank's files ready for an archive. Call after its cut. Only if the job `stops` there are they still as then.
+    pub fn look_at(&self, files: &[OpenFile], stops: bool) -> io::Result<Vec<OpenFile>> {
+        let job = self.job.canonicalize()?;
+        let at_cut = |file: &OpenFile| {
+            let Some(seen) = look(&file.path)? else { return Ok(AtCut::Elsewhere) };
+            let id = FileId::of(seen.file.as_fd())?;
+            let is_same = id == file.id
+                || predecessors(self.directory.as_os_str().as_bytes(), id).any(|it| it == file.id);
+            let status = if seen.kind.is_file() { seen.true_status()? } else { seen.status()? };
+            io::Result::Ok(status.filter(|_| is_same).map_or(AtCut::Elsewhere, |it| AtCut::of(&it)))
+        };
+        let look_at = |file: &OpenFile| {
+            let path = as_path(&file.path);
+            let path = path.strip_prefix(&job).unwrap_or(path).as_os_str().as_bytes().to_vec();
+            Ok(OpenFile { path, at_cut: if stops { at_cut(file)? } else { AtCut::Unknown }, ..file.clone() })
+        };
+        files.iter().map(look_at).collect()
+    }
+
+    /// Whether these records have been copied, emptied or restored since the job last ran.
+    pub fn is_copy(&self) -> io::Result<bool> {
+        let token = match File::open(self.directory.join(TOKEN)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
+            token => token?,
+        };
+        Ok(postcard::from_bytes(&shelf::read_at(&token, 0, 64)?) != Ok(FileId::of(token.as_fd())?))
+    }
+
+    /// From now on these records are the job's own. The token is a new file, so that `rsync` replaces it too in a restore.
+    pub fn renew_token(&self) -> io::Result<()> {
+        let draft = self.directory.join(format!("{TOKEN}.draft"));
+        let mut token = File::create(&draft)?;
+        token.write_all(&postcard::to_stdvec(&FileId::of(token.as_fd())?).expect("a Vec has room"))?;
+        token.sync_all()?;
+        fs::rename(draft, self.directory.join(TOKEN)).and_then(|()| sync(&self.directory))
+    }
+
+    /// [`Undo::check`] for a copy. `has_run_on` says whether the job is known to have gone beyond `cut`.
+    pub fn check_copy(
+        &self,
+        cut: u64,
+        files: &[OpenFile],
+        has_run_on: bool,
+        on_doubt: OnDoubt,
+    ) -> Result<BTreeSet<String>, Error> {
+        let mut doubts = self.find_copies(files)?.1;
+        if has_run_on
+            || self.cuts()?.last() >= Some(&cut)
+            || files.iter().any(|it| it.at_cut == AtCut::Unknown)
+        {
+            doubts =
+                ["the job was not stopped at its archive, so its files may have changed since".into()].into();
+        }
+        match self.check(cut, OnDoubt::GoOn) {
+            Ok(()) | Err(Error::Tampered(..)) if doubts.is_empty() || on_doubt == OnDoubt::GoOn => Ok(doubts),
+            Ok(()) | Err(Error::Tampered(..)) => Err(Error::Copy(doubts)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// [`Undo::roll_back`] for a copy that has passed its check. The files at the paths of `files` become the job's.
+    pub fn take_up_copy(&self, cut: u64, files: &[OpenFile]) -> Result<crate::Report, Error> {
+        let report = match self.roll_back(cut, OnDoubt::GoOn) {
+            // The records are of the originals.
+            Err(Error::Tampered(..)) => {
+                self.cuts()?.range(cut..).try_for_each(|&cut| self.shelf(cut).remove())?;
+                let doubt = "the job changed files of which these are copies".into();
+                crate::Report { doubts: [doubt].into(), ..Default::default() }
+            }
+            report => report?,
+        };
+        self.replace(
+            COPIES,
+            &postcard::to_stdvec(&(cut, self.find_copies(files)?.0)).expect("a Vec has room"),
+        )?;
+        Ok(report)
+    }
+
+    /// Also says why a file at such a path may be another than the one that was open.
+    fn find_copies(&self, files: &[OpenFile]) -> Result<(Fates, BTreeSet<String>), Error> {
+        let (mut fates, mut doubts) = (Fates::new(), BTreeSet::new());
+        let mut by_id = BTreeMap::new();
+        for file in files.iter().filter(|it| !it.is_on_own_disk || !self.goes_on_remotely) {
+            // One rank that knew where it was is enough.
+            let known = by_id.entry(file.id).or_insert(file);
+            if known.at_cut == AtCut::Elsewhere {
+                *known = file;
+            }
+        }
+        for file in by_id.into_values() {
+            let path = self.job.join(as_path(&file.path));
+            let (shown, path) = (path.display().to_string(), path.canonicalize().unwrap_or(path));
+            let examine = || {
+                let Some(seen) = look(path.as_os_str().as_bytes())? else { return Ok(None) };
+                let id = FileId::of(seen.file.as_fd())?;
+                rustix::io::Result::Ok(seen.status()?.map(|status| (id, status)))
+            };
+            let now = examine().map_err(Error::io("look at", &path))?;
+            if file.at_cut == AtCut::Elsewhere {
+                doubts.insert(format!("{shown} had been renamed or replaced while the job had it open"));
+            } else if now.is_some_and(|(_, status)| AtCut::of(&status) != file.at_cut) {
+                doubts.insert(format!("{shown} has another length than when the job was stopped"));
+            }
+            let fate = now.map_or(Fate::Missing, |(id, Statx { stx_size, stx_mtime, .. })| {
+                let path = path.as_os_str().as_bytes().to_vec();
+                Fate::Copied { id, path, version: (stx_size, stx_mtime.tv_sec, stx_mtime.tv_nsec) }
+            });
+            if now.is_none_or(|(id, _)| id != file.id) {
+                fates.insert(file.id, fate);
+            }
+        }
+        Ok((fates, doubts))
+    }
+}
