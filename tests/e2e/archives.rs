@@ -319,7 +319,7 @@ fn nor_can_the_launcher_of_one_that_had_finished_unseen() {
 /// A known issue. The launcher does not ask for that lock.
 #[test]
 #[should_panic(expected = "the records that the resume needs are gone")]
-fn nor_can_it_harm_a_resume_that_has_yet_to_begin_its_leg() {
+fn known_issue_a_launcher_that_ends_frees_the_records_of_a_resume_that_has_yet_to_begin() {
     let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
     job.wait_for_file("out/shared").wait_for_archive();
     // Records that outlive every archive of this test.

@@ -11,9 +11,6 @@ use std::time::Duration;
 /// Longer than any lease.
 const PAUSE: Duration = Duration::from_millis(2500);
 
-const EXT4: i64 = 0xef53;
-const TMPFS: i64 = 0x0102_1994;
-
 const FIVE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
 
 /// The process that will make the change, and the command that lets it get as far as `point`.
@@ -105,21 +102,8 @@ fn a_late_write_of_the_bytes_that_are_there_does_no_harm() {
 }
 
 #[test]
-fn a_late_write_over_newer_bytes_is_undone() {
-    let job = land_late("overwrite", |_| (), |_| ());
-    let probe = job.path("probe");
-    std::fs::write(&probe, "x").unwrap();
-    let last_read = || std::fs::metadata(&probe).unwrap().accessed().unwrap();
-    let before = last_read();
-    sleep(Duration::from_millis(20));
-    read_to_string(&probe).unwrap();
-    let kind = rustix::fs::statfs(&probe).unwrap().f_type;
-    if last_read() == before || ![EXT4, TMPFS].contains(&kind) {
-        // This file system does not say whether a file has been read or copied.
-        assert_halts_for_a_late_call(job);
-    } else {
-        assert_eq!(job.finish_with(0).read("log"), "lane\n");
-    }
+fn a_late_write_over_newer_bytes_halts_the_job() {
+    assert_halts_for_a_late_call(land_late("overwrite", |_| (), |_| ()));
 }
 
 /// A job that has not halted must have left `expected` in its log.
@@ -176,10 +160,10 @@ fn so_is_one_that_lands_after_a_resume() {
     assert_halts_or_leaves(job, "lane\n");
 }
 
-/// A known issue. No rank of the new leg has replayed that write, so none knows its bytes.
+/// Guarantees assume that a silent machine is fenced. No rank of the new leg has replayed that write, so none knows its bytes.
 #[test]
 #[should_panic(expected = "the late call went unnoticed")]
-fn so_is_one_that_lands_after_a_resume_from_an_older_archive() {
+fn known_issue_an_unfenced_machines_write_lands_after_a_resume_from_an_older_archive() {
     let options = "-n 1 --machines 5 --archive-every 1s";
     let mut job = Job::init(options, &Program::new("paused.c", "overwrite"));
     job.start_nodes(5).wait_for_file("ready").wait_for_archive();
@@ -198,10 +182,11 @@ fn so_is_one_that_lands_after_a_resume_from_an_older_archive() {
     assert_halts_or_leaves(job, "lane\n");
 }
 
-/// A known issue. Nobody writes the call down, and the bytes were known only to the successor that has failed.
+/// Guarantees assume that a silent machine is fenced. Nobody writes the call down, and the bytes were known only to the
+/// successor that has failed.
 #[test]
 #[should_panic(expected = "the late call went unnoticed")]
-fn so_is_one_that_is_killed_as_it_returns_after_the_successor_has_failed_too() {
+fn known_issue_an_unfenced_machines_write_lands_unrecorded_after_its_successor_has_failed_too() {
     let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
     let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
@@ -236,7 +221,7 @@ fn so_does_one_that_lands_after_the_successor_has_failed_too() {
 }
 
 #[test]
-fn so_does_a_late_append() {
+fn a_late_append_halts_the_job() {
     assert_halts_for_a_late_call(land_late("append", |_| (), |_| ()));
 }
 
@@ -270,17 +255,10 @@ fn one_that_had_landed_before_the_pause_does_not() {
     }
 }
 
-/// A known issue. What was read from the file in between is not known, so no repair is proof of a right answer.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_job_survives_a_late_append() {
-    assert_eq!(land_late("append", |_| (), |_| ()).finish_with(0).read("log"), "line\n");
-}
-
-/// A known issue. Nothing of the job is left that could notice.
+/// Guarantees assume that a silent machine is fenced. Nothing of the job is left that could notice.
 #[test]
 #[should_panic(expected = "the finished file was spoilt")]
-fn a_write_that_lands_after_the_job_has_ended_spoils_nothing() {
+fn known_issue_an_unfenced_machines_write_lands_after_the_job_has_ended() {
     // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
     let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
     job.start_nodes(5).attach();

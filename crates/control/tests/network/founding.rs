@@ -124,20 +124,20 @@ fn nor_all_but_one_after_a_power_cut() {
     assert!(end.report.contains("(not m4)"), "{}", end.report);
 }
 
-/// A known issue. Nothing is left anywhere that tells this from the first start.
+/// Guarantees assume that a job directory is not put back to before the start. Nothing else tells this from the first start.
 #[test]
 #[should_panic(expected = "disagrees about version 1")]
-fn nor_does_every_one_of_them() {
+fn known_issue_founders_that_all_return_with_unused_copies_start_the_job_again() {
     let mut cluster = with_copies().started();
     (0..5).for_each(|machine| cluster.power_off(machine));
     (0..5).for_each(|machine| cluster.boot_as(machine, true));
     cluster.run(70 * SECOND);
 }
 
-/// A known issue, likewise. The directory that they share has been put back to before the start.
+/// Guarantees assume that a job directory is not put back to before the start.
 #[test]
 #[should_panic(expected = "disagrees about version 1")]
-fn nor_do_most_whose_shared_directory_has_been_put_back() {
+fn known_issue_founders_whose_shared_directory_is_put_back_start_the_job_again() {
     let mut cluster = Cluster::new(1, 5, 1, 3).started();
     cluster.isolate(&[0, 1, 2]);
     (0..3).for_each(|machine| cluster.boot_as(machine, true));
@@ -147,7 +147,7 @@ fn nor_do_most_whose_shared_directory_has_been_put_back() {
 /// A known issue. The others know exactly what they do in `nor_all_but_one_after_a_power_cut`.
 #[test]
 #[should_panic(expected = "the job has not started")]
-fn with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard() {
+fn known_issue_with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard() {
     let mut cluster = with_copies();
     (0..5).for_each(|machine| cluster.boot_as(machine, machine < 4));
     cluster.run(100 * SECOND);
