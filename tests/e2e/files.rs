@@ -81,6 +81,20 @@ fn what_fortran_writes_survives_random_kills() {
 }
 
 #[test]
+fn what_fortran_writes_survives_power_cuts() {
+    let mut job = units(SIX, 0);
+    job.wait_for_file("out/5/diagnostics").stop_with_archive();
+    for _ in 0..2 {
+        job.resume("").wait_for_warning("going on from");
+        (0..3).for_each(|_| _ = job.wait_for_growth("out/5/diagnostics"));
+        job.cut_all_power();
+    }
+    job.resume("").wait_for_warning("going on from");
+    let outcome = job.stop();
+    outcome.assert_same_files_under_out_as(&units(REFERENCE, outcome.rounds()).finish());
+}
+
+#[test]
 fn stdin_is_read_again_and_commands_are_not_run_again() {
     let mut job = units(NO_CHECKPOINTS, 0);
     job.wait_for_file("out/5/diagnostics").wait_for_growth("out/0/diagnostics");

@@ -339,7 +339,7 @@ fn another_jobs_line_is_refused_whatever_way_a_command_has_written_the_file() {
         "for line in $(seq 1100); do echo $line >>data; done",
         "echo own >data",
         "cp command data",
-        "cat command | tee data",
+        "cat command | tee data >/dev/null",
         "sed -i s/old/new/ data",
         "fallocate -l 1000 data",
     ];
@@ -349,6 +349,19 @@ fn another_jobs_line_is_refused_whatever_way_a_command_has_written_the_file() {
         let mut data = fs::OpenOptions::new().append(true).open(job.path("data")).unwrap();
         data.write_all(b"B\n").unwrap();
         job.assert_refuses("resume job --no-start", "seems to have appended to");
+    }
+}
+
+#[test]
+fn what_a_wrapper_has_redirected_or_copied_to_a_log_is_taken_back() {
+    for (wrapper, log) in [("tee.sh", "log"), ("redirect.sh", "printed")] {
+        let mut job = Job::run("-n 2", &Program::new("running_true.c", "").through(wrapper));
+        job.wait_for_file(log).wait_for_growth(log).stop_with_archive();
+        let length = |job: &Job| job.path(log).metadata().unwrap().len();
+        let at_archive = length(&job);
+        job.resume("").wait_for_warning(RESUMED).wait_for_growth(log).wait_for_growth(log).cut_all_power();
+        job.regrow("resume job --no-start");
+        assert_eq!(length(&job), at_archive, "{wrapper}");
     }
 }
 

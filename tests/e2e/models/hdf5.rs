@@ -53,6 +53,22 @@ fn its_file_is_the_same_after_losing_two_machines() {
 }
 
 #[test]
+fn a_parallel_hdf5_file_is_the_same_after_a_power_cut() {
+    let user = User::with_regrow();
+    let series = series(&user, "100+");
+    let mut job = Job::run(OPTIONS, &series);
+    job.wait_for_file("series.h5").stop_with_archive();
+    job.resume("").wait_for_warning("going on from");
+    job.wait_for_growth("series.h5").wait_for_growth("series.h5").cut_all_power();
+    job.resume("").wait_for_warning("put back as at the archive: series.h5");
+    let outcome = job.stop().with_whole_output();
+
+    let as_long = Program { args: outcome.held_for().to_string(), ..series };
+    let undisturbed = Job::run(OPTIONS, &as_long).finish();
+    assert!(contents(&outcome.file(".")) == contents(&undisturbed.file(".")), "the files differ");
+}
+
+#[test]
 fn its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed() {
     let user = User::with_regrow();
     let mut job = user.run(OPTIONS, &built(&user, "hdf5_turns.c", ""), &[]);
