@@ -207,3 +207,20 @@ fn a_database_that_all_ranks_share_loses_no_transaction() {
     job.wait_for_line("under way").kill_at_random(6, 5);
     job.stop().assert_passed();
 }
+
+#[test]
+fn a_file_that_is_known_only_by_its_number_is_doubted_once_another_rank_has_removed_that_name() {
+    for removes in [false, true] {
+        let program = Program::new("namesake.c", "");
+        let mut cluster = regrow_tests::Cluster::init("-n 2 --machines 5 --checkpoint-every 1h", &program);
+        // It has neither handles nor times of birth.
+        cluster.shell("mkdir out && mount -n -t ramfs none out");
+        cluster.boot_all().tell(if removes { "remove" } else { "keep" });
+        cluster.wait_for_line("ready").kill_rank(1).wait_for_recovery();
+        if removes {
+            cluster.stop_with_doubt("cannot tell a new file from a deleted one");
+        } else {
+            cluster.stop();
+        }
+    }
+}

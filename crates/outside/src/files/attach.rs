@@ -285,6 +285,7 @@ impl Session<'_> {
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))
                 .ok_or(format!("it was on the lost machine's own disk. {SHARE}"))?,
         };
+        self.doubt_unless_identified(&found.at);
         if flags.contains(OFlags::PATH) {
             return Ok(file);
         }

@@ -440,6 +440,20 @@ impl Log {
         Ok(latest.filter(|_| is_earlier && has_finished).map(|entry| entry.tick + 1))
     }
 
+    /// Whether another rank, or any child, is known to have taken this name from a file in any directory.
+    pub(super) fn has_another_removed(&self, name: &[u8]) -> Result<bool> {
+        let what = [Claim::whole(key(&name), Action::Write)];
+        let removes = |entry: &Entry| {
+            entry.overlapping(&what, 0).any(|it| it.is_exact() && it.action == Action::RemoveName)
+        };
+        for (rank, parts) in self.parts()?.into_iter().filter(|it| it.0 != self.rank) {
+            if self.entries_left(rank, &parts, 0)?.0.iter().any(removes) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
         if self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);

@@ -4,7 +4,7 @@
 use super::claims::{Key, key};
 use super::own_disk::this_host;
 use regrow_shm::{Board, clock};
-use regrow_undo::identity::{FileId, bypass_nfs_cache, is_own_disk, system_of, true_size_where};
+use regrow_undo::identity::{FileId, Generation, bypass_nfs_cache, is_own_disk, system_of, true_size_where};
 use regrow_undo::outage::{is_outage, wait_out};
 use regrow_undo::search::outwards;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -97,6 +97,22 @@ impl Location {
             .flatten()
             .filter(|entry| entry.inode == self.id.inode || entry.path.file_name() == last.file_name())
             .find_map(|entry| self.at(entry.path.as_os_str().as_bytes()))
+    }
+}
+
+impl crate::Session<'_> {
+    /// Live, for a file that has been found again. With only its inode number to go by, it may be a later file.
+    pub(super) fn doubt_unless_identified(&mut self, at: &Location) {
+        let name = at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        if at.id.generation == Generation::Unknown
+            && self.in_job_directory(|log| log.has_another_removed(name))
+        {
+            crate::doubt::note(&format!(
+                "has opened {} again after the job removed a file of that name, on a file system that cannot tell a \
+                 new file from a deleted one",
+                super::show(&at.path)
+            ));
+        }
     }
 }
 
