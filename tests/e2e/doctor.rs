@@ -200,3 +200,11 @@ fn a_kernel_that_is_too_old_or_cannot_restore_a_process_is_fatal() {
         [("FATAL system 10.9.0.2", "Linux 5.11"), ("FATAL system 10.9.0.4", "could not be restored")];
     clinic.assert_finds(&format!("{SMALL} {HOSTS}"), &expected);
 }
+
+#[test]
+fn a_limit_on_files_that_leaves_no_room_for_the_ranks_of_lost_machines_draws_a_warning() {
+    let clinic = Clinic::new();
+    clinic.afflict(1, "ulimit -n 1024");
+    let warning = ("warning limits 10.9.0.1:", "to take over from lost machines");
+    clinic.assert_finds(&format!("-n 210 --log-memory 1MiB {HOSTS}"), &[warning]);
+}

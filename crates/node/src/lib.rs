@@ -33,6 +33,8 @@ mod exits;
 #[expect(clippy::disallowed_methods, reason = "has no event loop")]
 pub mod fuzz;
 mod gauges;
+#[expect(unsafe_code, reason = "runs between fork and exec")]
+mod handover;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
 mod held_time;

@@ -2,6 +2,7 @@
 
 use crate::blocking::Blocking;
 use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
+use crate::handover::Handover;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use regrow_job::Description;
@@ -11,7 +12,7 @@ use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdO
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -145,9 +146,7 @@ impl Launcher {
         }
         inherited.extend([to_stdout.as_fd(), to_stderr.as_fd()].into_iter().zip(fd::OUTPUTS));
         inherited.extend(files.image.map(|image| (image.as_fd(), fd::CHECKPOINT)));
-        // A daemon with many connections may have its own descriptors at the very numbers that it hands down.
-        let lift = |(file, to)| Ok((rustix::io::fcntl_dupfd_cloexec(file, fd::CHECKPOINT + 1)?, to));
-        let inherited = inherited.into_iter().map(lift).collect::<io::Result<Vec<(OwnedFd, RawFd)>>>()?;
+        let handover = Handover::plan(&inherited);
 
         let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
         let prepare = move || {
@@ -162,16 +161,8 @@ impl Launcher {
             // What the daemon's own parent leaked would count as the rank's, and could not be restored.
             // SAFETY: this only marks descriptors. A kernel too old for it does nothing.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-            for (file, to) in &inherited {
-                // SAFETY: whatever this replaces was about to be closed by exec.
-                if unsafe { libc::dup2(file.as_raw_fd(), *to) } < 0 {
-                    return Err(io::Error::last_os_error());
-                }
-            }
-            for lane in fd::LANES {
-                // SAFETY: as above.
-                unsafe { libc::dup2(fd::DOORBELL, lane) };
-            }
+            // SAFETY: this is the child, whose other descriptors were about to be closed by exec.
+            unsafe { handover.perform() }?;
             Ok(rustix::process::setrlimit(Resource::Nofile, descriptors)?)
         };
         // SAFETY: `prepare` makes only system calls, which are safe between fork and exec.

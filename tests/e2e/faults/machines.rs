@@ -139,3 +139,16 @@ fn a_daemon_that_gets_sighup_says_so_and_its_ranks_go_on_elsewhere() {
     cluster.wait_for_recovery();
     cluster.end_orphans();
 }
+
+/// `regrow doctor` passes no more ranks than these under that limit.
+#[test]
+fn machines_of_68_ranks_start_and_take_over_under_a_hard_limit_of_1024_files() {
+    let program = regrow_tests::Program::new("numbered.c", "10+");
+    let mut cluster = Cluster::init("-n 204 --machines 3 --spares 1 -k 2 --checkpoint-every 10s", &program);
+    for name in ["m0", "m1", "m2", "m3"] {
+        cluster.boot_after(name, "ulimit -n 1024");
+    }
+    cluster.boot_all().tell("go").wait_for_checkpoints(1);
+    assert_eq!(cluster.lose(&["m1"]).wait_for_recovery().ranks_on("m3").len(), 68);
+    cluster.stop();
+}

@@ -17,11 +17,20 @@ const RAISE: &str = "Raise it in the shell that starts the job, in limits.conf, 
 
 pub fn check(job: &Description, me: usize, findings: &mut Findings) {
     let ranks = ranks_to_host(job)[me];
-    let descriptors = FEWEST_DESCRIPTORS.max(job.hosts.len() as u64 + 12 * ranks + 200);
-    if let Some(most) = getrlimit(Resource::Nofile).maximum.filter(|&most| most < descriptors) {
-        let text =
-            format!("`ulimit -Hn` is {most}, and the daemon may need {descriptors} open files. {RAISE}");
-        findings.fatal(Topic::Limits, text);
+    let for_ranks = |ranks| FEWEST_DESCRIPTORS.max(job.hosts.len() as u64 + 12 * ranks + 200);
+    // Once the spares are used up, the ranks of lost machines are packed onto the rest.
+    let survivors = job.hosts.len() as u64 - if job.protection { u64::from(job.k) - 1 } else { 0 };
+    let (descriptors, packed) = (for_ranks(ranks), for_ranks(u64::from(job.ranks).div_ceil(survivors)));
+    match getrlimit(Resource::Nofile).maximum {
+        Some(most) if most < descriptors => findings.fatal(
+            Topic::Limits,
+            format!("`ulimit -Hn` is {most}, and the daemon may need {descriptors} open files. {RAISE}"),
+        ),
+        Some(most) if most < packed => findings.warn(
+            Topic::Limits,
+            format!("`ulimit -Hn` is {most}, and the daemon may need {packed} open files to take over from lost machines. {RAISE}"),
+        ),
+        _ => {}
     }
     let threads = THREADS.0 + THREADS.1 * ranks;
     if let Some(most) = getrlimit(Resource::Nproc).current.filter(|&most| most < threads) {
