@@ -11,6 +11,7 @@ use regrow_control::Founder;
 use regrow_job::tuning::FIRST_LOG_BUDGET;
 use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS};
 use std::collections::BTreeMap;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -147,7 +148,21 @@ pub fn warn_of_layout(description: &Description) {
     if description.hosts.len() == 1 && description.protection {
         say("on a single machine k is 1: the job survives a crashed rank, but not the loss of the machine");
     }
-    rack_too_large(description).into_iter().for_each(|text| say(format_args!("warning: {text}")));
+    let warnings = [rack_too_large(description), shared_store(description)];
+    warnings.into_iter().flatten().for_each(|text| say(format_args!("warning: {text}")));
+}
+
+/// Machines that are simulated on one computer share a disk in any case, unless the user has chosen one.
+fn shared_store(job: &Description) -> Option<String> {
+    let is_simulated = job.has_own_store && job.hosts.iter().all(|host| host.address.ip().is_loopback());
+    let place = job.store.ancestors().find_map(|path| std::fs::File::open(path).ok())?;
+    (job.protection && job.hosts.len() > 1 && !is_simulated && !regrow_undo::is_on_own_disk(place.as_fd())).then(|| {
+        format!(
+            "the store {} seems to be on a shared file system. All copies of a checkpoint would be on one file server, \
+             and all would wait for it. Name a disk of each machine's own with --store.",
+            job.store.display()
+        )
+    })
 }
 
 /// Three racks are meant to be enough to lose any, but k machines must be left.

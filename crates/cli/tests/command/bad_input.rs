@@ -152,3 +152,14 @@ fn a_time_or_a_size_without_a_unit_is_refused_by_every_command_with_the_fix() {
         assert!(outcome.code == Some(2) && outcome.stderr.contains(fix), "{line}: {outcome:?}");
     }
 }
+
+#[test]
+fn a_store_on_a_file_system_that_is_no_disk_of_this_computer_draws_a_warning() {
+    let sandbox = Sandbox::new();
+    for (job, store, is_warned) in [("a", "/proc/store", true), ("b", "/dev/shm/store", false)] {
+        let outcome = sandbox
+            .run(&format!("regrow init {job} -k 1 --host-list 192.0.2.1,192.0.2.2 --store {store} -- true"));
+        let has_warning = outcome.stderr.contains("seems to be on a shared file system");
+        assert_eq!((outcome.code, has_warning), (Some(0), is_warned), "{outcome:?}");
+    }
+}
