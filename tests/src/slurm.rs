@@ -47,7 +47,7 @@ impl Slurm {
         job.console = Some(self.as_user(&mut watch, &job.workspace.directory).spawn().unwrap());
     }
 
-    /// Ends its slurmd and all that runs there.
+    /// A crash: ends its slurmd and all that runs there, and closes none of their connections.
     pub fn kill(&self, node: &str) {
         succeed(self.manage("kill").arg(node));
     }
@@ -65,17 +65,6 @@ impl Slurm {
             |process: Process| std::iter::successors(process.parent(), |&pid| Process::find(pid)?.parent());
         let there = Vec::from_iter(Process::all().filter(|&it| parents(it).any(|pid| pid == keeper)));
         there.into_iter().for_each(|process| _ = process.signal(signal));
-    }
-
-    /// Sends every daemon a byte that means nothing. Killing a frozen node then resets its connection
-    /// to srun, as a node does that has rebooted when the next keepalive comes.
-    pub fn poke_through_srun(&self, job: &Job) {
-        let is_srun = |process: &Process| {
-            let line = process.read("cmdline");
-            line.starts_with("srun\0--jobid=1\0") && line.contains("\0daemon\0") && process.count("task") > 1
-        };
-        let srun = job.workspace.processes().into_iter().find(is_srun).unwrap();
-        fs::write(format!("/proc/{}/fd/0", srun.pid), "\n").unwrap();
     }
 
     /// Kills it, and spares the test the wait for Slurm to notice.

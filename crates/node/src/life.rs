@@ -58,6 +58,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
     event_loop.signal = signal.clone();
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
+    (options.on_start)();
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
     let mut parting = serve(&mut event_loop, &signal)?;

@@ -1,6 +1,7 @@
 //! Failures that the allocation outlives.
 
 use super::{example, finish, incarnations, machines_of_ranks};
+use regrow_tests::{Job, Slurm};
 
 #[test]
 fn the_job_outlives_nodes_and_its_launcher_and_a_second_allocation_makes_up_for_them() {
@@ -9,13 +10,14 @@ fn the_job_outlives_nodes_and_its_launcher_and_a_second_allocation_makes_up_for_
     let status = job.wait_until("the spares", |status| status.is_up("n7") && status.is_up("n8"));
     assert_eq!(status.machine("n8").unwrap().rack.as_deref(), Some("rack4"));
 
+    let first_daemon = status.machine("n6").unwrap().pid;
     slurm.kill("n5");
     slurm.reboot("n6");
     job.wait_until("the repair", |status| {
-        status.is_repaired(&["n1", "n2", "n3", "n4", "n7", "n8"].map(String::from))
+        status.is_repaired(&["n1", "n2", "n3", "n4", "n6", "n7", "n8"].map(String::from))
+            && status.machine("n6").unwrap().pid != first_daemon
     });
     slurm.freeze("n2");
-    slurm.poke_through_srun(&job);
     let status = job.wait_until("the recovery", |status| status.ranks[1].incarnation > 0);
     assert!(["n7", "n8"].contains(&machines_of_ranks(&status)[1]), "{status:?}");
     slurm.kill("n2");
@@ -48,4 +50,49 @@ fn without_its_batch_host_a_job_that_loses_its_quorum_gives_its_nodes_back_too()
     job.wait_for_warning("the job has ended with code 70");
     slurm.wait_for_end(&mut job);
     assert_eq!([slurm.field(1, "JobState"), slurm.field(1, "Restarts")], ["CANCELLED", "0"]);
+}
+
+/// The example, in a Slurm that takes the usual five minutes to notice a dead node.
+fn patient(return_to_service: u32) -> (Slurm, Job) {
+    let edit = format!(
+        "s/^SlurmdTimeout=.*/SlurmdTimeout=300/; s/^ReturnToService=.*/ReturnToService={return_to_service}/"
+    );
+    example(6, &format!("sed -i '{edit}' $SLURM_CONF && scontrol reconfigure &&"))
+}
+
+fn wait_for_return(job: &mut Job, node: &str, reboot: impl FnOnce(&mut Job)) {
+    let before = job.status().machine(node).unwrap().pid;
+    reboot(job);
+    job.wait_until("the node to be a spare", |status| {
+        status.is_up(node) && status.machine(node).unwrap().pid != before && status.can_lose == 2
+    });
+}
+
+#[test]
+fn a_crashed_node_that_slurm_keeps_is_a_spare_however_soon_and_often_it_is_back() {
+    let (slurm, mut job) = patient(2);
+    wait_for_return(&mut job, "n3", |_| slurm.reboot("n3"));
+    wait_for_return(&mut job, "n3", |_| slurm.reboot("n3"));
+    wait_for_return(&mut job, "n2", |job| {
+        slurm.kill("n2");
+        job.wait_until("the recovery", |status| status.ranks[1].incarnation > 0 && status.state == "running");
+        slurm.reboot("n2");
+    });
+    // Only the nodes that have come back are spares now. The deputies, which were on those too, are still there.
+    slurm.kill_and_report(&job, "n1");
+    let status = job.wait_until("the recovery", |status| status.ranks[0].incarnation > 0);
+    assert!(["n2", "n3"].contains(&machines_of_ranks(&status)[0]), "{status:?}");
+    assert_eq!(incarnations(&finish(&slurm, job).status), [1, 1, 1, 0]);
+}
+
+#[test]
+fn the_job_outlives_a_crashed_node_that_slurm_takes_away_as_it_comes_back() {
+    for return_to_service in [0, 1] {
+        let (slurm, mut job) = patient(return_to_service);
+        slurm.reboot("n3");
+        slurm.wait_for(&mut job, 1, "NodeList", "n[1-2,4-6]");
+        job.wait_until("the recovery", |status| status.ranks[2].incarnation > 0 && status.state == "running");
+        assert_eq!(incarnations(&finish(&slurm, job).status), [0, 0, 1, 0]);
+        assert_eq!(slurm.field(1, "JobState"), "COMPLETED");
+    }
 }

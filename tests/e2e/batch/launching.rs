@@ -104,3 +104,23 @@ fn a_ranks_script_is_told_what_srun_tells_a_task() {
     let [srun, regrow] = ["srun", "regrow"].map(|name| fs::read_to_string(job.path(name)).unwrap());
     assert_eq!((srun.lines().count(), regrow), (5, srun.clone()));
 }
+
+#[test]
+fn daemons_that_have_left_srun_are_still_ended_when_no_quorum_answers_an_interrupt() {
+    let slurm = Slurm::start(5);
+    let mut job = slurm.prepare(2);
+    Program::coast("").copy_to(&job.path("coast"));
+    let run = format!(
+        "regrow run -n 2 --job job --store store ./coast {MODEL} & until [ -e go ]; do sleep 0.1; done"
+    );
+    let end = "kill $!; wait $!; echo $? >code; until [ -e done ]; do sleep 0.1; done";
+    slurm.submit(&mut job, &format!("sbatch -k -N5 --wrap '{run}; {end}'"));
+    let status = job.wait_for_line("hour").status();
+    ["n3", "n4", "n5"].into_iter().for_each(|node| slurm.kill(node));
+    job.tell("go").wait_for_file("code");
+    for name in ["n1", "n2"] {
+        job.wait_for_exit_of(status.machine(name).unwrap());
+        assert!(!job.path("store").join(name).exists(), "{name} was killed before it could clear its store");
+    }
+    assert_eq!(fs::read_to_string(job.path("code")).unwrap(), "143\n");
+}

@@ -185,7 +185,7 @@ pub struct NodeArgs {
     // Lets a launcher end a daemon on another machine (no gain was measured). Off, since the stdin of a daemon that is
     // started by hand is not the launcher's. Only the launcher turns it on. journal/slurm.md describes launching, but
     // not this switch.
-    /// Let `regrow run` end this daemon through stdin, since ssh and srun pass on no signals
+    /// Let `regrow run` end this daemon through stdin, since ssh passes on no signals
     #[arg(long, hide = true)]
     pub signals_on_stdin: bool,
     /// The launcher has started this daemon, which may therefore found its job

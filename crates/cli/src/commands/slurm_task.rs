@@ -4,7 +4,7 @@ use super::node;
 use super::node_restart::Restart;
 use crate::args::NodeArgs;
 use crate::launch::daemons::CANNOT_START;
-use crate::launch::slurm::Task;
+use crate::launch::slurm::{Task, leave_srun};
 use crate::words::{self, Result, refusal};
 use std::fs::File;
 use std::path::Path;
@@ -42,9 +42,9 @@ fn be_daemon(job: &Path, name: String, newcomers: &[String]) -> Result<i32> {
         via: None,
         rack,
         store: None,
-        signals_on_stdin: true,
+        signals_on_stdin: false,
         launched: newcomers.is_empty(),
     };
     // The job's code is the launcher's to give. Here srun would report it as an error, once for each node.
-    node::node(&args).map(|_| 0)
+    node::node(&args, leave_srun).map(|_| 0)
 }

@@ -4,13 +4,16 @@
 
 use crate::contact::address;
 use crate::launch::installation::Installation;
-use crate::launch::slurm::{Allocation, StepLog};
+use crate::launch::slurm::{Allocation, Returns, StepLog};
 use crate::launch::ssh;
 use crate::words::{REFUSED, Refusal, Result, refusal};
 use regrow_control::Founder;
 use regrow_job::JobDir;
 use regrow_protocol::roster::Roster;
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process_group, setrlimit};
+use regrow_protocol::{MachineId, Time};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
+};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -35,12 +38,13 @@ pub struct Daemons {
     /// Not yet reaped, so each pid is still our child's.
     running: Vec<Started>,
     step: Option<StepLog>,
+    returns: Returns,
 }
 
 /// A child of the launcher.
 struct Started {
     kind: Kind,
-    /// Any but a local daemon has a `stdin`, through which it is told to end.
+    /// An ssh has a `stdin`, through which it is told to end.
     process: Child,
     log: PathBuf,
 }
@@ -50,6 +54,8 @@ enum Kind {
     Ssh(String),
     /// The srun of all daemons. One for each would be 1,000 processes here, and as many steps for Slurm.
     Step,
+    /// The srun of one daemon, on the node where this one was lost.
+    Return(String, MachineId),
     Deputies,
 }
 
@@ -82,6 +88,20 @@ impl Daemons {
         Ok(daemons)
     }
 
+    /// Starts a spare on each node of `allocation` that the job has lost, if it is back. It never waits for Slurm.
+    pub fn bring_back(&mut self, job: &JobDir, allocation: &Allocation, roster: &Roster, now: Time) {
+        for (lost, node) in self.returns.due(roster, &job.description().hosts, now) {
+            let is_tried = |started: &Started| matches!(started.kind, Kind::Return(_, id) if id == lost);
+            if let (false, Ok(regrow)) = (self.running.iter().any(is_tried), Installation::find()) {
+                let (name, log) =
+                    (node.name.clone(), log_of(job, &format!("srun-{}-returns", allocation.name)));
+                let srun = allocation.daemons(&regrow.executable, job.path(), &[node], true);
+                // A failure is like a node that is not back yet.
+                let _ = self.start(Kind::Return(name, lost), srun, log);
+            }
+        }
+    }
+
     fn start_one(&mut self, regrow: &Path, job: &JobDir, founder: &Founder) -> Result<()> {
         let (name, log) = (founder.name.clone(), log_of(job, &founder.name));
         let args = [
@@ -108,7 +128,7 @@ impl Daemons {
     }
 
     fn start(&mut self, kind: Kind, mut command: Command, log: PathBuf) -> Result<()> {
-        command.stdin(if matches!(kind, Kind::Local(_)) { Stdio::null() } else { Stdio::piped() });
+        command.stdin(if matches!(kind, Kind::Ssh(_)) { Stdio::piped() } else { Stdio::null() });
         let process = spawn(&mut command, &log).map_err(|cause| {
             let whom = kind.machine().map_or("the daemons".to_owned(), |name| format!("machine {name}"));
             refusal!("{whom}{CANNOT_START}cannot run {}: {cause}.", command.get_program().display())
@@ -228,7 +248,7 @@ impl Drop for Daemons {
 impl Kind {
     fn machine(&self) -> Option<&str> {
         match self {
-            Kind::Local(name) | Kind::Ssh(name) => Some(name),
+            Kind::Local(name) | Kind::Ssh(name) | Kind::Return(name, _) => Some(name),
             Kind::Step | Kind::Deputies => None,
         }
     }
@@ -240,7 +260,7 @@ impl Started {
         let last_words =
             || last_line().unwrap_or_else(|| status.to_string()).trim_end_matches(['.', '\r']).to_owned();
         match (&self.kind, status.code()) {
-            (Kind::Deputies, _) | (_, Some(0)) => None,
+            (Kind::Deputies | Kind::Return(..), _) | (_, Some(0)) => None,
             (Kind::Step, _) => Some(refusal!(
                 "srun could not run the daemons: {}. Every node needs Regrow and the job directory at the same paths as here. See {}.",
                 last_words(),
@@ -261,14 +281,19 @@ impl Started {
 
     /// Failure means that it has gone already.
     fn signal(&mut self, signal: Signal) {
-        match &mut self.process.stdin {
-            Some(relay) => drop(relay.write_all(&[signal.as_raw() as u8])),
-            None => {
-                let group = Pid::from_child(&self.process);
-                let _ = kill_process_group(group, signal);
+        let pid = Pid::from_child(&self.process);
+        match (&self.kind, &mut self.process.stdin) {
+            (_, Some(relay)) => drop(relay.write_all(&[signal.as_raw() as u8])),
+            (Kind::Local(_), _) => {
+                let _ = kill_process_group(pid, signal);
                 // A stopped daemon acts on nothing but SIGKILL until it is continued.
-                let _ = kill_process_group(group, Signal::CONT);
+                let _ = kill_process_group(pid, Signal::CONT);
             }
+            // An srun turns SIGTERM into SIGKILL. It passes on SIGINT, which a daemon takes like SIGTERM.
+            (Kind::Step | Kind::Return(..), _) if signal == Signal::KILL => {
+                _ = kill_process(pid, Signal::TERM)
+            }
+            _ => _ = kill_process(pid, Signal::INT),
         }
     }
 }

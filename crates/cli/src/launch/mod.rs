@@ -56,7 +56,7 @@ pub fn launch(
     let mut console = Console::new(job, tag_output)?;
     console.is_terse = manner == Manner::Mpiexec;
     let mut daemons = Daemons::found(job, allocation.as_ref())?;
-    let ending = supervise(&mut console, &mut daemons, signals, manner)?;
+    let ending = supervise(job, allocation.as_ref(), &mut console, &mut daemons, signals, manner)?;
     console.hang_up();
     if ending.committed {
         daemons.see_off(&console.view().roster);
@@ -75,6 +75,8 @@ pub fn launch(
 }
 
 fn supervise(
+    job: &JobDir,
+    allocation: Option<&slurm::Allocation>,
     console: &mut Console,
     daemons: &mut Daemons,
     signals: &Signals,
@@ -124,7 +126,9 @@ fn supervise(
             _ if console.is_ending() => {}
             Some((signal, since)) if now - since >= INTERRUPT_WITHIN => return Ok(interrupted(signal)),
             Some((signal, _)) => console.propose(&Proposal::Interrupt { signal }),
-            None => {}
+            None => {
+                allocation.into_iter().for_each(|it| daemons.bring_back(job, it, &console.view().roster, now))
+            }
         }
     }
 }

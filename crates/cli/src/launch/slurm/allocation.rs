@@ -86,7 +86,7 @@ impl Allocation {
         srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]);
         // So does a rank that runs out of memory. Releases before 24.11 would refuse this as a flag.
         srun.env("SLURM_OOM_KILL_STEP", "0");
-        // So does a node that resets its connection to srun, unless srun believes that it serves a terminal.
+        // So does a node that resets its connection before it has left srun, unless srun believes that it serves a terminal.
         srun.env("SLURM_PTY_PORT", "0");
         // A daemon's ranks inherit its CPUs and memory, so it needs all that the job has on its node.
         srun.args(["--whole", "--mem=0", "--cpu-bind=none", "--overlap"]);

@@ -16,9 +16,10 @@ use regrow_job::JobDir;
 use regrow_protocol::roster::End;
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A job that loses a sixth of its nodes loses all of these, and the batch host, once in 8,000 times.
@@ -53,7 +54,7 @@ impl Allocation {
         if nodes.is_empty() {
             return None;
         }
-        let mut srun = self.srun(&nodes);
+        let mut srun = self.lasting_srun(&nodes);
         srun.arg(regrow).args(["__slurm", "deputy"]).arg(job).arg(&self.name).args(nodes);
         if let Some(log) = fs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
             srun.arg("--batch-log").arg(log);
@@ -65,13 +66,10 @@ impl Allocation {
 impl Orders {
     /// Lasts until the launcher dismisses it, or the allocation ends.
     pub fn stand_by(&self, me: &str) -> Result<i32> {
-        // The end of stdin means only that the launcher has gone.
-        std::thread::spawn(|| {
-            if io::stdin().read_exact(&mut [0]).is_ok() {
-                std::process::exit(0);
-            }
-        });
+        // That is how the launcher dismisses it. Death by the signal would show as a failed step.
+        let _ = signal_hook::flag::register_conditional_shutdown(libc::SIGINT, 0, Arc::new(true.into()));
         let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
+        super::leave_srun();
         let (mut console, mut has_taken_over, mut has_tried_to_stop) = (None::<Child>, false, false);
         loop {
             std::thread::sleep(period);
@@ -186,7 +184,7 @@ impl Orders {
         }
     }
 
-    /// srun has gone with the batch host, so stderr leads nowhere.
+    /// Stderr leads nowhere.
     fn tell(&self, text: impl Display) {
         let path = self.batch_log.clone().unwrap_or_else(|| self.job.join("logs").join("deputy.log"));
         let log = File::options().create(true).append(true).open(path);

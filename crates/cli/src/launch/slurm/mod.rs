@@ -8,9 +8,11 @@ mod commands;
 mod deputy;
 mod no_kill;
 mod nodes;
+mod returns;
 mod step_log;
 mod task;
 
 pub use allocation::Allocation;
+pub use returns::Returns;
 pub use step_log::StepLog;
-pub use task::Task;
+pub use task::{Task, leave_srun};

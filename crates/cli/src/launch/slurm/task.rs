@@ -3,6 +3,8 @@
 use super::{Allocation, deputy};
 use clap::Subcommand;
 use regrow_control::Founder;
+use rustix::fs::FileType;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -16,10 +18,36 @@ pub enum Task {
     Deputy(deputy::Orders),
 }
 
+/// Closes this task's stdout and stderr towards srun, which then hangs up on its node.
+///
+/// When a node is back from a crash, Slurm has srun test its connection to that node, and end the whole step if the
+/// test fails, in spite of `--no-kill`. Only a connection that has been closed is not tested. See journal/slurm.md.
+pub fn leave_srun() {
+    let Ok(null) = File::options().write(true).open("/dev/null") else { return };
+    let _ = rustix::stdio::dup2_stdout(&null);
+    // A daemon's is its log already.
+    if !rustix::fs::fstat(rustix::stdio::stderr())
+        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+    {
+        let _ = rustix::stdio::dup2_stderr(&null);
+    }
+}
+
 impl Allocation {
+    /// An srun whose tasks [leave it](leave_srun). It passes SIGINT on to them, and kills them at SIGTERM.
+    pub(super) fn lasting_srun(&self, nodes: &[&str]) -> Command {
+        let mut srun = self.srun(nodes);
+        // Slurm keeps a task's stderr open for its own messages, so that must not lead to srun. Only a name with the task's
+        // number in it is opened on the node, and one in the job directory would fail the step for one node that lacks that.
+        let stderr = format!("/dev/shm/regrow-{:016x}", crate::random::new_id().unwrap_or_default());
+        srun.args(["--disable-status", &format!("--error={stderr}-%t")]);
+        srun.args(["/bin/sh", "-c", r#"rm -f "$0-$SLURM_PROCID"; exec "$@" 2>&1"#, &stderr]);
+        srun
+    }
+
     /// The step that runs a daemon of `job` on each of `machines`.
     pub fn daemons(&self, regrow: &Path, job: &Path, machines: &[Founder], are_new: bool) -> Command {
-        let mut srun = self.srun(&machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>());
+        let mut srun = self.lasting_srun(&machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>());
         srun.arg(regrow).args(["__slurm", "daemon"]).arg(job);
         if are_new {
             srun.args(machines.iter().map(|it| format!("{},{},{}", it.name, it.address, it.rack)));
