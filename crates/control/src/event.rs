@@ -140,6 +140,16 @@ pub enum What {
         number: u64,
         reason: String,
     },
+    /// Or nearly so.
+    StoreFull {
+        machine: String,
+        reason: String,
+        /// Whether k machines still have room.
+        enough_left: bool,
+    },
+    StoreHasRoom {
+        machine: String,
+    },
 }
 
 /// What follows "is stopped", and what to do about it on the rank's machine.
@@ -197,6 +207,19 @@ impl fmt::Display for What {
                 "the checkpoint of rank {rank} is missing, damaged or unreadable in the store of {}, and is being copied again",
                 list(machines.iter())
             ),
+            What::StoreFull { machine, reason, enough_left } => {
+                let outlook = match enough_left {
+                    true => "Its copies go to other machines",
+                    false => {
+                        "Too few others have room for its copies, so the job may stand still, and then halt"
+                    }
+                };
+                write!(
+                    f,
+                    "warning: the store of {machine} is full or nearly so ({reason}). {outlook}. Make room there"
+                )
+            }
+            What::StoreHasRoom { machine } => write!(f, "the store of {machine} has room again"),
             What::RedundancyRestored { can_lose: 0 } => {
                 write!(f, "the repair is done, but too few machines are left to survive another loss")
             }

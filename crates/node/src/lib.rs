@@ -67,6 +67,7 @@ mod script;
 mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
+mod store_report;
 mod ticker;
 mod time_to_saved;
 mod tokens;

@@ -20,6 +20,8 @@ pub enum Notice {
         from: Option<MachineId>,
         outcome: Result<Fetched, String>,
     },
+    /// Why the store is full, or `None` if it has room again.
+    Store(Option<String>),
     ViewChanged,
     Archive(Done),
 }

@@ -110,6 +110,10 @@ pub fn start(
         notify_of_vault(Notice::of_vault(event, me, &directory, patience))
     })
     .map_err(StartError::Store)?;
+    if description.protection {
+        let (notify, place) = (notify.clone(), store.display().to_string());
+        vault.watch_room(move |trouble| notify(Notice::Store(trouble.map(|it| format!("{place}: {it}")))))?;
+    }
 
     let name = options.name.clone();
     let platform = regrow_snapshot::platform();
@@ -201,6 +205,7 @@ pub fn start(
         metrics: Metrics::serve(job, address.ip()),
         tuner: Tuner::new(clock.now()),
         news: Default::default(),
+        store_report: Default::default(),
         last_work: clock.now(),
         last_cleared: clock.now(),
     };

@@ -259,6 +259,18 @@ impl Sim {
         }
     }
 
+    /// Its daemon notices that its store has become full, or has room again.
+    pub(crate) fn report_store(&mut self, node: Node) {
+        let here = &mut self.daemons[node].here;
+        if here.vault.is_full != (here.vault.reports % 2 == 1) && !self.env.network.is_dead(node) {
+            here.vault.reports += 1;
+            let trouble = here.vault.is_full.then(|| "no space left on device".into());
+            let report = Proposal::Store { machine: here.id, report: here.vault.reports, trouble };
+            self.env.count("reports on stores");
+            self.propose(node, report);
+        }
+    }
+
     fn propose(&mut self, from: Node, proposal: Proposal) {
         trace!(self.env, "{:?} proposes {proposal:?}", self.daemons[from].here.id);
         if self.model.is_some() {

@@ -182,6 +182,11 @@ impl Story {
         self
     }
 
+    pub fn notice_store_of(&mut self, machine: MachineId) -> &mut Story {
+        self.0.report_store(node(machine));
+        self
+    }
+
     pub fn kill_console(&mut self) -> &mut Story {
         self.0.console.die(&mut self.0.env);
         self

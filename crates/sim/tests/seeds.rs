@@ -50,6 +50,7 @@ fn every_promise_holds_under_every_fault() {
         "leases",
         "machines joined",
         "output left for a later console",
+        "reports on stores",
         "restarts after a last checkpoint",
         "restarts from a checkpoint",
         "restarts from the beginning",

@@ -10,6 +10,7 @@ mod block;
 mod calls;
 mod checksums;
 mod crew;
+mod fullness;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 #[expect(unsafe_code, reason = "maps files")]

@@ -30,6 +30,9 @@ const PARTIAL: &str = "partial";
 const COMPLETE: &str = "checkpoint";
 const SEGMENT: &str = "tails";
 const BLANK: &str = "blank";
+/// Names a file that is only a trial.
+const NO_CHECKPOINT: CheckpointId =
+    CheckpointId { rank: 0, incarnation: 0, number: 0, basis: Basis::SelfContained };
 
 /// Freeing a file's pages takes a core 30 ms for 256 MiB, and the job's end waits for it.
 const SWEEPERS: usize = 8;
@@ -61,7 +64,7 @@ impl Shelf {
         if shelf.sweep()? == 0 {
             shelf.directory().set_permissions(Permissions::from_mode(0o700))?;
         }
-        shelf.create(CheckpointId { rank: 0, incarnation: 0, number: 0, basis: Basis::SelfContained })?;
+        shelf.create(NO_CHECKPOINT)?;
         Ok(shelf)
     }
 
@@ -147,6 +150,16 @@ impl Shelf {
     /// The same for a segment of its tails.
     pub fn begin_segment(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
         self.make_room(self.create(id), length, SEGMENT)
+    }
+
+    pub fn space(&self) -> io::Result<rustix::fs::StatVfs> {
+        Ok(rustix::fs::fstatvfs(self.directory())?)
+    }
+
+    /// Whether a file of this length could be made now.
+    pub fn try_room(&self, length: u64) -> io::Result<()> {
+        let (file, _name) = self.create(NO_CHECKPOINT)?;
+        reserve(&file, length)
     }
 
     fn make_room(

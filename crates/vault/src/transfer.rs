@@ -2,6 +2,7 @@
 
 use crate::block::{Block, Blocks, each_block};
 use crate::calls::Calls;
+use crate::fullness::Fullness;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
 use crate::patience::{Progress, with_patience};
@@ -29,6 +30,7 @@ const SHORT: u64 = 32 << 20;
 /// What the threads share. No lock is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
     pub shelf: Shelf,
+    pub fullness: Fullness,
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
@@ -269,9 +271,10 @@ impl Store {
         self.retire(id.rank);
         let earlier = self.latest_with_tails(id);
         let plan = Plan::new(tails, earlier.as_ref().map_or(&Pieces::default(), |(_, copy)| &copy.tails));
-        let rest = self.shelf.begin(id, length)?;
+        self.fullness.note_need(length);
+        let rest = self.noting_refusal(self.shelf.begin(id, length))?;
         let segment = match tails::total(&plan.missing()) {
-            Some(length @ 1..) => Some((self.shelf.begin_segment(id, length)?, length)),
+            Some(length @ 1..) => Some((self.noting_refusal(self.shelf.begin_segment(id, length))?, length)),
             _ => None,
         };
         Ok(Room { plan, segment, rest })
@@ -286,11 +289,18 @@ impl Store {
     }
 
     fn fill(&self, file: Partial<'_>, blocks: impl Blocks) -> Result<Synced, Failure> {
-        file.fill(blocks).inspect(|file| {
+        self.noting_refusal(file.fill(blocks)).inspect(|file| {
             let mut traffic = self.traffic.lock().unwrap();
             traffic.stored += file.stored();
             traffic.stored_uncompressed += file.length();
         })
+    }
+
+    fn noting_refusal<T>(&self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        if let Err(Failure::Write(error)) = &outcome {
+            self.fullness.note_failure(error);
+        }
+        outcome
     }
 
     fn send_blocks(&self, blocks: &mut impl Blocks, channel: &mut Channel) -> Result<(), Failure> {

@@ -84,6 +84,7 @@ impl Vault {
         let inner = Arc::new(Inner {
             store: Arc::new(Store {
                 shelf,
+                fullness: Default::default(),
                 held: Mutex::default(),
                 superseded: Mutex::default(),
                 scrubber: Waiting::default(),
@@ -110,6 +111,13 @@ impl Vault {
             scrub(&scrubbed.store);
         })?;
         Ok(Vault(inner))
+    }
+
+    /// From now on, `report` is told why the store is full or nearly so, and then `None` when it has room again.
+    pub fn watch_room(&self, report: impl Fn(Option<String>) + Send + 'static) -> io::Result<()> {
+        let store = Arc::clone(&self.0.store);
+        let watch = move || store.fullness.watch(&store.shelf, report);
+        std::thread::Builder::new().name("vault-room".into()).spawn(watch).map(drop)
     }
 
     /// Serves a connection that was accepted on [`Channel::Bulk`](regrow_transport::Channel::Bulk).

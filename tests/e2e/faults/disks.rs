@@ -47,6 +47,60 @@ fn full_disks_are_passed_over_and_their_machines_can_still_restore_ranks() {
     cluster.end_orphans();
 }
 
+/// Each machine has a store of 1 GiB. Gives those that have a copy of rank 0's checkpoint.
+fn with_stores_of_their_own() -> (Cluster, Vec<String>) {
+    let program = Program::new("orphans.c", "0");
+    let mut cluster = Cluster::init("-n 7 --machines 7 --checkpoint-every 500ms", &program);
+    for name in (0..7).map(|number| format!("m{number}")) {
+        cluster
+            .boot_after(&name, &format!("mkdir store/{name} && mount -t tmpfs -o size=1g own store/{name}"));
+    }
+    cluster.boot_all().wait_for_checkpoints(2);
+    let holders = holders_of_rank_0(&cluster);
+    (cluster, holders)
+}
+
+fn holders_of_rank_0(cluster: &Cluster) -> Vec<String> {
+    let holds = |name: &String| {
+        let files = cluster.shell_on(name, &format!("ls store/{name}"));
+        files.lines().any(|file| file.starts_with("rank-0-") && file.ends_with(".checkpoint"))
+    };
+    cluster.names().into_iter().filter(holds).collect()
+}
+
+#[test]
+fn stores_that_stop_taking_copies_are_reported_and_the_job_checkpoints_and_recovers_without_them() {
+    let (mut cluster, holders) = with_stores_of_their_own();
+    // As with a quota, the free space does not show this. It succeeds at a moment when no copy is being written.
+    for name in &holders[..3] {
+        cluster.shell_on(name, &format!("until mount -o remount,bind,ro store/{name}; do sleep 0.01; done"));
+    }
+    for name in &holders[..3] {
+        cluster.wait_for_warning(&format!("the store of {name} is full or nearly so"));
+    }
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.wait_for_checkpoints(before + 3).kill_rank(0).wait_for_recovery();
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_store_that_is_nearly_full_loses_its_copies_to_others_until_it_has_room_again() {
+    let (mut cluster, _) = with_stores_of_their_own();
+    cluster.shell_on("m0", "fallocate -l 985M store/m0/filler");
+    cluster.wait_for_warning("the store of m0 is full or nearly so");
+    assert!(cluster.regrow("status job").contains("the store of m0 is full"));
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.wait_for_checkpoints(before + 4);
+    assert!(!cluster.shell_on("m0", "ls store/m0").contains(".checkpoint"));
+
+    cluster.shell_on("m0", "rm store/m0/filler");
+    cluster.wait_for_warning("the store of m0 has room again");
+    let before = cluster.status().ranks[0].checkpoints;
+    cluster.wait_for_checkpoints(before + 3);
+    assert!(holders_of_rank_0(&cluster).contains(&"m0".into()));
+    cluster.end_orphans();
+}
+
 #[test]
 fn a_sender_whose_disk_is_full_waits_instead_of_spilling() {
     let mut cluster =

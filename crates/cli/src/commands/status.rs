@@ -20,6 +20,8 @@ struct Status<'a> {
     k: u32,
     end: Option<&'a End>,
     doubts: &'a [Doubt],
+    /// The machines whose stores are full or nearly so.
+    full_stores: Vec<&'a str>,
     /// The newest, which `regrow resume` would go on from.
     archive: Option<Archived>,
     /// The number of the one that is being made.
@@ -97,6 +99,7 @@ pub fn status(question: &Question) -> Result<i32> {
         k: job.description().k,
         end: survey.end.as_ref(),
         doubts: &survey.view.roster.doubts,
+        full_stores: survey.view.roster.full_stores.iter().map(|&id| survey.view.roster.name(id)).collect(),
         archive: job.newest_archive(),
         archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
         stopping: archives.is_stopping && survey.end.is_none(),
@@ -235,6 +238,8 @@ impl Status<'_> {
         let doubts = self.doubts.iter().map(|doubt| format!("\nthe answer may be wrong: {doubt}"));
         // The report of an end with code 1 has them already.
         let doubts = doubts.filter(|_| self.end.is_none_or(|end| end.code != 1));
+        let stores =
+            self.full_stores.iter().map(|name| format!("\nthe store of {name} is full or nearly so"));
         let stops = stops(&self.ranks).into_iter().map(|line| format!("\n{line}"));
         let slow = lateness::summary(&self.delays).into_iter().map(|line| format!("\n{line}"));
         let costs = || self.machines.iter().filter(|it| it.state != "lost").map(|machine| &machine.costs);
@@ -247,6 +252,7 @@ impl Status<'_> {
             [headline]
                 .into_iter()
                 .chain(doubts)
+                .chain(stores)
                 .chain(archive)
                 .chain(archiving)
                 .chain(chosen)

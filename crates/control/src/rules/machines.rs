@@ -173,6 +173,7 @@ impl Ledger {
         self.leave_seat(id);
         self.births.remove(&id);
         self.signalled.remove(&id);
+        self.forget_store(id);
         self.links.forget(id);
         self.voters.strike(id);
         Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).push_back(id);

@@ -16,6 +16,7 @@ mod ranks;
 mod rehearsing;
 mod safety;
 mod seats;
+mod stores;
 
 use crate::{Event, JobState, What};
 use links::Links;
@@ -109,6 +110,8 @@ pub struct Ledger {
     births: BTreeMap<MachineId, u64>,
     /// The live machines whose daemons have said that a signal ends them.
     signalled: BTreeSet<MachineId>,
+    /// The number of each live machine's latest report on its store.
+    store_reports: BTreeMap<MachineId, u64>,
     links: Links,
     /// The last machine that a rank has left for its file server's errors, and when.
     bad_mount: Option<(MachineId, u64)>,
@@ -140,6 +143,7 @@ impl Ledger {
             degraded: false,
             births: BTreeMap::new(),
             signalled: BTreeSet::new(),
+            store_reports: BTreeMap::new(),
             links: Links::default(),
             bad_mount: None,
             notes: BTreeMap::new(),

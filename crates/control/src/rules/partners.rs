@@ -76,6 +76,7 @@ struct Candidate {
     id: MachineId,
     rack: usize,
     doubted: bool,
+    has_room: bool,
     /// How many sets name it.
     load: usize,
 }
@@ -89,7 +90,8 @@ impl Pool {
             let rack = *numbers.entry(&machine.rack).or_insert(sizes.len());
             sizes.resize(numbers.len(), 0);
             sizes[rack] += 1;
-            machines.push(Candidate { id, rack, doubted: doubted.contains(&id), load: 0 });
+            let has_room = !roster.full_stores.contains(&id);
+            machines.push(Candidate { id, rack, doubted: doubted.contains(&id), has_room, load: 0 });
         }
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
         let rack_limit = if sizes.len() >= ENOUGH_RACKS && k > 1 { k - 1 } else { usize::MAX };
@@ -119,6 +121,7 @@ impl Pool {
         let is_first_of_rack = |&i: &usize| self.rack_mates(&set[..i], set[i]) == 0;
         set.len() == self.width
             && set.iter().skip(1).all(|&member| self.machines[member].load <= self.most_load())
+            && set.iter().skip(1).all(|&member| self.machines[member].has_room)
             && set.iter().all(|&member| self.rack_mates(set, member) <= self.rack_limit)
             && (0..self.k.min(set.len())).filter(is_first_of_rack).count() == self.k.min(self.racks)
     }
@@ -129,12 +132,14 @@ impl Pool {
         let mut set = vec![owner];
         while set.len() < self.width {
             let wants_new_rack = set.len() < self.k;
+            // Without k stores that have room no checkpoint becomes durable, which is worse than any load.
+            let needs_room = set.iter().filter(|&&member| self.machines[member].has_room).count() < self.k;
             let rate = |machine: usize| {
                 let mates = self.rack_mates(&set, machine);
-                let Candidate { doubted, load, .. } = self.machines[machine];
+                let Candidate { doubted, has_room, load, .. } = self.machines[machine];
                 let old_place = kept.iter().position(|&member| member == machine).unwrap_or(usize::MAX);
-                let cost =
-                    (load >= self.most_load(), wants_new_rack && mates > 0, old_place, doubted, load, mates);
+                let burden = (needs_room && !has_room, load >= self.most_load(), !has_room);
+                let cost = (burden, wants_new_rack && mates > 0, old_place, doubted, load, mates);
                 (mates < self.rack_limit && !set.contains(&machine)).then_some((cost, machine))
             };
             let best =

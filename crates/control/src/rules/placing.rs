@@ -16,6 +16,7 @@ struct Candidate<'a> {
     doubted: bool,
     /// It has been lost under this name before, and what failed once often fails again.
     has_returned: bool,
+    has_full_store: bool,
     ranks: usize,
 }
 
@@ -33,6 +34,7 @@ impl<'a> Loads<'a> {
             machine: &ledger.roster.machines[&id],
             doubted: doubted.contains(&id) || ledger.blamed_mount() == Some(id),
             has_returned: lost.contains(ledger.roster.name(id)),
+            has_full_store: ledger.roster.full_stores.contains(&id),
             ranks: counts.get(&id).copied().unwrap_or(0),
         };
         Loads {
@@ -57,7 +59,7 @@ impl<'a> Loads<'a> {
 
     /// Homes for `count` neighbouring ranks: one spare for them all, or else the least loaded machines.
     ///
-    /// Among equals it takes one that has never failed, and then `holders`, which have the ranks'
+    /// Among equals it takes one whose store has room, one that has never failed, and then `holders`, which have the ranks'
     /// checkpoints on their own disks.
     pub fn place(
         &mut self,
@@ -70,7 +72,8 @@ impl<'a> Loads<'a> {
             let fitting =
                 self.candidates.iter_mut().filter(|candidate| fits(candidate.id, candidate.machine));
             let candidate = fitting.min_by_key(|candidate| {
-                (candidate.doubted, candidate.ranks, candidate.has_returned, !holders.contains(&candidate.id))
+                let Candidate { id, doubted, ranks, has_full_store, has_returned, .. } = **candidate;
+                (doubted, ranks, has_full_store, has_returned, !holders.contains(&id))
             })?;
             let taken = if candidate.ranks == 0 { count - homes.len() } else { 1 };
             candidate.ranks += taken;

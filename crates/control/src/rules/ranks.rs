@@ -46,6 +46,7 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
@@ -199,6 +200,9 @@ impl Ledger {
                 self.stay_for(incarnation_id.rank, reason)
             }
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
+            Proposal::Store { machine, report, ref trouble } => {
+                self.note_store(machine, report, trouble.as_ref())
+            }
             Proposal::Signalled { machine, signal } => {
                 self.signalled.insert(machine);
                 let machine = self.roster.name(machine).into();

@@ -6,6 +6,7 @@ mod orders;
 mod placing;
 mod ranks;
 mod rounds;
+mod stores;
 
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
 use regrow_protocol::roster::{Circumstance, End, Machine, Placement, Proposal, Urgency};

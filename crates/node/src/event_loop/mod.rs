@@ -55,6 +55,7 @@ pub struct EventLoop {
     pub spiller: Spiller,
     pub metrics: Option<Metrics>,
     pub tuner: Tuner,
+    pub store_report: crate::store_report::StoreReport,
     pub view: View,
     pub news: News,
     pub exits: HeldExits,

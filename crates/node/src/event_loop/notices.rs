@@ -35,7 +35,17 @@ impl EventLoop {
                     self.state.fetched.insert(incarnation_id.rank, checkpoint);
                 }
             }
+            Notice::Store(trouble) => {
+                self.store_report.note(trouble);
+                self.report_store();
+            }
             Notice::ViewChanged => self.handle_view(now),
+        }
+    }
+
+    fn report_store(&mut self) {
+        if let Some(report) = self.store_report.owed(self.state.me, &self.view.roster) {
+            self.state.member.propose(report);
         }
     }
 
@@ -66,6 +76,7 @@ impl EventLoop {
         // One that the roster does not list yet has joined since.
         let machines = &self.view.roster.machines;
         self.state.vault.hang_up(|id| machines.get(&id).is_some_and(|machine| machine.lost));
+        self.report_store();
         self.links.handle_view(&self.view);
         self.tuner.handle_view(&self.view);
         self.clients.show(self.state.me, &self.view);

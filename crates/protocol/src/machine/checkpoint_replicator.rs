@@ -468,6 +468,7 @@ impl CheckpointReplicator {
             (
                 is_passed_over(member),
                 stored.attempts.get(member).map(|a| a.at),
+                cx.roster.full_stores.contains(member),
                 self.disgraced.get(member).copied(),
             )
         });

@@ -37,6 +37,8 @@ pub struct Roster {
     /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.
     /// Every rank that uses one must ask it again what it holds, and report.
     pub recounts: Arc<BTreeMap<MachineId, u64>>,
+    /// The live machines whose stores are full or nearly so. They get a copy only if no other takes it.
+    pub full_stores: Arc<BTreeSet<MachineId>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
@@ -196,6 +198,8 @@ pub enum Proposal {
     Interrupt { signal: i32 },
     /// This machine's daemon has been sent `signal`, and is about to exit. It only goes into the history.
     Signalled { machine: MachineId, signal: i32 },
+    /// Why this machine's store is full, or `None` if it has room again. The greatest `report` counts.
+    Store { machine: MachineId, report: u64, trouble: Option<String> },
     /// Both machines are alive, and no data connection between them works. `ends` is in order.
     BadLink { ends: [MachineId; 2], urgency: Urgency },
     /// A step towards an archive.

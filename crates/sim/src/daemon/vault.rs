@@ -62,6 +62,8 @@ pub struct Vault {
     pub captured: BTreeMap<Rank, Checkpoint>,
     pub fetched: BTreeMap<Rank, Rc<Checkpoint>>,
     pub is_full: bool,
+    /// How often its daemon has reported a change of that.
+    pub reports: u64,
     pub is_slow: bool,
 }
 

@@ -95,6 +95,7 @@ impl Sim {
             Event::MendDisk(node) => {
                 let vault = &mut self.daemons[node].here.vault;
                 (vault.is_full, vault.is_slow) = (false, false);
+                self.report_store(node);
             }
             Event::ReviveConsole => self.console.revive(&mut self.env),
             Event::Dismiss(node) if self.env.network.is_dead(node) => {}
@@ -179,6 +180,10 @@ impl Sim {
             Fault::FillDisks | Fault::SlowDisks => victims.iter().for_each(|&victim| {
                 let vault = &mut self.daemons[victim].here.vault;
                 *(if fault == Fault::FillDisks { &mut vault.is_full } else { &mut vault.is_slow }) = true;
+                // The others stand for disks that refuse copies for a reason that no daemon reports.
+                if fault == Fault::FillDisks && victim % 3 > 0 {
+                    self.report_store(victim);
+                }
                 self.mend(lasts, Event::MendDisk(victim));
             }),
             Fault::KillConsole => {
