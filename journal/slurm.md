@@ -32,7 +32,7 @@ One step does as well once each of its ways of ending early is turned off (`cli/
 
 - `--no-kill`, `--kill-on-bad-exit=0` and `--wait=0`, since a site may set other defaults. `SLURM_OOM_KILL_STEP=0` is for newer releases, and untested.
 - `SLURM_PTY_PORT`. The reset is what a node does that has rebooted, when anything next comes on an old connection. srun's source spares the step only if
-  this variable is set, for the sake of `srun --pty`. It is not documented. Without it, `the_job_outlives_nodes_and_its_launcher...` fails.
+  this variable is set, for the sake of `srun --pty`. It is not documented. It now covers only the moment before a daemon has [left srun](#a-node-that-crashes-and-comes-back).
 - A roll call: a step of `echo` goes first, and the daemons start only where it answered. Starting the daemons twice would not do, since a daemon's
   second life is a spare's. At one failure in six hours and 300 s to notice, 1.4% of starts would meet a dead node (calculated).
   If Slurm notices the dead node between our asking for the nodes and that step, it refuses the step, and the roll is called again.
@@ -44,6 +44,38 @@ One step does as well once each of its ways of ending early is turned off (`cli/
 
 What remains is that killing srun ends the step. We accept that: the archive covers it.
 Once, on 128 nodes within this computer, a job of a third of a second took two seconds from `regrow run` to its exit. Nothing larger has been tried.
+
+## A node that crashes and comes back
+
+The table above says that a node which is back at once is kept, with no harm. That came from a wrong crash: we killed processes, whose sockets then sent a FIN, and a crashed kernel sends none.
+When a node registers without its step, the controller has srun test its connection to that node. One that has been closed is not tested. One that is reset, or silent, makes srun
+kill the whole step ("Aborting, io error and missing step"), whatever its options. So any node that rebooted within `SlurmdTimeout` halted the job.
+`private-slurm kill` now takes a node's sockets from its processes before it kills them. They stay silent until the reboot, and are then reset when they are next used.
+
+| Option | At 512 to 1,000 nodes | Verdict |
+|---|---|---|
+| A step for each node | An srun has 8.6 MiB resident (4.1 of its own), four threads and a second process. That is 1,024 to 2,000 processes and 2 to 4 GiB on a node that also has ranks (calculated), and as many steps at each start | Safe, and too heavy. It is used only for nodes that return |
+| A step for each rack | 16 to 32 sruns | One reboot would cost a rack, which is all that the job can lose at once |
+| Take a lost node out with `scontrol update` | One request for each loss | It races with the reboot, needs the controller at that moment, and gives the node away |
+| Kill srun and its helper once the job runs | Nothing | Slurm 22.05 lets such a step run on, but nobody would learn of its end or could signal it |
+| Have srun hang up on each node | Nothing, and 512 to 1,000 fewer connections to the batch host | Chosen |
+
+Only the last was built. srun closes its connection to a node once the stdout and stderr of all tasks there have ended. So a daemon closes both when it has started, and until then can still say why it cannot.
+On 64 nodes within this computer, srun then had no connection left. Slurm's newest source (26.11) has the same logic, but only 22.05 was run.
+
+Two tries failed first, because the step's own daemon keeps the task's stderr open for its messages:
+
+- Closing both in the task ended only stdout.
+- `--error=none` and `--error=/dev/null` still send stderr to srun, which throws it away.
+
+Only a name with a task's or node's number in it is opened on the node. One in the job directory would fail the whole step if one node lacked that directory, so it is in `/dev/shm`,
+and is deleted at once. Slurm's own messages from the nodes are lost with it.
+
+The launcher used to end daemons through srun's stdin, which goes with the connection. Now `--disable-status` has srun pass on SIGINT.
+What remains is a node that crashes between the start of its task and that of its daemon, and then reboots quickly.
+
+With `ReturnToService` at 0 or 1, Slurm takes a node that has rebooted out of the job. With 2 it keeps it, and the launcher starts a spare there in a step of its own. It does not ask Slurm which nodes are back, since
+`PrivateData` may hide that. It tries each lost node after 5 s, and then after a quarter of the time that the node has been away: about 55 tries in three weeks for one that is gone for good.
 
 ## Deputies
 
