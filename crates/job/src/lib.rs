@@ -13,7 +13,7 @@
 //!   farewells/ views/  how each daemon left
 //!   left-output/       output that no console had collected when its rank exited
 //!   output.journal     output that a console has collected
-//!   console.lock       held by the console that collects
+//!   console.lock       held by the console that collects; on NFS there may be later ones, numbered
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
 //!   legs/N/unseen      no console has collected since that resume
 //!   legs/N/unready     that resume has not yet put the program's files back

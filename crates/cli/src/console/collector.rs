@@ -69,6 +69,10 @@ impl Collector {
         Ok(())
     }
 
+    pub fn keep_lock(&mut self) -> io::Result<()> {
+        self.journal.lock.keep()
+    }
+
     pub fn needs_sync(&self) -> bool {
         self.streams.needs_sync()
     }

@@ -9,18 +9,18 @@
 //! Readers pass over both, to the next sound record with the job's tag. Each record says where in its stream it
 //! belongs, so they can tell whether anything is missing, and drop what they have had.
 
+use super::lock::Lock;
 use super::streams::{Entry, StreamId};
 use regrow_protocol::{Mark, ORIGIN};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const JOURNAL: &str = "output.journal";
-const LOCK: &str = "console.lock";
 /// There from a resume until a console begins to collect.
 const UNSEEN: &str = "unseen";
 
@@ -180,7 +180,7 @@ impl Reader {
 pub struct Writer {
     file: BufWriter<File>,
     /// Declared after `file`, so that it is released only once that has been flushed.
-    _lock: File,
+    pub lock: Lock,
     tag: u32,
     /// Where each stream ends.
     ends: BTreeMap<StreamId, Mark>,
@@ -191,13 +191,16 @@ pub struct Writer {
 impl Writer {
     /// `None` while another console is the writer. Otherwise `recall` is shown every entry so far.
     pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
-        let open = |name| OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(name));
-        let lock = open(LOCK)?;
-        // Without locks, the daemons still give their output to one console only.
-        if !regrow_job::try_lock(&lock)? {
-            return Ok(None);
+        let Some(lock) = Lock::take(job)? else { return Ok(None) };
+        let open = || OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(JOURNAL));
+        if lock.has_ousted() {
+            // A late append through NFS would land on this console's. It goes to the old file instead.
+            let copy = tempfile::NamedTempFile::new_in(job)?;
+            open().and_then(|_| std::fs::copy(job.join(JOURNAL), &copy))?;
+            copy.as_file().sync_data()?;
+            copy.persist(job.join(JOURNAL))?;
         }
-        let file = BufWriter::with_capacity(BUFFER, open(JOURNAL)?);
+        let file = BufWriter::with_capacity(BUFFER, open()?);
         let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
         while let Some(Item { stream, entry, .. }) = reader.next()? {
             let end = ends.entry(stream).or_insert(Mark::START);
@@ -208,7 +211,7 @@ impl Writer {
         let _ = std::fs::remove_file(job.join(UNSEEN));
         // Not every file system can sync a directory, and those that cannot have no need to.
         let _ = File::open(job).and_then(|directory| directory.sync_all());
-        Ok(Some(Writer { file, _lock: lock, tag: reader.tag, ends, is_carrying: false }))
+        Ok(Some(Writer { file, lock, tag: reader.tag, ends, is_carrying: false }))
     }
 
     pub fn append(&mut self, stream: StreamId, entry: Entry) -> io::Result<()> {
@@ -222,7 +225,8 @@ impl Writer {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.flush()?;
-        self.file.get_ref().sync_data()
+        self.file.get_ref().sync_data()?;
+        self.lock.confirm()
     }
 
     fn write_record(&mut self, stream: StreamId, at: Mark, bytes: &[u8]) -> io::Result<()> {
@@ -246,11 +250,6 @@ pub fn mark_unseen(job: &Path) -> io::Result<()> {
 /// Whether the journal is as a resume left it, and no console has printed it.
 pub fn is_unseen(job: &Path) -> io::Result<bool> {
     job.join(UNSEEN).try_exists()
-}
-
-pub fn has_writer(job: &Path) -> bool {
-    File::open(job.join(LOCK))
-        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 /// For a leg whose output has been carried over. If that fails, it only takes up room.
@@ -337,7 +336,7 @@ mod tests {
     fn what_two_writers_have_both_appended_is_read_once() {
         let job = tempfile::tempdir().unwrap();
         let mut first = Writer::open(job.path(), ID, |_, _| {}).unwrap().unwrap();
-        std::fs::remove_file(job.path().join(LOCK)).unwrap();
+        std::fs::remove_file(job.path().join(crate::console::lock::NAME)).unwrap();
         write(job.path(), &[Entry::Bytes(b"one")]);
         first.append(STREAM, Entry::Bytes(b"onetwo")).and_then(|()| first.sync()).unwrap();
         let mut reader = Reader::new(job.path(), ID);

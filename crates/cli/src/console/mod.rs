@@ -16,6 +16,7 @@ mod conclusion;
 mod contacts;
 mod journal;
 mod lines;
+mod lock;
 mod narrator;
 mod printer;
 mod sources;
@@ -271,6 +272,8 @@ impl Console {
         } else {
             self.sign_of_life = None;
         }
+        let kept = self.collector.as_mut().map_or(Ok(()), Collector::keep_lock);
+        self.check_journal(kept);
         self.take_over();
     }
 

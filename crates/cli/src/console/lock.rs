@@ -1,0 +1,102 @@
+//! The lock of the one console that writes the journal.
+//!
+//! NFS 3 keeps a lost machine's lock until that machine is back. So on NFS the holder also touches the file, and if it stops,
+//! the others go on to a new one: `console.lock.1`, and so on. Only the last counts. The holder may merely have been paused,
+//! so it looks for a later file before it acknowledges anything.
+
+use regrow_undo::identity::system_of;
+use rustix::fs::{NFS_SUPER_MAGIC, Timespec, Timestamps, UTIME_NOW};
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+pub const NAME: &str = "console.lock";
+const TOUCH_EVERY: Duration = Duration::from_secs(5);
+const ABANDONED_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Lock {
+    file: File,
+    directory: PathBuf,
+    number: u32,
+    /// `None` unless it is on NFS.
+    touched: Option<Instant>,
+}
+
+impl Lock {
+    /// `None` while another console has it.
+    pub fn take(directory: &Path) -> io::Result<Option<Lock>> {
+        let mut number = last_number(directory)?;
+        loop {
+            let path = path_of(directory, number);
+            let file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
+            let is_on_nfs = system_of(file.as_fd())? == NFS_SUPER_MAGIC;
+            // Without locks, the daemons still give their output to one console only.
+            if regrow_job::try_lock(&file)? {
+                let touched = is_on_nfs.then(|| touch(&file)).transpose()?;
+                return Ok(Some(Lock { file, directory: directory.into(), number, touched }));
+            } else if !is_on_nfs || !is_abandoned(&file, directory)? {
+                return Ok(None);
+            }
+            number += 1;
+        }
+    }
+
+    pub fn is_held_in(directory: &Path) -> bool {
+        (last_number(directory).and_then(|number| File::open(path_of(directory, number))))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Whether a console that never let go may still write.
+    pub fn has_ousted(&self) -> bool {
+        self.number > 0
+    }
+
+    /// Call every second or so.
+    pub fn keep(&mut self) -> io::Result<()> {
+        if self.touched.is_some_and(|touched| touched.elapsed() >= TOUCH_EVERY) {
+            self.touched = Some(touch(&self.file)?);
+            self.confirm()?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another console has taken this one's place.
+    pub fn confirm(&self) -> io::Result<()> {
+        if self.touched.is_some() && last_number(&self.directory)? > self.number {
+            return Err(io::Error::other("this console was silent for so long that another keeps it now"));
+        }
+        Ok(())
+    }
+}
+
+fn path_of(directory: &Path, number: u32) -> PathBuf {
+    directory.join(if number == 0 { NAME.into() } else { format!("{NAME}.{number}") })
+}
+
+/// A listing comes from the server, where a look at one name may come from a cache.
+fn last_number(directory: &Path) -> io::Result<u32> {
+    let number = |name: &str| name.strip_prefix(NAME)?.strip_prefix('.')?.parse().ok();
+    fs::read_dir(directory)?
+        .try_fold(0, |last, entry| Ok(last.max(entry?.file_name().to_str().and_then(number).unwrap_or(0))))
+}
+
+/// Gives it the server's time.
+fn touch(file: &File) -> io::Result<Instant> {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    rustix::fs::futimens(file, &Timestamps { last_access: now, last_modification: now })?;
+    Ok(Instant::now())
+}
+
+/// Only the server's clock can say so. To read that takes a new file, so this machine's is asked first.
+fn is_abandoned(file: &File, directory: &Path) -> io::Result<bool> {
+    let touched = file.metadata()?.modified()?;
+    let is_recent = |now: SystemTime| now.duration_since(touched).map(|age| age < ABANDONED_AFTER);
+    if is_recent(SystemTime::now()).unwrap_or_else(|ahead| ahead.duration() < ABANDONED_AFTER) {
+        return Ok(false);
+    }
+    let probe = tempfile::NamedTempFile::new_in(directory)?;
+    Ok(!is_recent(probe.as_file().metadata()?.modified()?).unwrap_or(true))
+}
