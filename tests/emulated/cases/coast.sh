@@ -6,7 +6,7 @@ computer=(-m 4 -t 900) is_long=1
 # Debian's parallel netCDF is Open MPI's. Later builds of conda-forge's also need MPICH's own C++ library.
 prepare() {
     command -v micromamba >/dev/null || skip "there is no micromamba, to install a netCDF that was built for MPICH"
-    local netcdf=$build/netcdf
+    local netcdf=$REGROW_EMULATOR/netcdf
     flock "$REGROW_EMULATOR/lock" sh -c "[ -x '$netcdf/bin/nf-config' ] ||
         micromamba create --quiet --yes --prefix '$netcdf' --channel conda-forge 'netcdf-fortran=4.6.0=mpi_mpich*'" &&
         make -s -C "$repository/examples/coast" MPIFORT="$build/bin/mpifort" OUT="$built" \

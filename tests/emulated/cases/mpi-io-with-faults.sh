@@ -1,0 +1,10 @@
+# MPI-IO stays consistent between clients of NFS through archives, failures and a resume.
+
+computer=(-m 4 -t 900) is_long=1
+
+prepare() { compile consistency; }
+
+check() {
+    outlast_faults consistency
+    for cells in /export/cells.*; do seq -f %07g 36 | cmp - "$cells"; done
+}
