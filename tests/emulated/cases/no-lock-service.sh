@@ -6,10 +6,10 @@ versions=(3) computer=(-m 4)
 prepare() { compile moving; }
 
 check() {
-    # A client cannot take its first lock without its status monitor.
+    # A client cannot take its first lock without its port mapper and status monitor.
     from=m3
     for process in $(ip netns pids $from); do
-        [ "$(<"/proc/$process/comm")" != rpc.statd ] || kill "$process"
+        [[ $(<"/proc/$process/comm") != rpc* ]] || kill "$process"
     done
     on $from 'flock probe true 2>&1 || :' | grep 'No locks available'
     on login mkdir here there
