@@ -1,18 +1,17 @@
 /* Holds a rank at a line of the test's choosing, until the test has struck.
  *
  * The symbolic link gates/RANK reads "SERIAL LINE PID". Any process but PID waits before its first line from LINE on,
- * and says so by making gates/held/RANK.SERIAL.PID. None of this goes through the C library, so it is neither recorded
- * nor replayed, and a gate holds a rank that is replaying too. */
+ * and says so by making gates/held/RANK.SERIAL.PID. Regrow lets these calls through, so none is recorded
+ * or replayed, and a gate holds a rank that is replaying too. */
 #include <signal.h>
 #include <sys/prctl.h>
 
 static char gates[PATH_MAX], gate[PATH_MAX + 16];
 
-/* The number is plain to see, so that Regrow does not take this for a program that may write files unseen. */
 #define unrecorded(number, first, second, third)                                                                 \
     ({                                                                                                           \
         long result;                                                                                             \
-        __asm__ volatile("mov %1, %%eax; syscall"                                                                \
+        __asm__ volatile("mov %1, %%eax; " UNSEEN                                                                \
                          : "=&a"(result)                                                                         \
                          : "i"(number), "D"((long)(first)), "S"((long)(second)), "d"((long)(third))              \
                          : "rcx", "r11", "memory");                                                              \
