@@ -72,7 +72,7 @@ impl Batch {
         let programs = if is_large { 200 } else { rng.usize(1..=4) }.min(settings.batch);
         let checkpoint_every = Duration::from_millis(rng.choice([100, 300, 1000, 3000, 3_600_000]).unwrap());
         let has_archives = rng.usize(..4) == 0 && !settings.without.contains(&Feature::Archives);
-        let is_on_tmpfs = rng.usize(..4) > 0;
+        let is_on_tmpfs = rng.usize(..4) > 0 && !settings.on_disk;
         // A call that is always wrong would otherwise hide the rest.
         let mut features = Feature::value_variants().to_vec();
         features.retain(|feature| rng.usize(..4) > 0 && !settings.without.contains(feature));

@@ -87,6 +87,9 @@ pub struct Settings {
     /// Have every other rank leave some of its changes to children
     #[arg(long)]
     pub children: bool,
+    /// Put every job in $TMPDIR. By default most are in /dev/shm, which is faster
+    #[arg(long)]
+    pub on_disk: bool,
     /// Test the tester: run with protection off, and only delay the ranks that would be killed
     #[arg(long)]
     pub unprotected: bool,
@@ -100,6 +103,7 @@ impl Default for Settings {
             batch: 200,
             faults: 6,
             children: false,
+            on_disk: false,
             unprotected: false,
         }
     }
@@ -118,6 +122,7 @@ impl Settings {
             (self.batch != usual.batch).then(|| format!(" --batch {}", self.batch)),
             (self.faults != usual.faults).then(|| format!(" --faults {}", self.faults)),
             self.children.then(|| " --children".into()),
+            self.on_disk.then(|| " --on-disk".into()),
             self.unprotected.then(|| " --unprotected".into()),
         ];
         arguments.into_iter().flatten().collect()
