@@ -20,7 +20,7 @@ fn an_open_file_that_went_with_its_machine_halts_the_job() {
     job.assert_halts(&["/held open"]);
 }
 
-/// Rank 1 moves to a computer that does not have the first one's disk.
+/// Rank 1 moves to a computer that has neither the first one's disk nor its list, as with a copy of the job directory.
 fn moved_while_doing(what: &str) -> Job {
     let mut job = Job::init(&format!("{FIVE} --spares 1"), &Program::new("limits.c", what));
     job.start_nodes(5).start_node_elsewhere("m5", 0).attach().wait_for_line("under way");
@@ -35,52 +35,24 @@ fn a_file_that_was_open_on_the_lost_machines_own_disk_halts_the_job() {
 }
 
 #[test]
-fn so_does_one_that_was_left_on_it() {
+fn a_closed_file_on_a_lost_disk_that_no_list_has_halts_the_job() {
     moved_while_doing("leave").assert_halts(&["/left to the own disk of a lost machine"]);
 }
 
 #[test]
-fn so_does_one_that_a_command_has_given_another_name_there() {
-    moved_while_doing("pack").assert_halts(&["/packed to the own disk of a lost machine"]);
-}
-
-#[test]
-fn so_does_one_that_another_rank_had_renamed_before_a_command() {
+fn a_file_on_a_lost_disk_that_another_rank_had_renamed_halts_the_job() {
     let mut job = moved_while_doing("rotate");
     job.tell("stop");
     job.assert_halts(&["/left to the own disk of a lost machine"]);
 }
 
 #[test]
-fn so_does_one_that_got_its_name_by_a_link() {
+fn a_file_on_a_lost_disk_that_got_its_name_by_a_link_halts_the_job() {
     for how in ["name", "publish"] {
         let mut job = moved_while_doing(how);
         job.tell("stop");
         job.assert_halts(&["/left to the own disk of a lost machine"]);
     }
-}
-
-#[test]
-fn one_that_a_command_has_deleted_does_not() {
-    let mut job = moved_while_doing("clear");
-    job.wait_for_recovery();
-    job.stop();
-}
-
-#[test]
-fn a_file_that_a_command_has_written_to_the_lost_machines_own_disk_halts_the_job() {
-    for how in ["delegate", "delegate-move", "delegate-append"] {
-        let mut job = moved_while_doing(how);
-        job.tell("stop");
-        job.assert_halts(&["/left to the own disk of a lost machine"]);
-    }
-}
-
-#[test]
-fn one_that_a_later_command_has_moved_and_deleted_does_not() {
-    let mut job = moved_while_doing("delegate-clear");
-    job.wait_for_recovery();
-    job.stop();
 }
 
 #[test]
@@ -114,13 +86,6 @@ fn commands_leak_no_memory() {
 #[test]
 fn a_command_may_delete_thousands_of_the_ranks_files() {
     let mut job = Job::run("-n 2", &Program::new("limits.c", "sweep"));
-    job.tell("stop");
-    job.finish();
-}
-
-#[test]
-fn thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job() {
-    let mut job = moved_while_doing("sweep");
     job.tell("stop");
     job.finish();
 }

@@ -8,7 +8,7 @@
 
 int main(int argc, char **argv) {
     start(&argc, &argv, argc - 1, "");
-    int has_finalized = 0;
+    int has_finalized = 0, held = -1;
     for (int at = 1; at < argc; at++) {
         char *who = strsep(&argv[at], ":"), *verb = strsep(&argv[at], ":"), *path = argv[at], line[99];
         FILE *file;
@@ -24,6 +24,10 @@ int main(int argc, char **argv) {
         } else if (!strcmp(verb, "read")) {
             file = fopen(path, "r");
             printf("read %s", file && fgets(line, sizeof line, file) && !fclose(file) ? line : "missing\n");
+        } else if (!strcmp(verb, "open")) {
+            held = open(path, O_RDONLY);
+        } else if (!strcmp(verb, "reread")) {
+            printf("read %.2s", read(held, line, 2) == 2 ? line : "?\n");
         } else if (!strcmp(verb, "list")) {
             printf(glob(path, 0, NULL, &found) ? "missing\n" : "listed\n");
         } else if (!strcmp(verb, "mkdir") || !strcmp(verb, "unlink") || !strcmp(verb, "run")) {
@@ -36,6 +40,7 @@ int main(int argc, char **argv) {
         } else if (!strcmp(verb, "exit")) {
             return 0;
         }
+        fflush(stdout);
         if (!has_finalized) MPI_Barrier(MPI_COMM_WORLD);
     }
     if (!has_finalized) MPI_Finalize();

@@ -43,11 +43,6 @@ static void begin(const char *what) {
         REQUIRE(chdir("..") == 0 && rmdir("inside") == 0, "the directory cannot be removed");
     }
     if (!strcmp(what, "leave")) return (void)fclose(fopen("left", "w"));
-    if (!strcmp(what, "clear") || !strcmp(what, "pack")) {
-        fclose(fopen("left", "w"));
-        REQUIRE(system(*what == 'c' ? "rm left" : "mv left packed") == 0, "the command has failed");
-        return;
-    }
     if (!strcmp(what, "sweep")) {
         char name[256];
         REQUIRE(mkdir("many", 0777) == 0, "the directory cannot be made");
@@ -55,15 +50,9 @@ static void begin(const char *what) {
         REQUIRE(system("rm -r many") == 0, "the command has failed");
         return;
     }
-    if (!strcmp(what, "delegate")) {
-        REQUIRE(system("echo result >left") == 0, "the command has failed");
-        return;
-    }
 /* Runs a program that cannot be watched in another directory. */
 #define AWAY "export HERE=$PWD; cd /proc; env -u LD_PRELOAD "
     static const char *const commands[][3] = {
-        {"delegate-move", "mkdir d; echo result >d/draft; mv d left", "true"},
-        {"delegate-clear", "echo result >draft; gzip draft", "mv draft.gz left; rm left"},
         {"unwatched", "env -u LD_PRELOAD sh -c 'touch left'", "true"},
         {"unwatched-elsewhere", AWAY "sh -c 'touch $HERE/left'", "true"},
         {"small", "mkdir many; cd many; seq 1000 | xargs touch", "ulimit -f 1; rm -r many"},
@@ -73,10 +62,10 @@ static void begin(const char *what) {
         REQUIRE(system(commands[i][1]) == 0 && system(commands[i][2]) == 0, "a command has failed");
         return;
     }
-    if (!strcmp(what, "delegate-append") || !strcmp(what, "adopt")) {
+    if (!strcmp(what, "adopt")) {
         /* This stands for another process of the job, whose files the rank does not know. */
         REQUIRE(system(AWAY "sh -c 'cd $HERE; touch left draft'") == 0, "the command has failed");
-        REQUIRE((*what == 'a' ? rename("draft", "left") : system("echo result >>left")) == 0, "it cannot be changed");
+        REQUIRE(rename("draft", "left") == 0, "it cannot be changed");
         return;
     }
     if (!strcmp(what, "unwatched-synced")) {
@@ -143,7 +132,7 @@ static void begin(const char *what) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|clear|pack|sweep|delegate|publish|name|rotate|read|map|lock|guard|socket");
+    start(&argc, &argv, 1, "hold|nest|thread|lose|visit|leave|sweep|publish|name|rotate|read|map|lock|guard|socket");
     if (rank == 1) begin(argv[1]);
     if (rank == 0 && !strcmp(argv[1], "rotate")) {
         MPI_Recv(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

@@ -129,6 +129,10 @@ impl Job {
         self.0.path()
     }
 
+    pub fn leg(&self) -> u32 {
+        self.0.leg()
+    }
+
     pub fn claims(&self) -> PathBuf {
         self.0.claims()
     }

@@ -12,6 +12,7 @@ use crate::log::{Log, Part};
 use crate::loopback::Loopback;
 use crate::member::Member;
 use crate::process::Launcher;
+use crate::rank_process::own_disks;
 use crate::rank_process::{RankProcess, SpawnConfig, cannot_start};
 use crate::relay;
 use crate::stops::StopDetector;
@@ -268,6 +269,7 @@ impl RankProcesses for DaemonIo<'_> {
         let undo = regrow_undo::Undo::in_job(state.job.path());
         let spawn_config = SpawnConfig {
             undo: undo.directory(),
+            ranks_here: own_disks::ranks_here(state.me, &state.roster),
             writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),
             pause: state.roster.archives.pause,
             job: &state.job,
@@ -458,6 +460,14 @@ impl Consensus for DaemonIo<'_> {
             finish.has_left_work = rank_process.is_some_and(|it| it.has_left_work());
         }
         tracing::debug!("proposes {proposal:?}");
-        self.state.member.propose(proposal);
+        let DaemonState { rank_processes, job, member, .. } = &*self.state;
+        match proposal {
+            Proposal::Exited { incarnation_id, .. }
+                if let Some(it) = rank_processes.get(&incarnation_id.rank) =>
+            {
+                it.propose_exit(proposal, job, member)
+            }
+            _ => member.propose(proposal),
+        }
     }
 }

@@ -19,17 +19,15 @@ static START: AtomicU64 = AtomicU64::new(0);
 
 impl Session<'_> {
     pub(crate) fn learn_identity(&mut self) {
-        let (pid, parent, [group, session], start, host) =
+        let (pid, parent, [group, session], start) =
             self.remember(Question::about(libc::SYS_getpid, 0), |_| {
                 (
                     real_pid(),
                     rustix::process::Pid::as_raw(rustix::process::getppid()),
                     [libc::SYS_getpgid, libc::SYS_getsid].map(real),
                     regrow_shm::start_of(real_pid() as u32),
-                    crate::files::this_host(),
                 )
             });
-        self.begin_inventory(host);
         PID.store(pid, Relaxed);
         PARENT.store(parent, Relaxed);
         GROUP.store(group, Relaxed);

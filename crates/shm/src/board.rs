@@ -48,11 +48,11 @@ struct Layout {
     job_id: u64,
     rolled_back: [u64; 2],
     first_cut: u64,
+    leg: u32,
     has_real_address: u32,
     is_own_disk_in_use: u32,
-    origin: u32,
-    /// One more than the length of `left_behind`.
-    has_moved: u32,
+    group: u32,
+    ranks_here: u64,
     failed_ids: [u32; MOST_FORMER_IDS as usize],
     /// One byte for each class of device numbers.
     systems: [u8; 256],
@@ -69,8 +69,6 @@ struct Layout {
     pause: [u64; 2],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
-    /// A list of any length, so it comes last.
-    left_behind: [u8; 0],
 }
 
 macro_rules! at {
@@ -84,8 +82,6 @@ pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
 const FAMILIES: u64 = 1024;
-/// A bit of `has_moved`.
-const HAS_STAYED: u32 = 1 << 31;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -359,38 +355,22 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(is_own_disk_in_use), 1);
     }
 
-    /// The computer on which the rank began, once a successor has said.
-    pub fn origin(&self) -> Option<u32> {
-        Some(self.word(at!(origin))).filter(|&host| host != 0)
+    /// The computer on which the rank began. Zero until the daemon has listed its arrival on this one.
+    pub fn group(&self) -> u32 {
+        self.word(at!(group))
     }
 
-    pub fn set_origin(&self, host: u32) {
-        self.set_word(at!(origin), host);
+    pub fn set_group(&self, host: u32) {
+        self.set_word(at!(group), host);
     }
 
-    /// Whether the rank has been on another computer, or a resume may have put its neighbours on one.
-    pub fn has_moved(&self) -> bool {
-        self.word(at!(has_moved)) != 0
+    /// A digest of the ranks on this computer. Zero until a rank of the job has been restarted.
+    pub fn ranks_here(&self) -> u64 {
+        self.long_word(at!(ranks_here))
     }
 
-    /// Whether it is only its neighbours that may have moved.
-    pub fn has_stayed(&self) -> bool {
-        self.word(at!(has_moved)) & HAS_STAYED != 0
-    }
-
-    /// The files that are on other computers.
-    pub fn left_behind(&self) -> Vec<u8> {
-        let mut list = vec![0; (self.word(at!(has_moved)) & !HAS_STAYED).saturating_sub(1) as usize];
-        let _ = rustix::io::pread(&self.0, &mut list[..], at!(left_behind));
-        list
-    }
-
-    pub fn note_move(&self, left_behind: &[u8], has_stayed: bool) {
-        self.write_despite_limit(left_behind, at!(left_behind));
-        self.set_word(
-            at!(has_moved),
-            (left_behind.len() as u32 + 1) | if has_stayed { HAS_STAYED } else { 0 },
-        );
+    pub fn set_ranks_here(&self, digest: u64) {
+        self.set_long_word(at!(ranks_here), digest);
     }
 
     /// That of the archive from which this leg has gone on. Zero in the first.
@@ -400,6 +380,14 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_first_cut(&self, cut: u64) {
         self.set_long_word(at!(first_cut), cut);
+    }
+
+    pub fn leg(&self) -> u32 {
+        self.word(at!(leg))
+    }
+
+    pub fn set_leg(&self, leg: u32) {
+        self.set_word(at!(leg), leg);
     }
 
     /// Whether the rank's stdin is [late](crate::late_input).

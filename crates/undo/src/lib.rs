@@ -10,6 +10,7 @@
 //! | `identity` | tells one file from another, on every machine |
 //! | `directory` | makes and syncs directories that machines share |
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
+//! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `shelf` | the records of one cut, in the job directory |
@@ -26,6 +27,7 @@ mod error;
 pub mod identity;
 mod keeping;
 pub mod outage;
+pub mod own_disks;
 mod record;
 mod rolling;
 pub mod search;

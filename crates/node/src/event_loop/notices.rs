@@ -6,6 +6,7 @@ use crate::checkpoint::Fetched;
 use crate::cores::Cores;
 use crate::daemon_state::DaemonIo;
 use crate::notice::Notice;
+use crate::rank_process::own_disks;
 use regrow_protocol::machine::VaultEvent;
 use regrow_protocol::{CheckpointId, MachineId, Time};
 use regrow_transport::Channel;
@@ -64,6 +65,8 @@ impl EventLoop {
             .rank_processes
             .values()
             .for_each(|rank_process| rank_process.board.set_cut(self.view.roster.archives.cut));
+        let ranks_here = own_disks::ranks_here(self.state.me, &self.view.roster);
+        self.state.rank_processes.values().for_each(|it| own_disks::note_ranks_here(&it.board, ranks_here));
         self.state.cores = Cores::of(self.state.me, &self.view.roster);
         self.state
             .rank_processes

@@ -5,6 +5,7 @@ mod doubts;
 mod input;
 mod lingering;
 mod listening;
+pub mod own_disks;
 mod pacing;
 mod slow_start;
 
@@ -64,6 +65,7 @@ pub struct SpawnConfig<'a> {
     pub writes_made: [u64; 2],
     /// See [`Board::pause`].
     pub pause: [u64; 2],
+    pub ranks_here: u64,
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
@@ -190,12 +192,21 @@ impl RankProcess {
         if Receipt::all(receipts).any(|(receipt, _)| receipt == Receipt::Fence) {
             board.note_fenced();
         }
+        own_disks::note_ranks_here(&board, spawn_config.ranks_here);
+        board.set_leg(spawn_config.job.leg());
+        if board.has_real_address() && incarnation_id.incarnation > 0 {
+            let (job, board) = (spawn_config.job.clone(), Board(board.0.try_clone()?));
+            crate::blocking::spawn("arrival", move |blocking| own_disks::arrive(&job, &board, blocking))?;
+        }
         let spawn = {
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
+                if board.has_real_address() && incarnation_id.incarnation == 0 {
+                    own_disks::arrive(&job, &board, blocking);
+                }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input =

@@ -460,7 +460,6 @@ impl Session<'_> {
         } else if !has_descendants() {
             crate::files::sync_for_others();
             self.outside.children.has_descendants = false;
-            self.follow_descendants();
         }
         self.end_claims_of_children();
     }

@@ -1,6 +1,7 @@
 //! A capture leaves files out, and replay works on placeholders. When it ends, real files take their places.
 
 use super::descriptors::replace_descriptor;
+use super::inventory::SHARE;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::mapping::Mapping;
 use super::read::Asked;
@@ -44,7 +45,6 @@ impl Session<'_> {
         if !self.outside.files.is_detached {
             self.look_for_descendants();
             self.take_stock();
-            self.forget_what_has_gone();
             self.begin_epoch();
         }
         self.sync_for_checkpoint();
@@ -104,7 +104,7 @@ impl Session<'_> {
         (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
-            (file.state, file.is_in_inventory) = (State::Detached, false);
+            file.state = State::Detached;
             file.follow(file.captured_offset.unwrap_or(file.found.offset));
         }
         self.restore_scratch_attributes();
@@ -135,7 +135,6 @@ impl Session<'_> {
         self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
         self.require_unchanged_system();
         self.arrive();
-        self.report_left_behind();
         self.attach_mappings();
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
             self.outside.files.table[fd].inode = examine(borrow(fd), b"").as_ref().map_or((0, 0), inode_of);
@@ -265,7 +264,6 @@ impl Session<'_> {
 
     /// Opens the file that was `found`, and no other.
     pub(super) fn open_again(&mut self, found: &Found, patience: Duration) -> Result<OwnedFd, String> {
-        const SHARE: &str = "Keep a job's files on a file system that every machine shares";
         let mut flags = OFlags::from_bits_retain(found.flags as u32) - (OFlags::DIRECT | OFlags::NOFOLLOW);
         flags.set(OFlags::TMPFILE, false);
         let is_copy = found.at.is_on_another_host();
@@ -283,6 +281,7 @@ impl Session<'_> {
             // Each machine has its own, and what the rank had written there is missed when it is needed.
             Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))
+                .or_else(|| self.continue_log(found))
                 .ok_or(format!("it was on the lost machine's own disk. {SHARE}"))?,
         };
         self.doubt_unless_identified(&found.at);
@@ -297,10 +296,7 @@ impl Session<'_> {
         let digest = |own_disk: &mut own_disk::OwnDisk| {
             own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
         };
-        if is_copy
-            && found.kind != Kind::Directory
-            && digest(&mut self.outside.files.own_disk) != found.digest
-        {
+        if is_copy && found.digest.is_some() && digest(&mut self.outside.files.own_disk) != found.digest {
             return Err(format!(
                 "it was on the lost machine's own disk, and the copy on this one differs. {SHARE}"
             ));

@@ -225,8 +225,10 @@ impl Session<'_> {
 
     /// A change to a file's length, its contents or its attributes, other than by writing.
     pub(super) fn edit(&mut self, call: Syscall, place: Option<Place>, asked: Asked) -> Returned {
-        let Intent { before: (since, edit), in_doubt } =
-            self.announce(asked, |session| session.look_at(call, place));
+        let Intent { before: (since, edit), in_doubt } = self.announce(asked, |session| {
+            session.refuse_if_missed(call);
+            session.look_at(call, place)
+        });
         let claims = Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
         let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
         let mut is_replayed = true;

@@ -10,11 +10,9 @@
 //! before code runs that cannot be watched, for which everything is claimed. The rank ends whatever is left once the family has gone.
 
 use super::change::Edit;
-use super::claims::{Action, Claim, EVERYTHING, Log, frame};
-use super::inventory::is_vain_rename;
+use super::claims::{Action, Claim, EVERYTHING, Log};
 use super::location::{Location, path_of};
 use super::names::Name;
-use super::own_disk::Listed;
 use super::table::Inode;
 use super::{Place, bytes_written_by, flags_of, parts, second_place};
 use crate::syscall::{Syscall, borrow};
@@ -86,40 +84,10 @@ pub fn end_claims_of_thread(call: Syscall) {
 /// In a child: comes before each call, so that no successor makes a change again over one of the child's.
 pub fn claim_for_child(call: Syscall) -> Result<()> {
     if let Some(place) = crate::route::place_of(call) {
-        let claims = claims_by_path(call, place)?;
-        let name = |place: Place| Name::of(place.directory, call.path(place.argument));
-        let has = |action| claims.iter().any(|claim| claim.action == action);
-        if has(Action::RemoveName) {
-            note_own_disk(&name(place)?, false)?;
-        }
-        // An empty directory is no loss.
-        if has(Action::MakeName) && !matches!(call.number, SYS_mkdir | SYS_mkdirat) && !is_vain_rename(call) {
-            let made = match flags_of(call, place) {
-                Some(flags) => created(call, place, flags),
-                None => name(second_place(call).unwrap_or(place)),
-            };
-            note_own_disk(&made?, true)?;
-        }
-        claim_for_thread(&claims)
+        claim_for_thread(&claims_by_path(call, place)?)
     } else {
         claim_by_descriptor(call)
     }
-}
-
-/// Tells the rank of a name that is about to be made or removed, if it is on the machine's own disk.
-fn note_own_disk(name: &Name, is_made: bool) -> Result<()> {
-    name.directory.host.map_or(Ok(()), |_| {
-        list_for_rank(&name.path(), if is_made { Listed::Written } else { Listed::Deleted })
-    })
-}
-
-fn list_for_rank(path: &[u8], listed: Listed) -> Result<()> {
-    let board = Board(borrow(fd::LENT_BOARD));
-    let log = Log::of_children(board.claims());
-    let list = log.open(&super::own_disk::changed_by_child(board.rank()), rustix::fs::OFlags::APPEND)?;
-    // Whatever follows the bound is not read, and the rank counts that as a file of its own.
-    let has_room = rustix::fs::fstat(&list)?.st_size as usize <= super::own_disk::MOST_LISTED;
-    if has_room { log.write(list, &frame(&(path, listed))) } else { Ok(()) }
 }
 
 fn claims_by_path(call: Syscall, place: Place) -> Result<Vec<Claim>> {
@@ -201,10 +169,7 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     let Some(inode) = shareable(fd).filter(|_| is_writable(fd)) else { return Ok(()) };
     let held = with_threads(|threads| threads.get(&thread())?.get(&inode).cloned());
     let held = held.flatten().unwrap_or_default();
-    let locate = || {
-        let at = Location::of(borrow(fd))?;
-        at.host.map_or(Ok(()), |_| list_for_rank(&at.path, Listed::Written)).map(|()| at.key())
-    };
+    let locate = || Location::of(borrow(fd)).map(|at| at.key());
     let key = held.first().map_or_else(locate, |it| Ok(it.key))?;
     if call.number == SYS_mmap {
         // The mapping may be made writable, and longer.
@@ -245,8 +210,6 @@ fn appended(call: Syscall) -> Option<Action> {
 /// In a child that is about to be unwatched, or in a rank that has lent the board to a program that will be.
 pub fn claim_everything() -> Result<()> {
     super::trail::end("run a program that cannot be watched");
-    let (log, _) = family()?;
-    log.open(&super::own_disk::unwatched_child(), rustix::fs::OFlags::empty())?;
     claim_for_family(&[Claim::whole(EVERYTHING, Action::Write)])
 }
 

@@ -679,10 +679,12 @@ impl Session<'_> {
 
     /// Whether a rank may have only a copy of the job directory.
     pub(super) fn lacks_logs(&mut self) -> bool {
-        self.outside.files.own_disk.spans_hosts
-            // An archive needs a shared one, and ranks that had finished before it do not start again.
-            && !self.outside.files.leg.is_resumed
-            && self.in_job_directory(|log| log.lacks_a_rank())
+        self.may_lack_logs() && self.in_job_directory(|log| log.lacks_a_rank())
+    }
+
+    pub(super) fn may_lack_logs(&self) -> bool {
+        // An archive needs a shared one, and ranks that had finished before it do not start again.
+        self.outside.files.own_disk.spans_hosts && !self.outside.files.leg.is_resumed
     }
 
     /// A rank that has only a copy of the job directory may yet share a file.

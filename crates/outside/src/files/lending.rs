@@ -135,9 +135,9 @@ impl Session<'_> {
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
-        let (mut is_live, mut changes) = (false, Vec::new());
-        let (used, locks, has_descendants, count): (Vec<(RawFd, Extent)>, Vec<_>, bool, usize) = self
-            .remember(question, |session| {
+        let mut is_live = false;
+        let (used, locks, has_descendants, root): (Vec<(RawFd, Extent)>, Vec<_>, bool, _) =
+            self.remember(question, |session| {
                 let lent = lent.unwrap_or_else(|| session.halt_for_child());
                 is_live = true;
                 let has_descendants = crate::undoing::others::has_descendants();
@@ -157,14 +157,10 @@ impl Session<'_> {
                 let open = table.select(|file| matches!(file.found.kind, Kind::Regular | Kind::Input));
                 let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
                 used.iter().for_each(|&(fd, _)| session.sync(fd));
-                changes = session.changes_by_child();
-                // A process that still runs may have listed a file that it has yet to make.
-                if !has_descendants {
-                    session.empty_list_of_changes();
-                }
-                (used, session.take_back_locks(&lent.locked), has_descendants, changes.len())
+                let root = session.wait_out("use the job directory", |session| session.find_root());
+                (used, session.take_back_locks(&lent.locked), has_descendants, root)
             });
-        self.record_changes_by_child(question, count, changes);
+        self.note_root(root);
         self.outside.children.has_descendants = has_descendants;
         if !is_live {
             self.outside.files.is_detached |= has_descendants || !locks.is_empty();

@@ -178,7 +178,7 @@ impl Session<'_> {
         self.note_renamed(&new);
         let files = &mut self.outside.files;
         if !swaps {
-            files.own_disk.rename(&old, &new);
+            files.own_disk.forget(&old);
             files.put_off.rename(&old, &new);
         }
         // Another rank may have written it, and knows it only by its old name.
@@ -208,7 +208,6 @@ impl Session<'_> {
         let (since, names) = &intent.before;
         self.once(asked, intent.in_doubt, &claims, |session| {
             let is_made = intent.in_doubt && session.was_made(&names[0], effect, *since, true);
-            session.list_in_inventory(call);
             let result = if is_made { 0 } else { session.execute_claimed(call, &claims, names) };
             (result, if result < 0 { Vec::new() } else { claims.clone() })
         })

@@ -125,7 +125,7 @@ impl Session<'_> {
             if flags & (O_CREAT | O_TRUNC) == 0 || flags & O_PATH != 0 {
                 break self.remember(asked.question, |session| {
                     session.require_all(asked);
-                    session.refuse_if_left_behind(call, place, flags);
+                    session.refuse_if_missed(call);
                     session.list_in_inventory(call);
                     let result = session.look_for_program(|| call.path(place.argument), || call.execute());
                     session.opened(result, &mut inode)
@@ -213,7 +213,7 @@ impl Session<'_> {
     ) -> Option<Opened> {
         let flags = call.int(2);
         let Intent { before: (since, target), in_doubt } = self.announce(asked, |session| {
-            session.refuse_if_left_behind(call, place, flags);
+            session.refuse_if_missed(call);
             session.target_of(call, place)
         });
         let (made_with, claims) = match &target {
@@ -227,7 +227,6 @@ impl Session<'_> {
                 .is_ok_and(|it| mode_t::from(it.stx_mode) & S_IFMT == S_IFDIR)
         };
         let mut open = |session: &mut Self| {
-            session.list_in_inventory(call);
             // A directory is refused to a call that could create a file.
             let call = call
                 .with(2, (if is_new || is_directory() { made_with } else { made_with & !O_CREAT }) as usize);
@@ -240,7 +239,10 @@ impl Session<'_> {
                 Target::Emptied(edit) if in_doubt && session.was_edited(call, Some(place), edit, since) => {
                     call.with(2, call.args[2] & !O_TRUNC as usize).execute()
                 }
-                Target::Nothing => call.execute(),
+                Target::Nothing => {
+                    session.list_in_inventory(call);
+                    call.execute()
+                }
                 Target::New(name, path) => {
                     let call = path.as_ref().map_or(call, |path| call.with(1, path.as_ptr() as usize));
                     session.execute_claimed(call, &claims, std::slice::from_ref(name))
@@ -433,6 +435,7 @@ impl Session<'_> {
         let mut inode = None;
         let (result, found): Opened = self.remember(asked.question, |session| {
             session.require_all(asked);
+            call.inspect(|&call| session.refuse_if_missed(call));
             let result = call.map_or(0, Syscall::execute);
             let here = open_path(CWD, b".").ok().filter(|_| result == 0);
             let described = here.and_then(|here| session.describe(here.as_fd()));

@@ -170,6 +170,9 @@ impl Session<'_> {
         let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
             session.require(fd);
             session.require_repeatable_read(fd);
+            if session.outside.files.table[fd].found.at.host.is_some() {
+                session.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
+            }
             is_live = true;
             let found = &session.outside.files.table[fd].found;
             if found.flags & O_DIRECT != 0 && found.at.host.is_none() {

@@ -110,8 +110,6 @@ pub struct File {
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
     pub captured_offset: Option<u64>,
-    /// This incarnation has told the inventory that it changes the file, if that was needed.
-    pub is_in_inventory: bool,
     /// Of a directory that the program is listing.
     pub listing: Option<super::listing::Listing>,
 }
@@ -129,7 +127,6 @@ impl File {
             is_lost: false,
             remains: None,
             is_copy: false,
-            is_in_inventory: false,
             captured_offset: None,
             listing: None,
         }

@@ -63,8 +63,7 @@ impl Session<'_> {
     pub(crate) fn await_lease_for(&mut self, call: Syscall) {
         match crate::files::inventory::rewritten_by(call) {
             Some(fd) => self.list_before_change(fd),
-            None if call.number == libc::SYS_truncate => self.list_in_inventory(call),
-            None => {}
+            None => self.list_in_inventory(call),
         }
         self.await_lease_keeping(|keeper| calls::keep_for(keeper, call));
     }

@@ -1,0 +1,103 @@
+//! The daemon's part in the [lists of own disks](regrow_undo::own_disks): where each rank is, and what is lost at the end.
+
+use super::RankProcess;
+use crate::blocking::{self, Blocking, Job};
+use crate::member::Member;
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::{Doubt, Proposal, Roster};
+use regrow_shm::Board;
+use regrow_undo::outage::outlast;
+use regrow_undo::own_disks::{self, Lists, Viewer};
+use std::fs::{self, File};
+use std::io;
+use std::time::Duration;
+
+const NAP: Duration = Duration::from_millis(5);
+/// How many of the lost files a doubt names.
+const NAMED: usize = 5;
+
+/// Stands for the ranks on the computer of the machine `me`. Zero while no rank anywhere has been restarted.
+pub fn ranks_here(me: MachineId, roster: &Roster) -> u64 {
+    if roster.ranks.distinct().all(|placement| placement.incarnation == 0) {
+        return 0;
+    }
+    let address = |id| roster.machines.get(&id).map(|machine| machine.address.ip());
+    let runs = roster.ranks.runs().filter(|(_, placement)| address(placement.machine) == address(me));
+    own_disks::digest(runs.flat_map(|(ranks, placement)| ranks.map(|rank| (rank, placement.incarnation))))
+}
+
+pub fn note_ranks_here(board: &Board<File>, digest: u64) {
+    if board.has_real_address() {
+        board.set_ranks_here(digest);
+    }
+}
+
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn lists(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<Lists> {
+    outlast(|| job.directory(blocking).require_own())?;
+    let host = regrow_shm::host_of(fs::read("/proc/sys/kernel/random/boot_id")?.trim_ascii());
+    let job = job.path().as_os_str().as_encoded_bytes().into();
+    Ok(Lists::new(Viewer { job, leg: board.leg(), host, group: board.group() }))
+}
+
+/// Lists the rank's arrival, and tells it its group. Only a first start waits for this, since it decides the group.
+pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
+    let arrived = lists(job, board, blocking).and_then(|mut lists| {
+        outlast(|| Ok(lists.arrive(board.rank(), board.incarnation(), board.first_cut())?))?;
+        Ok(lists.viewer.group)
+    });
+    // No such group has a list, so whoever needs one halts the job.
+    board.set_group(
+        arrived.inspect_err(|error| tracing::warn!("cannot list an arrival: {error}")).unwrap_or(u32::MAX),
+    );
+}
+
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn lost_at_end(job: &Job, board: &Board<File>, roster: &Roster, blocking: &Blocking) -> Option<String> {
+    while board.group() == 0 {
+        std::thread::sleep(NAP);
+    }
+    let has_exited = |rank: u32| roster.ranks[rank as usize].exit.is_some();
+    let lost = lists(job, board, blocking)
+        .and_then(|mut lists| outlast(|| Ok(lists.end(board.rank(), has_exited)?)));
+    match lost {
+        Ok(lost) if lost.is_empty() => None,
+        Ok(lost) => {
+            let names = Vec::from_iter(lost.iter().take(NAMED).map(|path| String::from_utf8_lossy(path)));
+            let more =
+                if lost.len() > NAMED { format!(" and {} more", lost.len() - NAMED) } else { String::new() };
+            Some(format!(
+                "has ended without {}{more}, of which another machine's own disk has all or part",
+                names.join(", ")
+            ))
+        }
+        Err(error) => Some(format!(
+            "may have left files on another machine's own disk, whose list cannot be read: {error}"
+        )),
+    }
+}
+
+impl RankProcess {
+    /// Proposes the rank's exit. If it or a neighbour has moved, a doubt about the files that were lost comes first.
+    #[expect(clippy::disallowed_methods, reason = "a thread of its own waits")]
+    pub fn propose_exit(&self, exit: Proposal, job: &Job, member: &Member) {
+        if self.board.ranks_here() == 0 {
+            return member.propose(exit);
+        }
+        let (job, member, board) = (job.clone(), member.clone(), self.board.0.try_clone().map(Board));
+        let check = |board: Board<File>| {
+            blocking::spawn("lost files", move |blocking| {
+                if let Some(text) = lost_at_end(&job, &board, &member.view().roster, blocking) {
+                    let doubt = Doubt { rank: board.rank(), text };
+                    member.propose(Proposal::Doubt(doubt.clone()));
+                    while member.view().roster.lacks(&doubt) && member.view().roster.end.is_none() {
+                        std::thread::sleep(NAP);
+                    }
+                }
+                member.propose(exit);
+            })
+        };
+        // Crashing is the one failure that the other machines are certain to handle.
+        board.and_then(check).expect("a thread can be started");
+    }
+}

@@ -1,0 +1,457 @@
+//! The lists of what a job has changed on its computers' own disks, and which names are lost to whom.
+//!
+//! ```text
+//! JOB/disks/list-HOST         each name that is about to change on that computer, and each rank that arrives or ends there
+//! JOB/disks/rank-7            a symbolic link to the rank's *group*: the computer on which it began
+//! JOB/disks/group-GROUP/HOST  a rank of that group has arrived on that computer
+//! ```
+//!
+//! The ranks of a group expect one disk. A name is *lost* to them if they last changed it on another computer, or another
+//! group did on this one. Only its own computer appends to a list, since appends from two clients of NFS can overlap.
+//!
+//! This runs inside ranks too, so it makes its own system calls.
+
+use crate::identity::{is_own_disk, true_size};
+use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
+use rustix::io::{Errno, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::AsFd;
+
+/// Stands for the computer, for a name beside the job directory. Whoever shares that directory shares the name.
+const BESIDE_JOB: u32 = 0;
+/// No disk has the whole file, because it has been changed in place on two, or by two groups.
+const NOWHERE: u32 = u32::MAX;
+/// A file is made within so many seconds of its entry.
+const SLACK: i64 = 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Nothing is left of whatever had that name.
+    Made {
+        is_new: bool,
+    },
+    Written,
+    Directory {
+        mode: u32,
+    },
+    Removed,
+    RenamedFrom(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Event {
+    /// `computer` is a digest of its name. `first_cut` is that of the archive from which the leg goes on.
+    Arrived {
+        rank: u32,
+        incarnation: u32,
+        computer: u32,
+        first_cut: u64,
+    },
+    Ended {
+        rank: u32,
+    },
+    Changed {
+        path: Vec<u8>,
+        change: Change,
+        disk: u32,
+        cut: u64,
+        seconds: i64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    group: u32,
+    leg: u32,
+    /// The length of all the group's lists, which orders its entries on different computers. Zero until it has moved.
+    stamp: u64,
+    event: Event,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    File,
+    Directory { mode: u32 },
+    Removed,
+}
+
+/// How a name was last changed.
+#[derive(Clone, Copy)]
+struct Name {
+    kind: Kind,
+    disk: u32,
+    /// The job has made it, and has had it on no other disk. So its removal leaves nothing to remember.
+    is_new: bool,
+    /// The leg and the stamp.
+    order: (u32, u64),
+    seconds: i64,
+}
+
+type Names = BTreeMap<Vec<u8>, Name>;
+
+/// Where a rank of the group last arrived.
+#[derive(Clone, Copy, Default)]
+struct Stay {
+    leg: u32,
+    incarnation: u32,
+    host: u32,
+    has_ended: bool,
+}
+
+/// Why a name is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The group has left it so on another computer.
+    Elsewhere(Kind),
+    /// Another group has left it so on this one.
+    Foreign(Kind),
+}
+
+/// Who looks at the lists.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Viewer {
+    pub job: Vec<u8>,
+    pub leg: u32,
+    /// What stands for the computer's boot id.
+    pub host: u32,
+    pub group: u32,
+}
+
+/// What one group has read of the lists.
+#[derive(Default)]
+pub struct Lists {
+    pub viewer: Viewer,
+    /// For each computer: how much of its list has been read, and the group's latest stamp there.
+    read: BTreeMap<u32, (u64, u64)>,
+    computers: BTreeMap<u32, u32>,
+    first_cuts: BTreeMap<u32, u64>,
+    stays: BTreeMap<u32, Stay>,
+    own: Names,
+    /// Other groups' names on this computer.
+    foreign: Names,
+}
+
+/// Stands for a set of ranks and their incarnations. It is never zero.
+pub fn digest(ranks: impl Iterator<Item = (u32, u32)>) -> u64 {
+    let hash = |(rank, incarnation): (u32, u32)| {
+        xxhash_rust::xxh3::xxh3_64(&(u64::from(rank) << 32 | u64::from(incarnation)).to_le_bytes())
+    };
+    ranks.map(hash).fold(0, u64::wrapping_add) | 1
+}
+
+/// The path itself, and then each directory above it but the root.
+fn upwards(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::once(path).chain((1..path.len()).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at]))
+}
+
+fn within<'a>(names: &'a Names, directory: &[u8]) -> impl Iterator<Item = (&'a Vec<u8>, &'a Name)> + use<'a> {
+    let directory = directory.strip_suffix(b"/").unwrap_or(directory);
+    // That is the byte after the slash.
+    names.range([directory, b"/"].concat()..[directory, b"0"].concat())
+}
+
+fn exists(path: &[u8]) -> bool {
+    fs::lstat(path).is_ok()
+}
+
+fn unless(harmless: Errno, result: Result<()>) -> Result<()> {
+    result.or_else(|errno| if errno == harmless { Ok(()) } else { Err(errno) })
+}
+
+impl Viewer {
+    fn path(&self, name: &str) -> Vec<u8> {
+        [&self.job[..], b"/disks/", name.as_bytes()].concat()
+    }
+
+    fn list(&self, host: u32) -> Vec<u8> {
+        self.path(&format!("list-{host:x}"))
+    }
+
+    fn arrivals(&self) -> Vec<u8> {
+        self.path(&format!("group-{:x}", self.group))
+    }
+
+    /// The disk that has `path`, or would have it. `None` unless that is an own disk.
+    ///
+    /// A computer that serves the job directory sees it on an own disk. Nothing says how much of that the others share, so
+    /// it is taken to be all that has the same mount and the same first directory.
+    pub fn disk_of(&self, path: &[u8]) -> Option<u32> {
+        let mut above = upwards(path).skip(1).chain([&b"/"[..]]).map(|it| (it, fs::statfs(it)));
+        let (directory, system) =
+            above.find(|(_, it)| !matches!(it, Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS)))?;
+        is_own_disk(system.ok()?.f_type).then_some(())?;
+        let place = |path: &[u8]| {
+            let opened = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let mount = fs::statx(&opened, c"", flags, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+            let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&opened));
+            Some((mount, upwards(fs::readlink(link, Vec::new()).ok()?.as_bytes()).last()?.to_vec()))
+        };
+        let is_beside_job = place(directory).is_some_and(|it| Some(it) == place(&self.job));
+        Some(if is_beside_job { BESIDE_JOB } else { self.host })
+    }
+
+    /// Whether the name is on this computer's own disk, and not beside the job directory.
+    pub fn is_private(&self, path: &[u8]) -> bool {
+        self.disk_of(path) == Some(self.host)
+    }
+}
+
+impl Lists {
+    pub fn new(viewer: Viewer) -> Lists {
+        Lists { viewer, ..Lists::default() }
+    }
+
+    /// Lists that a rank starts on this computer. The viewer gets its group.
+    pub fn arrive(&mut self, rank: u32, incarnation: u32, first_cut: u64) -> Result<()> {
+        let viewer = &mut self.viewer;
+        let (link, host) = (viewer.path(&format!("rank-{rank}")), format!("{:x}", viewer.host));
+        unless(Errno::EXIST, fs::mkdir(viewer.path(""), Mode::RWXU))?;
+        unless(Errno::EXIST, fs::symlink(&host, &link[..]))?;
+        let group = fs::readlink(link, Vec::new())?;
+        viewer.group = u32::from_str_radix(&group.to_string_lossy(), 16).map_err(|_| Errno::BADMSG)?;
+        unless(Errno::EXIST, fs::mkdir(viewer.arrivals(), Mode::RWXU))?;
+        for path in [viewer.list(viewer.host), [&viewer.arrivals()[..], b"/", host.as_bytes()].concat()] {
+            fs::open(path, OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
+        }
+        let computer = xxhash_rust::xxh3::xxh3_64(rustix::system::uname().nodename().to_bytes()) as u32;
+        self.append(Event::Arrived { rank, incarnation, computer, first_cut })?;
+        if self.viewer.leg > 0 { self.keep_through_reboot(computer, first_cut) } else { Ok(()) }
+    }
+
+    /// An archive has synced what is on this computer from an earlier boot. But a tmpfs may have been filled anew.
+    fn keep_through_reboot(&mut self, computer: u32, cut: u64) -> Result<()> {
+        self.follow()?;
+        let is_kept = |(path, name): &(&Vec<u8>, &Name)| {
+            let status = fs::statx(CWD, &path[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BTIME);
+            name.kind == Kind::File
+                && name.disk != self.viewer.host
+                && name.order.0 < self.viewer.leg
+                && self.computers.get(&name.disk) == Some(&computer)
+                && status.is_ok_and(|it| it.stx_btime.tv_sec <= name.seconds + SLACK)
+        };
+        let kept = Vec::from_iter(self.own.iter().filter(is_kept).map(|(path, _)| path.clone()));
+        // It holds whichever archive a later leg goes on from.
+        kept.iter()
+            .try_for_each(|path| self.list(path, Change::Made { is_new: false }, cut.saturating_sub(1)))
+    }
+
+    /// Comes before the change. If the group may have moved, the lists must have been followed.
+    pub fn list(&self, path: &[u8], change: Change, cut: u64) -> Result<()> {
+        let Some(disk) = self.viewer.disk_of(path) else { return Ok(()) };
+        let seconds = rustix::time::clock_gettime(rustix::time::ClockId::Realtime).tv_sec;
+        self.append(Event::Changed { path: path.into(), change, disk, cut, seconds })
+    }
+
+    fn append(&self, event: Event) -> Result<()> {
+        let Viewer { group, leg, host, .. } = self.viewer;
+        let entry = Entry { group, leg, stamp: self.read.values().map(|&(len, _)| len).sum(), event };
+        // The first zero ends whatever a failed write has left.
+        let bytes = [&[0], &postcard::to_stdvec_cobs(&entry).expect("a Vec has room")[..]].concat();
+        let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
+        let list = fs::open(self.viewer.list(host), flags, Mode::empty())?;
+        if rustix::io::write(&list, &bytes)? != bytes.len() {
+            return Err(Errno::NOSPC);
+        }
+        if crate::is_on_own_disk(list.as_fd()) { Ok(()) } else { fs::fdatasync(list) }
+    }
+
+    /// Reads what has been added to the lists of the group's computers, and applies it in the order in which it happened.
+    pub fn follow(&mut self) -> Result<()> {
+        let (mut read, mut news) = (self.read.clone(), Vec::new());
+        let arrivals = fs::open(self.viewer.arrivals(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        for name in fs::Dir::new(arrivals)? {
+            let Ok(host) = u32::from_str_radix(&name?.file_name().to_string_lossy(), 16) else { continue };
+            let (at, stamp) = read.entry(host).or_default();
+            for entry in entries(&self.viewer.list(host), at)? {
+                // Another group's stamps are of another clock.
+                *stamp = if entry.group == self.viewer.group { entry.stamp.max(*stamp) } else { *stamp };
+                if let Event::Arrived { first_cut, .. } = entry.event {
+                    self.first_cuts.insert(entry.leg, first_cut);
+                }
+                news.push(((entry.leg, *stamp), host, entry));
+            }
+        }
+        self.read = read;
+        news.sort_by_key(|&(order, ..)| order);
+        news.into_iter().for_each(|(order, host, entry)| self.apply(order, host, entry));
+        Ok(())
+    }
+
+    fn apply(&mut self, order: (u32, u64), host: u32, Entry { group, leg, event, .. }: Entry) {
+        let is_own = group == self.viewer.group;
+        match event {
+            Event::Arrived { rank, incarnation, computer, .. } if is_own => {
+                self.computers.insert(host, computer);
+                let stay = self.stays.entry(rank).or_default();
+                if (stay.leg, stay.incarnation) <= (leg, incarnation) {
+                    *stay = Stay { leg, incarnation, host, has_ended: false };
+                }
+            }
+            Event::Ended { rank } if is_own => {
+                let stay = self.stays.get_mut(&rank).filter(|it| (it.leg, it.host) == (leg, host));
+                stay.into_iter().for_each(|stay| stay.has_ended = true);
+            }
+            // A resume has gone back to before it.
+            Event::Changed { cut, .. }
+                if self.first_cuts.range(leg + 1..).any(|(_, &first)| cut >= first) => {}
+            Event::Changed { path, change, disk, seconds, .. } => {
+                let name = Name { kind: Kind::File, disk, is_new: false, order, seconds };
+                let (other, is_here) =
+                    (if is_own { &mut self.foreign } else { &mut self.own }, host == self.viewer.host);
+                let mut is_mixed = false;
+                if disk != BESIDE_JOB && (is_here || !is_own) {
+                    let from = if let Change::RenamedFrom(from) = &change { Some(from) } else { None };
+                    for path in from.into_iter().chain([&path]) {
+                        match other.get_mut(path).filter(|it| it.disk == disk) {
+                            Some(_) if is_own && change != Change::Written => _ = other.remove(path),
+                            Some(it) if it.kind == Kind::File => (it.disk, is_mixed) = (NOWHERE, true),
+                            _ => {}
+                        }
+                    }
+                }
+                let disk = if is_mixed && change == Change::Written { NOWHERE } else { disk };
+                if is_own {
+                    change_name(&mut self.own, path, change, Name { disk, ..name });
+                } else if is_here && disk != BESIDE_JOB {
+                    change_name(&mut self.foreign, path, change, name);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether these ranks, as a [`digest`], are the whole group, and all here. Nothing more is lost while that lasts.
+    pub fn is_group_alone(&self, ranks_here: u64) -> bool {
+        self.stays.values().all(|stay| (stay.leg, stay.host) == (self.viewer.leg, self.viewer.host))
+            && digest(self.stays.iter().map(|(&rank, stay)| (rank, stay.incarnation))) == ranks_here
+            && !self.stays.is_empty()
+    }
+
+    /// False if the job directory is only a copy, which lacks what was listed there.
+    pub fn knows(&self, host: u32) -> bool {
+        self.read.contains_key(&host)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.own.is_empty() && self.foreign.is_empty()
+    }
+
+    fn loss(&self, path: &[u8]) -> Option<Loss> {
+        let foreign = self.foreign.get(path).map(|name| name.kind);
+        if let Some(kind @ (Kind::File | Kind::Removed)) = foreign {
+            return Some(Loss::Foreign(kind));
+        }
+        let name = self.own.get(path).filter(|name| name.disk != self.viewer.host)?;
+        let is_lost = match name.kind {
+            Kind::File => true,
+            Kind::Directory { .. } => !exists(path),
+            Kind::Removed => foreign.is_none() && exists(path),
+        };
+        (is_lost && self.viewer.disk_of(path)? != name.disk).then_some(Loss::Elsewhere(name.kind))
+    }
+
+    /// The name at `path` or above it that is lost, if one is.
+    pub fn lost_at<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], Loss)> {
+        upwards(path).find_map(|path| Some((path, self.loss(path)?)))
+    }
+
+    /// The names below `directory` that are lost.
+    pub fn lost_within(&self, directory: &[u8]) -> impl Iterator<Item = (&[u8], Loss)> {
+        let names = within(&self.own, directory).chain(within(&self.foreign, directory));
+        names.filter_map(|(path, _)| Some((&path[..], self.loss(path)?)))
+    }
+
+    /// Makes the group's directories that are missing here: those down to `path`, and `depth` levels of those below it.
+    pub fn make_directories(&self, path: &[u8], depth: usize, cut: u64) -> Result<()> {
+        let mut names = Vec::from_iter(upwards(path).filter_map(|path| self.own.get_key_value(path)));
+        names.reverse();
+        let level = |below: &[u8]| below[path.len()..].iter().skip(1).filter(|&&byte| byte == b'/').count();
+        let below = (depth > 0).then(|| within(&self.own, path)).into_iter().flatten();
+        for (path, name) in names.into_iter().chain(below.filter(|(below, _)| level(below) < depth)) {
+            if let Kind::Directory { mode } = name.kind
+                && self.loss(path) == Some(Loss::Elsewhere(name.kind))
+                && fs::mkdir(&path[..], Mode::from_raw_mode(mode)).is_ok()
+            {
+                self.list(path, Change::Directory { mode }, cut)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The group's files on this computer, each with whether it is beside the job directory.
+    pub fn files_here(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        let is_here = |name: &Name| [self.viewer.host, BESIDE_JOB].contains(&name.disk);
+        let files =
+            self.own.iter().filter(move |(path, it)| it.kind == Kind::File && is_here(it) && exists(path));
+        files.map(|(path, name)| (&path[..], name.disk == BESIDE_JOB))
+    }
+
+    /// Lists that a rank has ended. If it is the group's last, the result is the files that are on none of the computers on
+    /// which its ranks have ended. `has_exited` knows of those that ended before any moved, and so have not said so.
+    pub fn end(&mut self, rank: u32, has_exited: impl Fn(u32) -> bool) -> Result<Vec<Vec<u8>>> {
+        self.follow()?;
+        self.append(Event::Ended { rank })?;
+        self.follow()?;
+        let is_last = self.stays.iter().all(|(&rank, stay)| stay.has_ended || has_exited(rank));
+        let disks = BTreeSet::from_iter(self.stays.values().map(|stay| stay.host).chain([BESIDE_JOB]));
+        let lost =
+            self.own.iter().filter(|(_, it)| is_last && it.kind == Kind::File && !disks.contains(&it.disk));
+        Ok(lost.map(|(path, _)| path.clone()).collect())
+    }
+}
+
+/// Those that are whole after `at`, which moves on.
+fn entries(list: &[u8], at: &mut u64) -> Result<Vec<Entry>> {
+    let list = fs::open(list, OFlags::CLOEXEC, Mode::empty())?;
+    let mut bytes = vec![0; true_size(list.as_fd())?.saturating_sub(*at) as usize];
+    if !bytes.is_empty() {
+        // A client of a file server may have kept the page as it was before it was filled.
+        let _ = fs::fadvise(&list, *at & !0xffff, None, fs::Advice::DontNeed);
+    }
+    let len = rustix::io::pread(&list, &mut bytes[..], *at)?;
+    let whole = bytes[..len].iter().rposition(|&byte| byte == 0).map_or(0, |last| last + 1);
+    *at += whole as u64;
+    let frames = bytes[..whole].split_mut(|&byte| byte == 0).filter(|frame| !frame.is_empty());
+    Ok(frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect())
+}
+
+/// `now` is a file that has been changed at that place and time.
+fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
+    let old = names.get(&path).copied();
+    // One list may have been read just before an entry came, and the next just after a later one.
+    if old.is_some_and(|old| old.order > now.order) && change != Change::Written {
+        return;
+    }
+    let is_new = |is_absent| old.map_or(is_absent, |old| old.is_new && old.disk == now.disk);
+    let inside = |names: &Names, path: &[u8]| {
+        Vec::from_iter(within(names, path).map(|(path, it)| (path.clone(), *it)))
+    };
+    let name = match change {
+        Change::Made { is_new: is_absent } => Name { is_new: is_new(is_absent), ..now },
+        Change::Directory { mode } => Name { kind: Kind::Directory { mode }, is_new: is_new(true), ..now },
+        Change::Written if old.is_some_and(|old| old.disk != now.disk) => Name { disk: NOWHERE, ..now },
+        Change::Written => Name { is_new: is_new(false), ..now },
+        Change::Removed => {
+            // A directory looks empty if its files are lost.
+            inside(names, &path)
+                .into_iter()
+                .for_each(|(path, _)| change_name(names, path, Change::Removed, now));
+            if is_new(false) {
+                names.remove(&path);
+                return;
+            }
+            Name { kind: Kind::Removed, ..now }
+        }
+        Change::RenamedFrom(from) => {
+            let (moved, below) = (names.get(&from).copied().unwrap_or(now), inside(names, &from));
+            change_name(names, from.clone(), Change::Removed, now);
+            for (old, name) in below.into_iter().filter(|(_, name)| name.kind != Kind::Removed) {
+                names.insert([&path[..], &old[from.len()..]].concat(), Name { kind: name.kind, ..now });
+            }
+            Name { kind: if moved.kind == Kind::Removed { Kind::File } else { moved.kind }, ..now }
+        }
+    };
+    names.insert(path, name);
+}

@@ -1,0 +1,49 @@
+# One list for all that a job changes on own disks
+
+## The problem
+
+An own disk, such as `/tmp`, does not follow a rank to another computer. Three mechanisms had grown around that: a set of
+written files in each rank's memory, a list by which commands told their rank, and an inventory that each restarted rank turned
+into a list of files left behind. Nine tests showed a wrong answer with code 0 between them. A rank that had not been restarted
+was not checked. A removal, a store through a mapping and a newcomer's file were not seen. And a file that only the user would
+look for was lost in silence if a script or an ended rank had made it.
+
+## The rule
+
+Every process lists a name before it changes it. A name is lost to a group of ranks if they last changed it on another computer,
+or another group did on this one. A call that depends on a lost name halts the job, and what is still lost at the end is a doubt.
+No process remembers anything that the lists do not have, so ranks, commands, scripts and the daemon share one reader.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When is a lost file reported? | At its use, or at the end | A halt at the move, as before for a rank's own files, ends a three-week job for a scratch file that it would have replaced |
+| Who looks at the end? | The daemon, before it reports a rank's exit | The rank cannot: its script may yet delete the file, and a rank that has ended has no process. The console cannot: the exit code is decided by consensus, and no console need be there |
+| Who says where a rank is? | The daemon, beside the start | The rank learnt its group from a receipt, which a script that starts afresh does not have |
+| Who consults the lists? | Every rank, once any has been restarted. A group that is whole and alone on a computer reads them once | Only restarted ranks, which missed a neighbour's move. Always, which would cost round trips to the file server for each file that Python imports from a local disk |
+| A copy with the same bytes on the new computer | Is lost all the same | Digests and adoption took a third of the old code, and helped only a resume that permutes the hosts |
+| The same computer after a reboot | Has its files, if they were born when the lists say | Going by the name alone would take a file that a prologue had staged anew on a tmpfs |
+| Writing over another group's file | Halts. Appending or deleting leaves a doubt at once | Letting it pass until the end: the owner may have the file open, or may have ended |
+
+## What does not fit the rule
+
+- **The computer that serves the job directory** sees the shared file system as an own disk, and nothing tells how much of it is
+  exported. Taking the whole device for shared let a newcomer read `/tmp` there. Now a name counts as shared only if it has the job
+  directory's mount and first directory.
+- **A copy of the job directory** lacks other computers' lists. So a rank still remembers one file that a move would leave behind,
+  and those that it has written since its checkpoint, and halts if it arrives where their list is missing.
+- **`rm`, `mv` and `cp` examine a name before they delete or replace it.** They are shown an empty file in its place, which stays
+  lost until it has been replaced. gfortran's `open` examines the name too, and nothing tells that from an `inquire`, so it halts.
+
+## What went wrong
+
+The first version crashed every command of a restarted rank. It asked for the boot id at each call, and closing that file is a call
+too, which came before the answer was stored.
+
+The aim was 450 lines in place of 1,239. The code in the rank's library is about 600, and the lists and the daemon's part add as many.
+
+## Still open
+
+The lists only grow. A command of a restarted rank that touches an own disk reads its group's lists once, so a job that makes
+millions of files there slows its commands down.
