@@ -30,6 +30,7 @@ The [bugs](#bugs) follow the decisions.
 | [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
 | [Recorded, fenced or doubted](boundary.md) | one rule for all that a job does outside messages, in place of emulating each case |
 | [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
+| [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Scripts run once](scripts-run-once.md) | a rank that has a script waits in `MPI_Init` for a durable checkpoint |
 | [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |

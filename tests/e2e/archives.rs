@@ -404,7 +404,8 @@ fn reading_slowly() -> Job {
     job
 }
 
-fn assert_damaged_stdin_is_refused(mut job: Job, stored: &str) {
+fn assert_damaged_stdin_is_refused(mut job: Job) {
+    let stored = "job/stdin";
     job.stop_with_archive();
     for damaged in ["one\ntoo\n", "one\n", ""] {
         fs::write(job.path(stored), damaged).unwrap();
@@ -416,12 +417,12 @@ fn assert_damaged_stdin_is_refused(mut job: Job, stored: &str) {
 
 #[test]
 fn a_damaged_stdin_refuses_a_resume_until_it_is_mended() {
-    assert_damaged_stdin_is_refused(reading_slowly(), "job/stdin");
+    assert_damaged_stdin_is_refused(reading_slowly());
 }
 
 fn reading_late() -> Job {
     let (mut job, mut pipe) = Job::run_with_pipe("-n 1", &Program::new("reading_slowly.c", ""));
-    job.wait_for_file("job/stdin.regrow-late");
+    job.wait_for_file("job/stdin.regrow-end");
     std::io::Write::write_all(&mut pipe, b"one\ntwo\n").unwrap();
     drop(pipe);
     job.wait_for_line("read one");
@@ -429,15 +430,14 @@ fn reading_late() -> Job {
 }
 
 #[test]
-fn so_does_a_damaged_stdin_that_came_late() {
-    assert_damaged_stdin_is_refused(reading_late(), "job/stdin.regrow-late");
+fn a_damaged_stdin_that_came_late_refuses_a_resume_until_it_is_mended() {
+    assert_damaged_stdin_is_refused(reading_late());
 }
 
 #[test]
 fn a_stdin_can_be_mended_with_another_file() {
-    for (start, stored) in
-        [(reading_slowly as fn() -> Job, "job/stdin"), (reading_late, "job/stdin.regrow-late")]
-    {
+    let stored = "job/stdin";
+    for start in [reading_slowly, reading_late] {
         for removal in [format!("rm {stored}"), format!("mv {stored} job/damaged")] {
             let mut job = start();
             job.stop_with_archive();
@@ -462,23 +462,18 @@ fn a_late_stdin_whose_end_mark_is_gone_is_refused() {
     assert_eq!(job.resume("").tell("go").end_leg(0)[0], "read two\n");
 }
 
-/// A known issue. An empty mark says that the stdin has yet to come, and a rank that has seen it come does not look again.
 #[test]
-#[should_panic(expected = "it has read the damage")]
-fn nor_is_a_damaged_stdin_read_whose_end_mark_has_been_emptied() {
+fn a_late_stdin_whose_checksum_is_emptied_or_garbled_refuses_a_resume() {
     let mut job = reading_late();
     job.stop_with_archive();
-    fs::write(job.path("job/stdin.regrow-end"), "").unwrap();
-    fs::write(job.path("job/stdin.regrow-late"), "one\ntoo\n").unwrap();
-    if job.command("resume job --check").0 == 0 {
-        job.resume("").tell("go").wait("its end", |job| job.has_ended().then_some(()));
-        assert!(!job.stdout().contains("too"), "it has read the damage");
+    for (mark, stored) in [("", "one\ntoo\n"), ("", ""), ("garbled", "one\ntoo\n")] {
+        fs::write(job.path("job/stdin.regrow-end"), mark).unwrap();
+        fs::write(job.path("job/stdin"), stored).unwrap();
+        job.assert_refuses("resume job --check", "its checksum").assert_refuses("resume job", "its checksum");
     }
 }
 
-/// A known issue. What is written to `/dev/stdin` reaches the stored file.
 #[test]
-#[should_panic(expected = "its own write was taken for damage")]
 fn a_job_that_has_written_to_its_stdin_can_be_resumed() {
     let program = Program::new("counting.c", "").through("writing_to_stdin.sh");
     let mut job = Job::run_with_input("-n 1", &program, "5\n");
@@ -524,14 +519,12 @@ fn a_restarted_rank_is_not_given_a_damaged_stdin() {
     job.assert_halts(&["its stdin", "checksum"]);
 }
 
-/// A known issue. The rank reads the file itself, which is checked only as it starts.
 #[test]
-#[should_panic(expected = "it has read the damage")]
-fn nor_does_a_running_rank_read_a_damaged_stdin() {
+fn a_running_rank_gets_the_right_stdin_though_the_stored_one_is_damaged() {
     let mut job = reading_slowly();
     fs::write(job.path("job/stdin"), "one\ntoo\n").unwrap();
-    job.tell("go").wait("its end", |job| job.has_ended().then_some(()));
-    assert!(!job.stdout().contains("too"), "it has read the damage");
+    job.tell("go");
+    assert_eq!(job.finish().stdout, "read one\nread two\n");
 }
 
 #[test]

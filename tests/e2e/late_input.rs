@@ -196,15 +196,14 @@ fn but_not_one_whose_poll_something_else_will_end() {
     drop(pipe);
 }
 
-/// A known issue. The daemon cannot tell this from a program that only looks for commands now and then.
+/// The daemon cannot tell this from a program that only looks for commands now and then.
 #[test]
-#[should_panic(expected = "rank 0 waits for ever")]
-fn one_that_is_lost_halts_a_rank_that_keeps_polling_it_with_protection_off() {
-    let (mut job, pipe) = Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "polls"));
-    job.wait_for_line("started");
-    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let has_ended = job.has_ended();
-    drop((job, pipe));
-    assert!(has_ended, "rank 0 waits for ever");
+fn a_rank_that_keeps_polling_a_lost_stdin_is_warned_of() {
+    for options in ["-n 2 --protection off", THREE] {
+        let (mut job, _pipe) = Job::run_with_pipe(options, &Program::new("late_input.c", "polls"));
+        job.wait_for_line("started");
+        std::fs::write(job.path("job/stdin.regrow-end"), "its launcher has gone").unwrap();
+        let warning = "rank 0 will never get its stdin, because its launcher has gone";
+        job.wait("the warning", |job| job.regrow("events job").contains(warning).then_some(()));
+    }
 }

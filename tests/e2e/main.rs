@@ -53,6 +53,7 @@ mod side_effects;
 mod site_wrappers;
 mod ssh;
 mod starts;
+mod stdin;
 mod stores;
 mod systems;
 mod timed_waits;

@@ -32,7 +32,7 @@ fn a_stdin_that_is_opened_again_goes_on_where_it_was() {
 }
 
 #[test]
-fn so_does_a_late_one_after_a_resume() {
+fn a_late_stdin_that_is_opened_again_goes_on_after_a_resume() {
     let (mut job, mut pipe) = Job::run_with_pipe(FROM_THE_START, &program("stdin"));
     job.status();
     std::io::Write::write_all(&mut pipe, LINES.as_bytes()).unwrap();
@@ -42,9 +42,7 @@ fn so_does_a_late_one_after_a_resume() {
     assert_eq!(printed + &job.stop().stdout, ECHOED);
 }
 
-/// A known issue. No call is diverted, and the kernel opens the stored file anew.
 #[test]
-#[should_panic(expected = "stdin began again")]
 fn a_stdin_that_is_opened_again_goes_on_with_protection_off_too() {
     let job = Job::run_with_input("-n 1 --protection off", &program("stdin"), LINES);
     assert_eq!(job.stop().stdout, ECHOED, "stdin began again");

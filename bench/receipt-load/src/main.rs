@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (load, zero) = (Load::parse(), Duration::ZERO);
     let daemon = RankEnd::open()?.ok_or("start this with regrow run")?;
     let mut generator = Generator { load, daemon, written: 0, replayed: 0, ran: zero, most_behind: zero };
-    regrow_snapshot::launcher_gave(fd::OUTPUTS);
+    regrow_snapshot::launcher_gave(None, fd::OUTPUTS);
     generator.begin_incarnation()?;
     generator.run()?;
     generator.finish();

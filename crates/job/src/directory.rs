@@ -1,5 +1,6 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
+use crate::input::INPUT;
 use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_control::{Event, What};
 use regrow_transport::{Credentials, Key};
@@ -15,7 +16,6 @@ use std::sync::Arc;
 
 const DESCRIPTION: &str = "job.json";
 pub(crate) const KEY: &str = "key";
-const INPUT: &str = "stdin";
 const CLAIMS: &str = "claims";
 const CODE: &str = "code";
 const STORE: &str = "store";
@@ -207,11 +207,6 @@ impl JobDir {
         &self.description
     }
 
-    /// The file that rank 0 has as its stdin, unless that comes late.
-    pub fn input(&self) -> PathBuf {
-        self.path.join(INPUT)
-    }
-
     /// Where each rank writes down its appends, and the names that it makes and removes. The first makes it.
     pub fn claims(&self) -> PathBuf {
         self.leg_path.join(CLAIMS)
@@ -225,11 +220,6 @@ impl JobDir {
     /// The same for the job in `path`, whichever format it has.
     pub fn code_in(path: &Path) -> PathBuf {
         path.join(CODE)
-    }
-
-    /// Publishes one of the files that hold a stdin which comes late.
-    pub fn keep_late_input(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
-        files::publish(&self.path, name, bytes).map_err(Error::io("write in", &self.path))
     }
 
     /// The default store of machines that are all on one computer, in the directory of their `leg`.
@@ -270,11 +260,6 @@ impl JobDir {
             Ok(true)
         };
         look().map_err(Error::io("read", path))
-    }
-
-    /// Call before any daemon starts.
-    pub fn keep_input(&self, bytes: &[u8]) -> Result<(), Error> {
-        files::publish(&self.path, INPUT, bytes).map_err(Error::io("write in", &self.path))
     }
 
     /// The secret that authenticates the job's machines and consoles to each other.

@@ -1,11 +1,24 @@
-//! Checks the stdin that is stored with the job.
+//! The stdin that is stored with the job.
+//!
+//! One that had not begun to come when the job started is *late*. The launcher stores it when all has come, and a second
+//! file, its *mark*, says how far that has got.
 
-use crate::JobDir;
+use crate::{Error, JobDir, files};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind};
-use std::path::Path;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) const INPUT: &str = "stdin";
+/// Holds [`COMING`], the length and the checksum, or the reason why it will never come.
+const MARK: &str = "stdin.regrow-end";
+const COMING: &str = "it has yet to come";
+/// Until this is there, the launcher leaves a terminal to whoever else may read it.
+const WANTED: &str = "stdin.regrow-wanted";
+/// How often the launcher renews the time of the mark, while it waits.
+pub const RENEW_EVERY: Duration = Duration::from_secs(10);
 
 /// What the stored stdin must match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +27,7 @@ pub enum InputCheck {
     #[default]
     Waived,
     Checksum(u64),
-    /// Its checksum follows its length in the file that marks its end.
+    /// Its mark has the checksum.
     Late,
 }
 
@@ -22,51 +35,88 @@ impl InputCheck {
     pub fn of(bytes: &[u8]) -> InputCheck {
         InputCheck::Checksum(xxh3_64(bytes))
     }
+}
 
-    /// What marks the end of a late stdin that has been stored.
-    pub fn end_of_late(bytes: &[u8]) -> String {
-        end_mark(bytes.len() as u64, xxh3_64(bytes))
-    }
+pub enum StoredInput {
+    Whole(Vec<u8>),
+    Coming {
+        renewed: SystemTime,
+    },
+    /// The reason follows "because".
+    Lost(String),
+}
+
+fn mark_of(bytes: &[u8]) -> String {
+    format!("{} {:016x}", bytes.len(), xxh3_64(bytes))
 }
 
 impl JobDir {
-    /// Fails with `InvalidData` if the stdin is not what was stored. `late` names the data and the end of one that comes late.
-    pub fn check_input(&self, late: [&str; 2]) -> io::Result<()> {
-        let is_right = match self.description().input {
-            InputCheck::Waived => true,
-            InputCheck::Checksum(checksum) => measure(&self.input())?.1 == checksum,
-            InputCheck::Late => match fs::read(self.path().join(late[1])) {
-                Ok(end) if end.first().is_some_and(u8::is_ascii_digit) => {
-                    let (len, checksum) = measure(&self.path().join(late[0]))?;
-                    end == end_mark(len, checksum).as_bytes()
-                }
+    pub fn input(&self) -> PathBuf {
+        self.path().join(INPUT)
+    }
+
+    /// Fails with `InvalidData` if it is not what was stored.
+    pub fn read_input(&self) -> io::Result<StoredInput> {
+        let damaged = |how: String| Err(io::Error::new(ErrorKind::InvalidData, how));
+        let (check, mut mark) = (self.description().input, Vec::new());
+        if check == InputCheck::Late {
+            // A file server's clients look afresh at a file when it is opened.
+            let mut file = match File::open(self.path().join(MARK)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {
-                    let gone = format!("its checksum was in {}, which is gone", late[1]);
-                    return Err(io::Error::new(ErrorKind::InvalidData, gone));
+                    return damaged(format!("its checksum was in {MARK}, which is gone"));
                 }
-                Err(error) => return Err(error),
-                // It has not come, and a reader finds that out by itself.
-                Ok(_) => true,
-            },
+                file => file?,
+            };
+            if file.read_to_end(&mut mark)? == 0 {
+                return damaged(format!("its checksum was in {MARK}, which is empty"));
+            } else if mark == COMING.as_bytes() {
+                return Ok(StoredInput::Coming { renewed: file.metadata()?.modified()? });
+            }
+        }
+        let bytes = fs::read(self.input())?;
+        match check {
+            InputCheck::Late if bytes.is_empty() && !mark[0].is_ascii_digit() => {
+                Ok(StoredInput::Lost(String::from_utf8_lossy(&mark).into()))
+            }
+            InputCheck::Late if mark == mark_of(&bytes).as_bytes() => Ok(StoredInput::Whole(bytes)),
+            _ if check == InputCheck::Waived || check == InputCheck::of(&bytes) => {
+                Ok(StoredInput::Whole(bytes))
+            }
+            InputCheck::Late => damaged(format!("it does not match its checksum in {MARK}")),
+            _ => damaged("it does not match its checksum".into()),
+        }
+    }
+
+    fn publish_input(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        files::publish(self.path(), name, bytes).map_err(Error::io("write in", self.path()))
+    }
+
+    /// Call before any daemon starts. `None` stands for one that is late.
+    pub fn keep_input(&self, bytes: Option<&[u8]>) -> Result<(), Error> {
+        self.publish_input(INPUT, bytes.unwrap_or_default())?;
+        if bytes.is_none() { self.publish_input(MARK, COMING.as_bytes()) } else { Ok(()) }
+    }
+
+    /// Shows that the launcher still waits for a late stdin.
+    pub fn renew_input(&self) -> io::Result<()> {
+        File::options().write(true).open(self.path().join(MARK))?.set_modified(SystemTime::now())
+    }
+
+    /// Stores a late stdin, or the reason why there is none.
+    pub fn end_input(&self, input: Result<&[u8], &str>) -> Result<(), Error> {
+        let store = |bytes: &[u8]| {
+            let mut file = File::options().write(true).truncate(true).open(self.input())?;
+            file.write_all(bytes).and_then(|()| file.sync_all())
         };
-        let damaged = || io::Error::new(ErrorKind::InvalidData, "it does not match its checksum");
-        is_right.then_some(()).ok_or_else(damaged)
+        store(input.unwrap_or_default()).map_err(Error::io("write", &self.input()))?;
+        self.publish_input(MARK, input.map_or_else(Into::into, mark_of).as_bytes())
     }
-}
 
-fn end_mark(len: u64, checksum: u64) -> String {
-    format!("{len} {checksum:016x}")
-}
-
-/// A file's length and checksum.
-fn measure(path: &Path) -> io::Result<(u64, u64)> {
-    let (mut file, mut digest, mut total) =
-        (BufReader::with_capacity(1 << 20, File::open(path)?), Xxh3::new(), 0);
-    while let bytes @ [_, ..] = file.fill_buf()? {
-        let len = bytes.len();
-        digest.update(bytes);
-        file.consume(len);
-        total += len as u64;
+    pub fn want_input(&self) -> io::Result<()> {
+        File::create(self.path().join(WANTED)).map(drop)
     }
-    Ok((total, digest.digest()))
+
+    pub fn is_input_wanted(&self) -> bool {
+        self.path().join(WANTED).exists()
+    }
 }

@@ -61,7 +61,7 @@ pub use error::Error;
 pub use farewell::Farewell;
 pub use files::try_lock;
 pub use headline::Headline;
-pub use input::InputCheck;
+pub use input::{InputCheck, RENEW_EVERY, StoredInput};
 pub use lateness::Lateness;
 pub use left_output::LeftOutput;
 pub use legs::{Draft, Resumed};

@@ -37,6 +37,7 @@ pub fn finish() -> ! {
         // SAFETY: this replaces what the rank printed to, which nothing here owns.
         unsafe { libc::dup2(output, stream) };
     }
+    take_back_input(&board);
     for (image, place) in images.into_iter().zip(0..) {
         let given = Vec::from_iter(open.iter().flat_map(|(file, holders)| {
             holders.iter().filter(|holder| holder[0] == place).map(|holder| (holder[1], file.as_raw_fd()))
@@ -61,6 +62,16 @@ pub fn finish() -> ! {
     }
     let status = board.child_status();
     if libc::WIFEXITED(status) { std::process::exit(libc::WEXITSTATUS(status)) } else { crash() }
+}
+
+/// The program may have closed its stdin, or put another file there.
+#[expect(clippy::disallowed_methods, reason = "this process has no event loop")]
+fn take_back_input(board: &Board<impl AsFd>) {
+    if board.input().is_some() {
+        let input = File::open(board.input_path()).unwrap_or_else(|_| crash());
+        // SAFETY: nothing here owns what this replaces.
+        unsafe { libc::dup2(input.as_raw_fd(), 0) };
+    }
 }
 
 #[expect(clippy::disallowed_methods, reason = "this process has no event loop")]

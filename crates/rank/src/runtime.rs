@@ -281,7 +281,7 @@ impl Runtime {
         let parent = rustix::process::getppid().map(|pid| pid.as_raw_nonzero().get() as u32);
         self.outside.join(parent != Some(daemon.setup().daemon));
         daemon.tell(&Record::Initialized { pid: self.pid });
-        regrow_snapshot::launcher_gave(fd::OUTPUTS);
+        regrow_snapshot::launcher_gave(regrow_shm::Board::inherited().and_then(|it| it.input()), fd::OUTPUTS);
         self.milestones.iter().for_each(|milestone| daemon.tell(milestone));
         self.note_outside_use(false);
     }

@@ -35,6 +35,12 @@ struct Layout {
     abort: u64,
     lease: u64,
     has_late_input: u32,
+    /// One word for each [`Want`].
+    input_wants: [u32; 3],
+    input: [u64; 2],
+    /// The daemon's process id, and its descriptor of that pipe.
+    input_holder: [u32; 2],
+    input_fed: u64,
     terminator: u32,
     is_terminated: u32,
     ending_signals: u32,
@@ -84,6 +90,16 @@ pub const FENCE_KINDS: usize = 16;
 const FAMILIES: u64 = 1024;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
+
+/// How much a stdin that has not come is needed.
+#[derive(Clone, Copy)]
+pub enum Want {
+    /// A program that cannot be watched has it.
+    Inherited,
+    Polled,
+    /// A read waits for it.
+    Awaited,
+}
 
 pub struct Board<F>(pub F);
 
@@ -390,13 +406,50 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(leg), leg);
     }
 
-    /// Whether the rank's stdin is [late](crate::late_input).
+    /// The device and inode of the pipe that is the rank's stdin, unless that is empty.
+    pub fn input(&self) -> Option<[u64; 2]> {
+        Some([0, 8].map(|at| self.long_word(at!(input) + at))).filter(|&[_, inode]| inode != 0)
+    }
+
+    /// Where that pipe can be opened.
+    pub fn input_path(&self) -> String {
+        format!("/proc/{}/fd/{}", self.word(at!(input_holder)), self.word(at!(input_holder) + 4))
+    }
+
+    /// The caller must keep `pipe` open.
+    pub fn set_input(&self, pipe: BorrowedFd) -> rustix::io::Result<()> {
+        let status = rustix::fs::fstat(pipe)?;
+        self.set_word(at!(input_holder), std::process::id());
+        self.set_word(at!(input_holder) + 4, std::os::fd::AsRawFd::as_raw_fd(&pipe) as u32);
+        self.set_long_word(at!(input), status.st_dev);
+        self.set_long_word(at!(input) + 8, status.st_ino);
+        Ok(())
+    }
+
+    /// How much the daemon has written to that pipe. `None` while it writes more.
+    pub fn input_fed(&self) -> Option<u64> {
+        Some(self.long_word(at!(input_fed))).filter(|&fed| fed != u64::MAX)
+    }
+
+    pub fn set_input_fed(&self, fed: Option<u64>) {
+        self.set_long_word(at!(input_fed), fed.unwrap_or(u64::MAX));
+    }
+
+    /// Whether the launcher has yet to store the rank's stdin.
     pub fn has_late_input(&self) -> bool {
         self.word(at!(has_late_input)) != 0
     }
 
-    pub fn note_late_input(&self) {
-        self.set_word(at!(has_late_input), 1);
+    pub fn set_late_input(&self, is_late: bool) {
+        self.set_word(at!(has_late_input), is_late.into());
+    }
+
+    pub fn is_input_wanted(&self, want: Want) -> bool {
+        self.word(at!(input_wants) + 4 * want as u64) != 0
+    }
+
+    pub fn want_input(&self, want: Want) {
+        self.set_word(at!(input_wants) + 4 * want as u64, 1);
     }
 
     /// The process of the job that has last sent `SIGTERM`, `SIGHUP` or `SIGINT` to any. It may be gone by the time that arrives.

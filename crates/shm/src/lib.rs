@@ -16,7 +16,6 @@ mod holds;
 mod interleavings;
 #[expect(unsafe_code, reason = "maps shared memory, and renumbers sockets")]
 pub mod lane;
-pub mod late_input;
 #[expect(unsafe_code, reason = "maps shared memory")]
 mod layout;
 #[expect(unsafe_code, reason = "writes shared memory")]
@@ -34,7 +33,7 @@ mod tally;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
-pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, host_of, start_of};
+pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Want, host_of, start_of};
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};

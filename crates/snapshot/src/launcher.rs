@@ -4,9 +4,8 @@
 //! place, and move it back after the capture.
 
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{FileType, Stat, fstat, major, minor};
 
 use crate::layout::Layout;
@@ -14,8 +13,6 @@ use crate::sys;
 
 /// The device and inode of each stream, or zeroes.
 static STREAMS: [[AtomicU64; 2]; 3] = [const { [AtomicU64::new(0), AtomicU64::new(0)] }; 3];
-
-static INPUT_IS_FOREIGN: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -44,21 +41,15 @@ pub fn note_streams(streams: Streams) {
     }
 }
 
-/// Says which pipes the launcher really gave as stdout and stderr, by descriptors of theirs, and that it gave
-/// none as stdin. A script in between may have swapped them, or put its own there, which do not come back.
-pub fn launcher_gave(outputs: [RawFd; 2]) {
+/// Says which pipes the launcher really gave: as stdin, by its device and inode, and as stdout and stderr, by descriptors
+/// of theirs. A script in between may have swapped them, or put its own there, which do not come back.
+pub fn launcher_gave(input: Option<[u64; 2]>, outputs: [RawFd; 2]) {
+    STREAMS[0].iter().zip(input.unwrap_or_default()).for_each(|(noted, value)| noted.store(value, Relaxed));
     for ([device, inode], output) in STREAMS[1..].iter().zip(outputs) {
         let given = fstat(sys::borrow(output)).map_or((0, 0), |status| (status.st_dev, status.st_ino));
         device.store(given.0, Relaxed);
         inode.store(given.1, Relaxed);
     }
-    INPUT_IS_FOREIGN.store(true, Relaxed);
-}
-
-/// Whether nothing more can ever be read from `fd`.
-fn is_exhausted(fd: RawFd) -> bool {
-    let mut poll = [PollFd::from_borrowed_fd(sys::borrow(fd), PollFlags::IN)];
-    rustix::event::poll(&mut poll, Some(&Timespec::default())).is_ok() && poll[0].revents() == PollFlags::HUP
 }
 
 /// Which of the launcher's streams `fd` is. If the launcher gave the same one twice, `fd`'s own.
@@ -68,8 +59,7 @@ pub fn stream_of(fd: RawFd, status: &Stat) -> Option<u8> {
             (device.load(Relaxed), inode.load(Relaxed)) == (status.st_dev, status.st_ino)
         })
     };
-    let stream = [fd, 1, 2, 0].into_iter().find(is)?;
-    (stream != 0 || !INPUT_IS_FOREIGN.load(Relaxed) || is_exhausted(fd)).then_some(stream as u8)
+    [fd, 1, 2, 0].into_iter().find(is).map(|stream| stream as u8)
 }
 
 /// Files, directories, and the devices that have no state: null, zero, full, random and urandom.

@@ -2,15 +2,13 @@
 
 use crate::words::{Result, refusal, say};
 use bytesize::ByteSize;
-use regrow_job::{InputCheck, JobDir};
-use regrow_shm::late_input::{DATA, END, RENEW_EVERY, WANTED};
+use regrow_job::{InputCheck, JobDir, RENEW_EVERY};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
 use rustix::io::Errno;
-use std::fs::File;
-use std::io::{self, IsTerminal, Write, stdin};
+use std::io::{IsTerminal, stdin};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 const MOST: usize = 256 << 20;
 
@@ -83,8 +81,8 @@ impl Input {
     /// Call before any daemon starts.
     pub fn keep(&self, job: &JobDir) -> Result<()> {
         match self {
-            Input::Whole(bytes) => job.keep_input(bytes)?,
-            Input::Late => [END, DATA].into_iter().try_for_each(|name| job.keep_late_input(name, &[]))?,
+            Input::Whole(bytes) => job.keep_input(Some(bytes))?,
+            Input::Late => job.keep_input(None)?,
         }
         Ok(())
     }
@@ -95,7 +93,7 @@ impl Input {
             if !stdin().is_terminal() {
                 say("nothing came on stdin, so rank 0 cannot read it. Give it a file instead, or /dev/null");
             }
-            job.keep_late_input(END, b"nothing had come when `regrow init` ended")?;
+            job.end_input(Err("nothing had come when `regrow init` ended"))?;
         }
         Ok(())
     }
@@ -106,17 +104,10 @@ impl Input {
         let (receiver, job) = (Receiver(Arc::new(Mutex::new(Some(job.clone())))), job.clone());
         let shared = Receiver(receiver.0.clone());
         std::thread::spawn(move || {
-            let open = |name| File::options().write(true).open(job.path().join(name));
-            // In place, because rank 0 has it open.
-            let store = |bytes: &[u8]| -> io::Result<()> {
-                let mut data = open(DATA)?;
-                data.write_all(bytes)?;
-                data.sync_all()
-            };
             // What is typed may be meant for a pager, or for the shell afterwards.
             let (is_terminal, mut is_wanted) = (stdin().is_terminal(), false);
             let may_read = || {
-                if is_terminal && !is_wanted && job.path().join(WANTED).exists() {
+                if is_terminal && !is_wanted && job.is_input_wanted() {
                     is_wanted = true;
                     if job.description().protection {
                         say("rank 0 may read its stdin. It gets what you type when you end that with Ctrl-D");
@@ -128,8 +119,7 @@ impl Input {
                 }
                 may_read
             };
-            let renew = || _ = open(END).and_then(|end| end.set_modified(SystemTime::now()));
-            let stored = read_to_end(renew, may_read)
+            let read = read_to_end(|| _ = job.renew_input(), may_read)
                 // A terminal that has been hung up reads as if it had ended, and is then no terminal.
                 .and_then(|bytes| {
                     if is_terminal == stdin().is_terminal() {
@@ -137,13 +127,10 @@ impl Input {
                     } else {
                         Err("its terminal was hung up".into())
                     }
-                })
-                .and_then(|bytes| match store(&bytes) {
-                    Ok(()) => Ok(InputCheck::end_of_late(&bytes)),
-                    Err(cause) => Err(format!("it cannot be written in the job directory: {cause}")),
-                })
-                .inspect_err(|cause| say(format_args!("rank 0 cannot read its stdin, because {cause}")));
-            shared.end(&stored.unwrap_or_else(|cause| cause));
+                });
+            shared
+                .end(read.as_deref().map_err(String::as_str))
+                .inspect(|cause| say(format_args!("rank 0 cannot read its stdin, because {cause}")));
         });
         Some(receiver)
     }
@@ -153,16 +140,19 @@ impl Input {
 pub struct Receiver(Arc<Mutex<Option<JobDir>>>);
 
 impl Receiver {
-    /// If this fails, a reader gives up by itself.
-    fn end(&self, text: &str) {
-        if let Ok(mut job) = self.0.lock() {
-            job.take().inspect(|job| _ = job.keep_late_input(END, text.as_bytes()));
-        }
+    /// Gives the reason why there is no stdin. If even that cannot be written, a reader gives up by itself.
+    fn end(&self, input: std::result::Result<&[u8], &str>) -> Option<String> {
+        let mut job = self.0.lock().ok()?;
+        let job = job.take()?;
+        let stored = input.map_err(String::from).and_then(|bytes| {
+            job.end_input(Ok(bytes)).map_err(|cause| format!("it cannot be stored: {cause}"))
+        });
+        stored.err().inspect(|cause| _ = job.end_input(Err(cause)))
     }
 }
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        self.end("it had not all come when the command that started the job ended");
+        self.end(Err("it had not all come when the command that started the job ended"));
     }
 }

@@ -113,6 +113,7 @@ impl EventLoop {
                 .into_iter()
                 .chain(rank_process.check_start(now))
                 .chain(rank_process.check_computers())
+                .chain(rank_process.check_input())
                 .chain(rank_process.check_doubt(&self.state.roster))
                 .chain(rank_process.check_absentee(self.state.roster.absentee))
                 .for_each(|proposal| self.state.member.propose(proposal));

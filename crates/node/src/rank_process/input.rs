@@ -1,121 +1,162 @@
-//! What rank 0 reads as its stdin.
+//! Rank 0's stdin: a pipe, which a thread fills from the stored copy.
+//!
+//! All of that is checked and held in memory first, so later damage to the file cannot reach the rank.
 
 #![expect(clippy::disallowed_methods, reason = "all of this is done by threads that may wait")]
 
-use crate::blocking::{Blocking, Job};
-use regrow_shm::Board;
-use regrow_shm::late_input::{DATA, END, Wait};
-use regrow_undo::outage::{is_outage, wait_out};
-use rustix::io::Errno;
-use std::fs::{self, File};
-use std::io::{self, PipeWriter};
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use super::input_readers::is_awaited;
+use crate::blocking::{self, Blocking, Job};
+use regrow_job::{JobDir, StoredInput};
+use regrow_shm::{Board, Want};
+use regrow_undo::outage::{may_pass, outlast};
+use rustix::event::{PollFd, PollFlags, poll};
+use std::fs::File;
+use std::io::{self, PipeWriter, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
-/// How often the readers of a stdin that is lost are looked for.
+const NAP: Duration = Duration::from_millis(50);
+/// How often the job directory is asked for a late stdin that nobody wants, and the readers of a lost one are looked for.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A launcher that has not been heard of for this long is taken to have gone.
+const SILENCE: Duration = Duration::from_secs(300);
 
-/// `None` if it is empty. Every job has one of the two files, so that no error can pass for an empty stdin.
-pub fn open(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<Option<File>> {
-    let directory = job.directory(blocking);
-    let may_pass = |error: &io::Error| Errno::from_io_error(error).is_some_and(is_outage);
-    let opened = wait_out(may_pass, |_| match File::open(directory.input()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            Ok((File::open(directory.path().join(DATA))?, None))
-        }
-        opened => opened.and_then(|file| file.metadata().map(|status| (file, Some(status.len())))),
-    });
-    let (file, len) = opened
-        .and_then(|opened| wait_out(may_pass, |_| directory.check_input([DATA, END])).map(|()| opened))
-        .map_err(|error| io::Error::other(format!("{}, its stdin: {error}", directory.input().display())))?;
-    if len.is_none() && !job.description().protection {
-        return pipe_from(file, directory.path().to_owned(), Board(board.0.try_clone()?)).map(Some);
-    } else if len.is_none() {
-        board.note_late_input();
-    }
-    Ok((len != Some(0)).then_some(file))
+/// The thread ends when this is dropped.
+#[derive(Default)]
+pub struct Input {
+    /// The rank opens the pipe through this.
+    reader: OnceLock<File>,
+    warning: Mutex<Option<String>>,
 }
 
-/// With protection off no call is diverted, so only a real pipe can make a reader wait.
-fn pipe_from(mut late: File, job: PathBuf, board: Board<File>) -> io::Result<File> {
-    let (reader, mut writer) = io::pipe()?;
-    std::thread::Builder::new().name("stdin".into()).spawn(move || {
-        let mut wait = Wait::default();
-        let has_come = std::iter::repeat_with(|| wait.has_come(&job)).find(|it| *it != Ok(false));
-        let cause = match has_come {
-            Some(Err(cause)) => cause,
-            _ => match io::copy(&mut late, &mut writer) {
-                Err(cause) if cause.kind() != io::ErrorKind::BrokenPipe => {
-                    format!("it cannot be read: {cause}")
+impl Input {
+    /// `None` if it is empty. Every job has the file, so that no error can pass for an empty stdin.
+    pub fn open(
+        self: &Arc<Self>,
+        job: &Job,
+        board: &Board<File>,
+        blocking: &Blocking,
+    ) -> io::Result<Option<&File>> {
+        let directory = job.directory(blocking).clone();
+        let stored = outlast(|| directory.read_input()).map_err(|error| {
+            io::Error::other(format!("{}, its stdin: {error}", directory.input().display()))
+        })?;
+        if matches!(&stored, StoredInput::Whole(bytes) if bytes.is_empty()) {
+            return Ok(None);
+        }
+        let (reader, pipe) = io::pipe()?;
+        let reader = self.reader.get_or_init(|| OwnedFd::from(reader).into());
+        rustix::io::ioctl_fionbio(&pipe, true)?;
+        board.set_input(reader.as_fd())?;
+        let mut feeder =
+            Feeder { input: Arc::downgrade(self), board: Board(board.0.try_clone()?), pipe, fed: 0 };
+        match &stored {
+            // A program may look just once for whether it has any input.
+            StoredInput::Whole(bytes) if feeder.write(bytes) => return Ok(Some(reader)),
+            StoredInput::Whole(_) => {}
+            _ => board.set_late_input(true),
+        }
+        if !job.description().protection {
+            board.want_input(Want::Inherited);
+        }
+        blocking::spawn("stdin", move |_| feeder.run(&directory, stored))?;
+        Ok(Some(reader))
+    }
+
+    /// It continues a sentence that starts with the rank's name.
+    pub fn take_warning(&self) -> Option<String> {
+        self.warning.lock().expect("nothing panics with it").take()
+    }
+}
+
+struct Feeder {
+    input: Weak<Input>,
+    board: Board<File>,
+    pipe: PipeWriter,
+    fed: usize,
+}
+
+impl Feeder {
+    fn run(&mut self, job: &JobDir, stored: StoredInput) {
+        match self.receive(job, stored) {
+            Some(Ok(bytes)) => {
+                self.board.set_late_input(false);
+                while self.is_needed() && !self.write(&bytes) {
+                    let _ = poll(
+                        &mut [PollFd::new(&self.pipe, PollFlags::OUT)],
+                        LOOK_EVERY.try_into().ok().as_ref(),
+                    );
                 }
-                _ => return,
-            },
-        };
-        // To close the pipe would say that this was all. A job that never reads it can do without.
-        while !is_awaited(&writer) {
+            }
+            Some(Err(cause)) => self.hold(&cause, job.description().protection),
+            None => {}
+        }
+    }
+
+    fn is_needed(&self) -> bool {
+        self.input.strong_count() > 0
+    }
+
+    fn is_wanted(&self) -> bool {
+        [Want::Inherited, Want::Polled, Want::Awaited]
+            .into_iter()
+            .any(|want| self.board.is_input_wanted(want))
+    }
+
+    /// Writes what fits, and says whether that was the last.
+    fn write(&mut self, bytes: &[u8]) -> bool {
+        self.board.set_input_fed(None);
+        self.fed += self.pipe.write(&bytes[self.fed..]).unwrap_or(0);
+        self.board.set_input_fed(Some(self.fed as u64));
+        self.fed == bytes.len()
+    }
+
+    /// Waits for a stdin that is late. The error follows "because".
+    fn receive(&self, job: &JobDir, mut stored: StoredInput) -> Option<Result<Vec<u8>, String>> {
+        let (mut heard, mut looked, mut has_asked) = ((None, Instant::now()), Instant::now(), false);
+        while self.is_needed() {
+            match stored {
+                StoredInput::Whole(bytes) => return Some(Ok(bytes)),
+                StoredInput::Lost(cause) => return Some(Err(cause)),
+                StoredInput::Coming { renewed } if heard.0 != Some(renewed) => {
+                    heard = (Some(renewed), Instant::now())
+                }
+                _ if heard.1.elapsed() > SILENCE => {
+                    let cause = "the command that started the job has not stored it, and has been silent for five minutes";
+                    return Some(Err(cause.into()));
+                }
+                _ => {}
+            }
+            std::thread::sleep(NAP);
+            if self.is_wanted() || looked.elapsed() >= LOOK_EVERY {
+                (looked, has_asked) =
+                    (Instant::now(), has_asked || self.is_wanted() && job.want_input().is_ok());
+                stored = match job.read_input() {
+                    // The directory may be away from its path for a while.
+                    Err(error) if may_pass(&error) || job.require_own().is_err() => stored,
+                    read => read.unwrap_or_else(|error| StoredInput::Lost(error.to_string())),
+                };
+            }
+        }
+        None
+    }
+
+    /// To close the pipe would say that this was all. A job that never reads it can do without.
+    fn hold(&self, cause: &str, is_protected: bool) {
+        let mut has_warned = false;
+        while let Some(input) = self.input.upgrade() {
+            if self.board.is_input_wanted(Want::Awaited) || self.is_wanted() && is_awaited(&self.pipe) {
+                self.board.complain(&format!("it reads its stdin, which is lost because {cause}"));
+                self.board.kill_first_process();
+            } else if !has_warned && (!is_protected || self.board.is_input_wanted(Want::Polled)) {
+                let text = format!(
+                    "will never get its stdin, because {cause}. If the program waits for that, end the job, and give it a file"
+                );
+                (has_warned, *input.warning.lock().expect("nothing panics with it")) = (true, Some(text));
+            }
+            drop(input);
             std::thread::sleep(LOOK_EVERY);
         }
-        board.complain(&format!("it reads its stdin, which is lost because {cause}"));
-        board.kill_first_process();
-        std::mem::forget(writer);
-    })?;
-    Ok(OwnedFd::from(reader).into())
-}
-
-/// Whether a thread on this machine is held in a call that waits for `pipe` alone.
-fn is_awaited(pipe: &PipeWriter) -> bool {
-    let Ok(own) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return false };
-    let list = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let waits = |thread: PathBuf| {
-        let is_own = |fd: &u64| fs::read_link(thread.join(format!("fd/{fd}"))).is_ok_and(|it| it == own);
-        awaited_by(&thread).is_some_and(|fds| !fds.is_empty() && fds.iter().all(is_own))
-    };
-    list("/proc".into()).flat_map(|process| list(process.join("task"))).any(waits)
-}
-
-/// The descriptors that the thread with this directory in `/proc` reads or polls, if that has no timeout.
-fn awaited_by(thread: &Path) -> Option<Vec<u64>> {
-    const MOST: u64 = 1024;
-    let call = fs::read_to_string(thread.join("syscall")).ok()?;
-    let (number, args) = call.split_once(' ')?;
-    let args =
-        Vec::from_iter(args.split(' ').map_while(|it| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok()));
-    let memory = |address: u64, len: u64| {
-        let mut bytes = vec![0; if address == 0 { 0 } else { len as usize }];
-        File::open(thread.join("mem")).ok()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
-    };
-    let polled = |address, count: u64| {
-        let entries = memory(address, (count <= MOST).then(|| count * size_of::<libc::pollfd>() as u64)?)?;
-        let fd = |entry: &[u8]| u64::try_from(i32::from_ne_bytes(*entry.first_chunk()?)).ok();
-        Some(entries.chunks(size_of::<libc::pollfd>()).filter_map(fd).collect())
-    };
-    match (number.parse().ok()?, *args.first_chunk::<5>()?) {
-        (libc::SYS_read | libc::SYS_readv | libc::SYS_splice, [fd, ..]) => Some(vec![fd]),
-        (libc::SYS_poll | libc::SYS_ppoll | libc::SYS_select | libc::SYS_pselect6, _)
-            if !is_held_by_a_poll(thread) =>
-        {
-            None
-        }
-        (libc::SYS_poll, [entries, count, timeout, ..]) if (timeout as i32) < 0 => polled(entries, count),
-        (libc::SYS_ppoll, [entries, count, 0, ..]) => polled(entries, count),
-        (libc::SYS_select | libc::SYS_pselect6, [count @ ..=MOST, read, write, except, 0]) => {
-            let sets = [read, write, except].map(|set| memory(set, count.div_ceil(8)));
-            let sets = sets.into_iter().collect::<Option<Vec<_>>>()?;
-            let has = |set: &Vec<u8>, fd: u64| {
-                set.get(fd as usize / 8).is_some_and(|bits| bits >> (fd % 8) & 1 == 1)
-            };
-            Some((0..count).filter(|&fd| sets.iter().any(|set| has(set, fd))).collect())
-        }
-        _ => None,
     }
-}
-
-/// A second thread often watches stdin only in case something comes, and an alarm is a timeout too.
-fn is_held_by_a_poll(thread: &Path) -> bool {
-    let status = fs::read_to_string(thread.join("status")).unwrap_or_default();
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    let caught = field("SigCgt:").and_then(|mask| u64::from_str_radix(mask, 16).ok());
-    field("Pid:") == field("Tgid:") && caught.is_some_and(|mask| mask >> (libc::SIGALRM - 1) & 1 == 0)
 }

@@ -3,6 +3,7 @@
 mod computers;
 mod doubts;
 mod input;
+mod input_readers;
 mod lingering;
 mod listening;
 pub mod own_disks;
@@ -106,6 +107,7 @@ pub struct RankProcess {
     /// Likewise: the receipts that it inherited. By then it has read them.
     inherited: Option<File>,
     inherited_len: u64,
+    input: Arc<input::Input>,
     /// Its pipes may hold something.
     has_unread: bool,
     pub pacing: pacing::Pacing,
@@ -198,7 +200,9 @@ impl RankProcess {
             let (job, board) = (spawn_config.job.clone(), Board(board.0.try_clone()?));
             crate::blocking::spawn("arrival", move |blocking| own_disks::arrive(&job, &board, blocking))?;
         }
+        let input = Arc::<input::Input>::default();
         let spawn = {
+            let input = input.clone();
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
@@ -209,8 +213,7 @@ impl RankProcess {
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
-                let input =
-                    if incarnation_id.rank == 0 { input::open(&job, &board, blocking)? } else { None };
+                let input = if incarnation_id.rank == 0 { input.open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
                     rank: incarnation_id.rank,
                     link: &link_files,
@@ -218,7 +221,7 @@ impl RankProcess {
                     receipts: &receipts,
                     board: &board.0,
                     image: image.as_ref(),
-                    input: input.as_ref(),
+                    input,
                 };
                 // The working directory may be on a file server.
                 let process = outlast(|| {
@@ -262,6 +265,7 @@ impl RankProcess {
             pid: 0,
             board,
             inherited: Some(receipts_file),
+            input,
             inherited_len: receipts.len() as u64,
             warming: job.protection.then(Warming::default),
             process: None,
@@ -283,6 +287,10 @@ impl RankProcess {
             misses: Misses::default(),
             pressure: Pressure::None,
         })
+    }
+
+    pub fn check_input(&self) -> Option<Proposal> {
+        Some(Proposal::Warn { incarnation_id: self.incarnation_id, text: self.input.take_warning()? })
     }
 
     /// Takes the process over, once it has been started.

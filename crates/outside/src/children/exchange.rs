@@ -87,21 +87,22 @@ fn buffers<'call>(call: Syscall, kind: Kind) -> Vec<&'call mut [u8]> {
     }
 }
 
+/// Gives the former mask.
+pub fn mask_signals(how: i32, set: u64) -> u64 {
+    let mut former = 0u64;
+    let args = [how as usize, &raw const set as usize, &raw mut former as usize, size_of::<u64>(), 0, 0];
+    Syscall { number: SYS_rt_sigprocmask, args }.execute();
+    former
+}
+
 /// Blocks `SIGPIPE`, so that its handler runs after the write's receipt in every incarnation. It holds the former mask.
 struct HeldSignal(u64);
 
 impl HeldSignal {
     const BIT: u64 = 1 << (SIGPIPE - 1);
 
-    fn mask(how: i32, set: u64) -> u64 {
-        let mut former = 0u64;
-        let args = [how as usize, &raw const set as usize, &raw mut former as usize, size_of::<u64>(), 0, 0];
-        Syscall { number: SYS_rt_sigprocmask, args }.execute();
-        former
-    }
-
     fn begin() -> HeldSignal {
-        HeldSignal(Self::mask(SIG_BLOCK, Self::BIT))
+        HeldSignal(mask_signals(SIG_BLOCK, Self::BIT))
     }
 
     fn is_pending(&self) -> bool {
@@ -114,7 +115,7 @@ impl HeldSignal {
 
 impl Drop for HeldSignal {
     fn drop(&mut self) {
-        Self::mask(SIG_UNBLOCK, Self::BIT & !self.0);
+        mask_signals(SIG_UNBLOCK, Self::BIT & !self.0);
     }
 }
 

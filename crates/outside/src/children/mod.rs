@@ -8,7 +8,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod commands;
-mod exchange;
+pub mod exchange;
 mod inherited;
 pub mod pipes;
 mod printing;

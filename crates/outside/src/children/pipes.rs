@@ -29,6 +29,8 @@ const EPOLL: u8 = 6;
 const RECORDED_EPOLL: u8 = 7;
 /// The master of a pseudo-terminal. Its calls are not recorded, and any child can open the other side by name.
 const TERMINAL: u8 = 8;
+/// The job's [stdin](files::stdin).
+const INPUT: u8 = 9;
 
 /// What each descriptor is. Any thread may look, without a lock.
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
@@ -58,6 +60,14 @@ fn is_listed(fd: RawFd) -> bool {
 
 pub fn is_ranks_own(fd: RawFd) -> bool {
     !matches!(state(fd), UNLISTED | COPIED)
+}
+
+pub fn note_input(fd: RawFd) {
+    set(fd, INPUT);
+}
+
+pub fn is_input(fd: RawFd) -> bool {
+    state(fd) == INPUT
 }
 
 pub fn copy_to_logs(fd: RawFd) {
@@ -139,7 +149,7 @@ pub fn has_missed_a_call(is_last: bool) -> bool {
 }
 
 fn is_recorded(fd: RawFd) -> bool {
-    matches!(state(fd), LIVE | REPLAYED | RECORDED_EPOLL)
+    matches!(state(fd), LIVE | REPLAYED | RECORDED_EPOLL | INPUT)
 }
 
 fn inode(fd: RawFd) -> Option<(u64, u64)> {
@@ -272,7 +282,18 @@ fn peek_for_logs(call: Syscall) -> Option<Returned> {
 }
 
 fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
-    let fds = exchange::descriptors(call, kind);
+    let mut fds = exchange::descriptors(call, kind);
+    match kind {
+        _ if !fds.iter().copied().any(is_input) => {}
+        Kind::Read => return files::stdin::read(call),
+        Kind::Transfer => {
+            files::stdin::before_transfer(call);
+            fds.retain(|&fd| !is_input(fd));
+        }
+        // What such a thread goes on to read is recorded.
+        _ if !threads::is_recorded_thread() => fds.retain(|&fd| !is_input(fd)),
+        _ => {}
+    }
     let is_replayed = fds.iter().any(|&fd| state(fd) == REPLAYED)
         || fds.iter().any(|&fd| state(fd) == RECORDED_EPOLL) && all(REPLAYED).next().is_some();
     // A second thread may wait for long, and its place among the receipts would be a matter of timing.

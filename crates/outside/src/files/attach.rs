@@ -42,6 +42,7 @@ impl Session<'_> {
         self.require_unchanged_copies();
         self.end_doubt_if_ahead();
         self.publish_writes();
+        self.outside.files.stdin_offset = self.measure_stdin();
         if !self.outside.files.is_detached {
             self.look_for_descendants();
             self.take_stock();
@@ -275,9 +276,7 @@ impl Session<'_> {
             _ if found.at.is_given_up() => {
                 return Err("the job has been copied, and that path did not lead to a copy of it".into());
             }
-            _ if !is_copy => super::stdin::stored_at(&found.at.path)
-                .or_else(|| found.at.find(patience))
-                .ok_or("another process has deleted or replaced it")?,
+            _ if !is_copy => found.at.find(patience).ok_or("another process has deleted or replaced it")?,
             // Each machine has its own, and what the rank had written there is missed when it is needed.
             Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))

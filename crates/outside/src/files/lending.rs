@@ -23,7 +23,6 @@ const SHARED: i32 = SETTABLE & !O_DIRECT;
 type Extent = (u64, u64, i32);
 
 fn extent(fd: RawFd) -> Extent {
-    super::late_input::await_feeders();
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).map_or(0, |flags| flags.bits() as i32);
     (rustix::fs::tell(borrow(fd)).unwrap_or(0), size, flags & SETTABLE)
@@ -136,7 +135,7 @@ impl Session<'_> {
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
         let mut is_live = false;
-        let (used, locks, has_descendants, root): (Vec<(RawFd, Extent)>, Vec<_>, bool, _) =
+        let (used, locks, has_descendants, root, stdin_offset): (Vec<(RawFd, Extent)>, Vec<_>, bool, _, _) =
             self.remember(question, |session| {
                 let lent = lent.unwrap_or_else(|| session.halt_for_child());
                 is_live = true;
@@ -158,9 +157,10 @@ impl Session<'_> {
                 let used: Vec<_> = open.into_iter().map(|fd| (fd, extent(fd))).filter(is_used).collect();
                 used.iter().for_each(|&(fd, _)| session.sync(fd));
                 let root = session.wait_out("use the job directory", |session| session.find_root());
-                (used, session.take_back_locks(&lent.locked), has_descendants, root)
+                (used, session.take_back_locks(&lent.locked), has_descendants, root, session.measure_stdin())
             });
         self.note_root(root);
+        self.outside.files.stdin_offset = stdin_offset;
         self.outside.children.has_descendants = has_descendants;
         if !is_live {
             self.outside.files.is_detached |= has_descendants || !locks.is_empty();

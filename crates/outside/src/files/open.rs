@@ -70,7 +70,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
     let name = Some(super::path_of(fd)).filter(|name| name.starts_with(b"pipe:"))?;
     let is_same = |&other: &RawFd| other != fd && super::path_of(other) == name;
     let other = regrow_shm::fd::OUTPUTS.into_iter().chain(open_descriptors().ok()?).find(is_same)?;
-    (!pipes::is_ranks_own(other)).then_some(Found {
+    (!pipes::is_ranks_own(other) || pipes::is_input(other)).then_some(Found {
         kind: Kind::Pipe(other),
         at: Location::default(),
         flags: rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32,

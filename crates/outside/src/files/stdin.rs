@@ -1,53 +1,228 @@
-//! The job's stdin is a stored file that stands for a pipe. Whoever opens a pipe again, as `/dev/stdin`, goes on where its
-//! readers are. So what such an open gives is replaced by a duplicate, which shares the offset.
+//! Rank 0's stdin: a pipe that its daemon fills from the beginning for each incarnation.
+//!
+//! The rank's reads and polls are receipts, so replay leaves the pipe alone. The rank knows how far it and its children had
+//! got, and drops that much before anybody reads on.
 
-use super::late_input::job;
-use super::paths::{Place, descriptor_named};
-use super::{flags_of, path_of};
-use crate::syscall::{Returned, Syscall, borrow};
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use super::turns::{self, Ask};
+use super::{MOST_RECORDED, parts, sleep};
+use crate::Session;
+use crate::children::{exchange, pipes};
+use crate::fence::{self, Fence};
+use crate::session::Question;
+use crate::syscall::{Returned, Syscall, borrow, buffer, failure};
+use crate::threads::{self, Patience};
 use libc::*;
-use regrow_shm::late_input::DATA;
-use regrow_undo::outage::{is_outage, wait_out};
+use regrow_shm::{Board, Want, fd};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use rustix::io::{Errno, Result};
+use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-/// The call that puts a duplicate in the place of `opened`, if `call` has opened a descriptor's file again to read it.
-pub fn duplication(call: Syscall, place: Place, opened: Returned) -> Option<Syscall> {
-    let flags = flags_of(call, place).filter(|flags| opened >= 0 && flags & (O_PATH | O_WRONLY) == 0)?;
-    let original = descriptor_named(call, place).filter(|&fd| fd >= 0)?;
-    let args = [original as usize, opened as usize, (flags & O_CLOEXEC) as usize, 0, 0, 0];
-    Some(Syscall { number: SYS_dup3, args })
+/// Whether the launcher may have yet to store it.
+static IS_LATE: AtomicBool = AtomicBool::new(false);
+
+fn board() -> Board<BorrowedFd<'static>> {
+    Board::lent().filter(|_| !threads::is_rank()).unwrap_or(Board(borrow(fd::BOARD)))
 }
 
-/// Live.
-pub fn is_stored(fd: RawFd) -> bool {
-    let path = path_of(fd);
-    let Some(name) = ["stdin", DATA].into_iter().find(|name| path.ends_with(name.as_bytes())) else {
-        return false;
-    };
-    let is_same = wait_out(
-        |&error| is_outage(error),
-        |_| {
-            let (open, stored) = (rustix::fs::fstat(borrow(fd))?, rustix::fs::stat(job().join(name))?);
-            Ok((open.st_dev, open.st_ino) == (stored.st_dev, stored.st_ino))
-        },
-    );
-    is_same == Ok(true)
+fn is_input(fd: RawFd) -> bool {
+    let status = (fd >= 0).then(|| rustix::fs::fstat(borrow(fd)).ok()).flatten();
+    status.is_some_and(|it| it.st_mode & S_IFMT == S_IFIFO && board().input() == Some([it.st_dev, it.st_ino]))
 }
 
-/// Opens the stored stdin with `O_PATH`, if that is what `path` names. Its checksum vouches for it, so a copy will do.
-pub(super) fn stored_at(path: &[u8]) -> Option<OwnedFd> {
-    let name = ["stdin", DATA].into_iter().find(|name| path.ends_with(name.as_bytes()))?;
-    let open = |_| rustix::fs::open(job().join(name), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    wait_out(|&error| is_outage(error), open).ok().filter(|file| path_of(file.as_raw_fd()) == path)
+fn is_blocking(fd: RawFd) -> bool {
+    rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
 }
 
-/// For a script or a child. `result` is `None` if the call has not been made.
-pub fn after_call(call: Syscall, place: Place, result: Option<Returned>) -> Option<Returned> {
-    if !duplication(call, place, 0).is_some_and(|it| is_stored(it.int(0))) {
-        return result;
+/// Call as a program starts.
+pub fn watch() {
+    IS_LATE.store(Board::inherited().or_else(Board::lent).is_some_and(|it| it.has_late_input()), Relaxed);
+}
+
+/// Tells the daemon who waits for a stdin that has not come. Until then the launcher leaves its terminal alone.
+pub fn before_call(call: Syscall) {
+    use exchange::Kind::*;
+    if !IS_LATE.load(Relaxed) {
+        return;
     }
-    let opened = result.unwrap_or_else(|| call.execute());
-    duplication(call, place, opened).map(Syscall::execute_for_regrow);
-    Some(opened)
+    let want = match (call.number, exchange::kind(call)) {
+        (_, Some(Read)) if is_input(call.int(0)) && is_blocking(call.int(0)) => Want::Awaited,
+        (_, Some(kind @ (Read | Count | Poll | Select | Transfer)))
+            if exchange::descriptors(call, kind).into_iter().any(is_input) =>
+        {
+            Want::Polled
+        }
+        (SYS_epoll_ctl, _) if is_input(call.int(2)) => Want::Polled,
+        (SYS_execve, _) if is_input(0) && crate::script::cannot_be_watched(call) => Want::Inherited,
+        _ => return,
+    };
+    board().want_input(want);
+    IS_LATE.store(board().has_late_input(), Relaxed);
+}
+
+/// A description that never blocks. The program may have closed its own, while its script has yet to read.
+fn open() -> Result<OwnedFd> {
+    rustix::fs::open(board().input_path(), OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// How much has been read of this incarnation's pipe, by anybody.
+fn position(pipe: &OwnedFd) -> Result<u64> {
+    loop {
+        let (before, unread) = (board().input_fed(), rustix::io::ioctl_fionread(pipe)?);
+        match before.filter(|_| board().input_fed() == before) {
+            Some(fed) => return Ok(fed.saturating_sub(unread)),
+            None => sleep(Duration::from_micros(50)),
+        }
+    }
+}
+
+/// Waits for the daemon, which has it all in memory unless it is late.
+fn take(pipe: &OwnedFd, bytes: &mut [u8]) -> Result<usize> {
+    loop {
+        match rustix::io::read(pipe, &mut *bytes) {
+            Err(Errno::AGAIN) => board().want_input(Want::Awaited),
+            read => return read,
+        }
+        let _ = poll(&mut [PollFd::new(pipe, PollFlags::IN)], None);
+    }
+}
+
+/// Opens the pipe, and drops what precedes `offset`.
+fn open_at(offset: u64) -> Result<OwnedFd> {
+    let pipe = open()?;
+    // The user may have accepted a shorter one.
+    while let left @ 1.. = offset.saturating_sub(position(&pipe)?)
+        && take(&pipe, &mut vec![0; MOST_RECORDED.min(left as usize)])? > 0
+    {}
+    Ok(pipe)
+}
+
+/// Waits for a late stdin in naps, between which the rank takes its checkpoints. The result is the error that ends the
+/// read before that, if any. `None` if the receipts are in use.
+fn await_arrival(fd: RawFd) -> Option<Option<i32>> {
+    let mut held = None;
+    while threads::enter(Patience::Endless, |it| {
+        !it.recorder.is_replaying_receipts() && board().has_late_input()
+    })? {
+        if !is_blocking(fd) {
+            return Some(Some(EAGAIN));
+        }
+        // A restored rank has a new board.
+        board().want_input(Want::Awaited);
+        if held.get_or_insert_with(HeldSignals::begin).interrupt_nap() {
+            return Some(Some(EINTR));
+        }
+    }
+    Some(None)
+}
+
+/// Keeps signals for the next nap, since one that came between two would end neither. It holds the former mask.
+struct HeldSignals(u64);
+
+impl HeldSignals {
+    /// All but faults, the trap of a system call, and the two by which the C library and a capture reach a thread.
+    const HELD: u64 = !(3 << 31 | 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1) | 1 << (SIGSYS - 1));
+
+    fn execute(number: i64, [a, b, c, d]: [usize; 4]) -> Returned {
+        Syscall { number, args: [a, b, c, d, 0, 0] }.execute_for_regrow()
+    }
+
+    fn begin() -> HeldSignals {
+        HeldSignals(exchange::mask_signals(SIG_BLOCK, Self::HELD))
+    }
+
+    /// Naps, and says whether a handler has run that ends a read.
+    fn interrupt_nap(&self) -> bool {
+        let (set, mut info, mut action) = (Self::HELD & !self.0, [0u64; 16], [0usize; 4]);
+        let nap = timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+        let wait = [&raw const set as usize, &raw mut info as usize, &raw const nap as usize, 8];
+        let signal @ 1.. = Self::execute(SYS_rt_sigtimedwait, wait) else { return false };
+        Self::execute(SYS_rt_sigaction, [signal as usize, 0, &raw mut action as usize, 8]);
+        let (process, thread) = (threads::real_pid(), rustix::thread::gettid().as_raw_nonzero().get());
+        Self::execute(SYS_rt_tgsigqueueinfo, [process as usize, thread as usize, signal as usize, wait[1]]);
+        exchange::mask_signals(SIG_SETMASK, exchange::mask_signals(SIG_SETMASK, self.0));
+        let [handler, flags, ..] = action;
+        ![SIG_DFL, SIG_IGN].contains(&handler) && flags & SA_RESTART as usize == 0
+    }
+}
+
+impl Drop for HeldSignals {
+    fn drop(&mut self) {
+        exchange::mask_signals(SIG_SETMASK, self.0);
+    }
+}
+
+/// The rank's `read` or `readv`.
+pub fn read(call: Syscall) -> Option<Returned> {
+    let mut parts = match call.number {
+        SYS_readv => parts(call).collect(),
+        // SAFETY: the kernel would fill this buffer.
+        _ => vec![unsafe { buffer(call.args[1], call.args[2]) }],
+    };
+    let mut bytes = vec![0; parts.iter().map(|part| part.len()).sum::<usize>().min(MOST_RECORDED)];
+    if bytes.is_empty() {
+        return None;
+    }
+    let Some(failed) = await_arrival(call.int(0)) else {
+        let words = "it read its stdin in a signal handler that interrupted Regrow, which cannot be replayed";
+        fence::raise(Fence::Handler, words);
+        return None;
+    };
+    let result = turns::enter(Ask::Descriptor(call.int(0)), |it| it.read_stdin(&mut bytes, failed))?;
+    let mut rest = &bytes[..result.max(0) as usize];
+    for part in &mut parts {
+        let (now, later) = rest.split_at(part.len().min(rest.len()));
+        part[..now.len()].copy_from_slice(now);
+        rest = later;
+    }
+    Some(result)
+}
+
+/// The rank is about to take bytes from it that no receipt will hold.
+pub fn before_transfer(call: Syscall) {
+    crate::route::use_only_once(call, "`splice` or the like on its stdin");
+    threads::enter(Patience::Endless, |session| session.catch_up_with_stdin());
+}
+
+impl Session<'_> {
+    /// Call as recording begins.
+    pub(crate) fn adopt_stdin(&mut self) {
+        if board().input().is_some() {
+            self.inherited_descriptors().into_iter().filter(|&fd| is_input(fd)).for_each(pipes::note_input);
+        }
+    }
+
+    fn read_stdin(&mut self, bytes: &mut [u8], failed: Option<i32>) -> Returned {
+        let (result, offset) =
+            self.remember_filling(Question::about(SYS_read, bytes.len()), bytes, |session, bytes| {
+                let offset = session.outside.files.stdin_offset;
+                if let Some(errno) = failed {
+                    return ((failure(errno), offset), 0);
+                }
+                session.wait_out("read its stdin", |_| {
+                    let pipe = open_at(offset)?;
+                    let len = take(&pipe, bytes)?;
+                    Ok(((len as Returned, position(&pipe)?), len))
+                })
+            });
+        self.outside.files.stdin_offset = offset;
+        result
+    }
+
+    /// Live, before another process may read it.
+    pub(crate) fn catch_up_with_stdin(&mut self) {
+        if let offset @ 1.. = self.outside.files.stdin_offset {
+            self.wait_out("read its stdin", |_| open_at(offset));
+        }
+    }
+
+    /// How far it has been read by now. It makes no receipt.
+    pub(super) fn measure_stdin(&mut self) -> u64 {
+        let here = board().input().map(|_| self.wait_out("read its stdin", |_| position(&open()?)));
+        self.outside.files.stdin_offset.max(here.unwrap_or(0))
+    }
 }

@@ -201,7 +201,7 @@ impl FileCall {
                 let answer =
                     if self.is_script { script::route(call, place_of(call)) } else { others::route(call) };
                 let answer = answer.or_else(|| crate::code::before_kernel(call));
-                result = crate::files::late_input::after_call(call, answer).unwrap_or_else(|| call.execute());
+                result = answer.unwrap_or_else(|| call.execute());
                 outage(result).map_or(Ok(()), Err)
             }),
         }

@@ -34,6 +34,8 @@ impl Held {
         let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
         let (kind, path) = (FileType::from_raw_mode(status.st_mode), family::link(pid, &format!("fd/{fd}")));
         (is_deleted(&status, &path) || !path.starts_with(b"/")).then_some(())?;
+        // The daemon gives each incarnation that pipe anew.
+        (super::board().input() != Some([status.st_dev, status.st_ino])).then_some(())?;
         let access = OFlags::from_bits_retain(flags_and_offset((pid, fd))?.0) & OFlags::ACCMODE;
         Some(Held { place, by: (pid, fd), inode: (status.st_dev, status.st_ino), kind, access })
     }

@@ -259,7 +259,7 @@ fn refusal(reason: &str) -> Option<OwnedFd> {
 /// `None` in the restored process. The `ids` are those of the rank and its ancestors.
 fn capture(child: i32, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
     let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
-    regrow_snapshot::launcher_gave(fd::OUTPUTS);
+    regrow_snapshot::launcher_gave(board().input(), fd::OUTPUTS);
     let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),

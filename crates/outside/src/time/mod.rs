@@ -22,7 +22,7 @@ pub use places::note_thread;
 pub use readings::Clocks;
 pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
-pub use waits::{length_of_wait, wait_through_checkpoints};
+pub use waits::wait_through_checkpoints;
 
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};

@@ -91,7 +91,7 @@ pub fn wait_through_checkpoints(call: Syscall) -> Option<Returned> {
 }
 
 /// `None` if the call has no timeout that is a length of time.
-pub fn length_of_wait(call: Syscall) -> Option<Duration> {
+fn length_of_wait(call: Syscall) -> Option<Duration> {
     match timeout(call)? {
         Timeout::Unchanged | Timeout::ProcessorTime => None,
         Timeout::Milliseconds(at) => u64::try_from(call.int(at)).ok().map(Duration::from_millis),

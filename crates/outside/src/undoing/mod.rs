@@ -101,6 +101,7 @@ impl Session<'_> {
 
     /// Waits for a lease, after which another program is let loose on the files.
     pub(crate) fn await_lease_for_others(&mut self) {
+        self.catch_up_with_stdin();
         self.recorder.await_lease();
         if let cut @ 1.. = self.recorder.cut() {
             Board(borrow(fd::BOARD)).set_cut(cut);

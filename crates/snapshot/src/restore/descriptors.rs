@@ -121,6 +121,8 @@ impl<'a> Descriptors<'a> {
             Source::Placeholder => {
                 fs::memfd_create("placeholder", MemfdFlags::empty()).doing("create a placeholder")?
             }
+            // The program may have told its stdin not to block.
+            Source::Launcher(0) if let Ok(input) = reopen(&sys::borrow(0), descriptor) => input,
             Source::Launcher(stream) => numbers.copy_aside(sys::borrow(stream.into()))?,
             Source::Duplicate(of) => numbers.copy_aside(&self.opened[&of])?,
             Source::Sibling(of) => {

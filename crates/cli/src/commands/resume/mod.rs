@@ -21,7 +21,6 @@ use files::Files;
 use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
-use regrow_shm::late_input::{DATA, END};
 use regrow_undo::OnDoubt;
 use std::collections::HashSet;
 use std::fs::File;
@@ -117,15 +116,14 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
 /// Gives what the next leg is to check its stdin against.
 fn check_input(job: &JobDir, on_doubt: OnDoubt) -> Result<InputCheck> {
     let check = job.description().input;
-    let Err(cause) = job.check_input([DATA, END]) else { return Ok(check) };
-    let path = if check == InputCheck::Late { job.path().join(DATA) } else { job.input() };
-    let finding = format!("the job's stdin in {} cannot be trusted: {cause}", path.display());
+    let Err(cause) = job.read_input() else { return Ok(check) };
+    let finding = format!("the job's stdin in {} cannot be trusted: {cause}", job.input().display());
     if matches!(on_doubt, OnDoubt::Refuse) {
         let mark = match check {
-            InputCheck::Late => format!(
-                " If {END} beside it is damaged or gone too, bring that back from a backup, or vouch for the input with --accept-wrong-files."
-            ),
-            _ => String::new(),
+            InputCheck::Late => {
+                " If its checksum is damaged or gone too, bring that back from a backup, or vouch for the input with --accept-wrong-files."
+            }
+            _ => "",
         };
         return Err(refusal!(
             "{finding}. Nothing was changed. Copy the original input over that file. If the program reads no more of it, any file will do there, with --accept-wrong-files.{mark}"

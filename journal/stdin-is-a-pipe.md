@@ -1,0 +1,25 @@
+# Stdin is a pipe
+
+## The problem
+
+Rank 0's stdin was the stored file itself, dressed up as a pipe: `fstat` was rewritten, `/dev/stdin` was turned into a duplicate,
+reads and polls of a late one were emulated in naps, and static programs got a feeder process. That took 486 lines in the rank.
+Whatever escaped the disguise began stdin again, and a running rank read damage to the file.
+
+## The choice
+
+The daemon checks the stored copy, and feeds a real pipe from its beginning for each incarnation. The rank's reads and polls are
+receipts. It knows its offset, which is what the daemon has written less what the pipe holds, and drops that much before a live read.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How is it checked? | Whole, in the daemon's memory, which takes up to 256 MiB until it has been read | A checksum for each block needs a new format, halts a job for damage that memory would have spared it, and makes the feeder wait out a file server |
+| Who skips to the offset? | The rank | The daemon would have to be told, and then to drain and fill the pipe again, since a checkpoint's offset is not that of the end of replay |
+| How does a read wait for a late one? | In naps with signals held, so that `SA_RESTART` is honoured | A `read` of one byte to an unmapped address blocks, restarts and fails just as the program's would, and takes nothing. It was built, but a rank takes no checkpoint inside a call, so `regrow stop` hung |
+| What if it is lost? | The pipe stays open and empty. A read halts the job, and a poll brings a warning | Closing it would pass for an empty stdin. A byte of bait would catch every reader, but also programs that only look for commands now and then |
+
+The mark of a late stdin used to be empty while it was awaited, so an emptied mark switched the check off. It now has words for that.
+
+## The cost
+
+A program can no longer seek on a stdin that came from a file. It cannot under MPICH either.
