@@ -1,6 +1,6 @@
 //! Computers whose kernel lacks what a protected job needs.
 
-use regrow_tests::{Program, output_of, repository, shared_library, staged_build};
+use regrow_tests::{Program, Slurm, output_of, repository, shared_library, staged_build};
 use std::process::Command;
 
 const DISPATCH: &str = "59";
@@ -46,4 +46,18 @@ fn a_job_is_refused_if_only_one_of_its_machines_has_an_old_kernel() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(said.contains("10.9.0.3 cannot start") && said.contains("came with Linux 5.11"), "{said}");
     assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0));
+}
+
+/// A job under Slurm starts without a node that has a passing fault, but not without this one.
+#[test]
+fn a_job_is_refused_if_one_node_of_its_allocation_has_an_old_kernel() {
+    let slurm = Slurm::start(5);
+    let job = slurm.prepare(4);
+    Program::new("reporter.c", "").copy_to(&job.path("model"));
+    std::fs::copy(shared_library("old_kernel.c"), job.path("old.so")).unwrap();
+    let old = format!("LD_PRELOAD=$PWD/old.so REFUSED_PRCTL={DISPATCH} REFUSED_ON=n3");
+    let run = format!("salloc --nodes=5 --no-kill env {old} regrow run -n 4 --spares 1 ./model calm");
+    let said = slurm.shell(&job, &format!("touch stop; {run} 2>&1; echo code $?"));
+    assert!(said.contains("n3 cannot start") && said.contains("came with Linux 5.11"), "{said}");
+    assert!(said.ends_with("code 2\n") && !said.contains("PASS"), "{said}");
 }

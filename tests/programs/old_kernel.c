@@ -1,10 +1,11 @@
 /* Preloaded, it makes the kernel refuse the `prctl` whose number is $REFUSED_PRCTL, as one that does not know it would.
- * With $REFUSED_OPERATION, only that second argument is refused. */
+ * With $REFUSED_OPERATION, only that second argument is refused. With $REFUSED_ON, only on that node of Slurm's. */
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stddef.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
@@ -13,6 +14,7 @@
 
 __attribute__((constructor)) static void refuse(void) {
     const char *operation = getenv("REFUSED_OPERATION");
+    if (getenv("REFUSED_ON") && strcmp(getenv("REFUSED_ON"), getenv("SLURMD_NODENAME") ?: "")) return;
     struct sock_filter steps[] = {
         LOAD(nr),
         UNLESS(SYS_prctl, 5),
