@@ -236,9 +236,12 @@ fn nor_if_it_has_set_a_trap_and_reset_it() {
 
 /// A known issue. Nothing shows whether a trap has made the script skip its last lines.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn nor_does_one_whose_trap_does_nothing() {
-    interrupted(4).stop();
+#[should_panic(expected = "it has halted for a trap that did nothing")]
+fn known_issue_an_interrupt_for_which_a_wrapper_has_an_empty_trap_halts_nothing() {
+    let mut job = interrupted(4);
+    job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("had been sent SIGTERM"), "it has halted for a trap that did nothing");
+    job.finish();
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::process::Command;
 
 const LAYER: &str = "mpicc.mpich -shared -fPIC $S/layer.c -o liblayer.so";
 const LINK: &str = "-Wl,--no-as-needed,-rpath,$PWD -L. -llayer";
+const SANITIZED: &str = "mpicc.mpich -fsanitize=address $S/world_size.c -o program";
 const MPICH: &str = "$(pkg-config --variable=libdir mpich)";
 
 /// Runs `build` in a shell, where `$S` is the directory of the sources, and then its `program` on four ranks.
@@ -142,10 +143,19 @@ fn fortrans_arguments_pass_through_wrappers_in_c() {
 
 /// A known issue. Its runtime refuses to start unless it is the first library, which Regrow's is.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 1")]
-fn a_program_with_the_address_sanitizer_runs() {
-    let build = "mpicc.mpich -fsanitize=address $S/world_size.c -o program";
-    assert_size("4", build, "--env ASAN_OPTIONS=detect_leaks=0");
+#[should_panic(expected = "the sanitizer has refused to start")]
+fn known_issue_a_program_with_the_address_sanitizer_runs() {
+    let outcome = run(SANITIZED, "--env ASAN_OPTIONS=detect_leaks=0", 1);
+    assert!(
+        !outcome.stderr.contains("ASan runtime does not come first"),
+        "the sanitizer has refused to start"
+    );
+}
+
+/// That runtime makes all its system calls by instructions of its own.
+#[test]
+fn a_program_with_the_address_sanitizer_runs_if_that_accepts_the_order_of_libraries() {
+    assert_size("4", SANITIZED, "--env ASAN_OPTIONS=detect_leaks=0:verify_asan_link_order=0");
 }
 
 #[test]

@@ -590,7 +590,7 @@ fn pass_on(signal: Signal, scripts: &[&str]) {
 /// A known issue. A shutdown that reaches the script seconds before the rank cannot be told from a request to end.
 #[test]
 #[should_panic(expected = "the job has halted for the trap")]
-fn a_job_survives_a_slow_shutdown_whose_trap_has_acted() {
+fn known_issue_a_job_survives_a_slow_shutdown_whose_trap_has_acted() {
     let job = signalled_within("cleaning", Signal::TERM);
     job.assert_halts(&["had begun to act on a signal"]);
     panic!("the job has halted for the trap");

@@ -178,18 +178,25 @@ fn so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own() {
     assert_eq!(Job::run("-n 1", &program).finish_with(3).read("log"), "the model has blown up\n");
 }
 
-fn replay_unrepeated_lines(args: &str) {
+fn terminated_after_printing(args: &str) -> Job {
     let program = Program::new("unrepeated_lines.c", args);
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
     job.wait_for_file("ready").terminate_rank(0).tell("stop");
-    job.finish();
+    job
+}
+
+fn replay_unrepeated_lines(args: &str) {
+    terminated_after_printing(args).finish();
 }
 
 /// A known issue. Replay compares all that has been printed.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
-    replay_unrepeated_lines("threads");
+#[should_panic(expected = "it has halted for the order of its lines")]
+fn known_issue_a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
+    let mut job = terminated_after_printing("threads");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("what it printed differs"), "it has halted for the order of its lines");
+    job.finish();
 }
 
 #[test]
