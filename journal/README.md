@@ -214,7 +214,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`ulimit -f 0` killed a script](bug-board-under-a-size-limit.md) | it wrote to the board under its own limit |
 | [An outsider undid a change](bug-outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
 | [A link with two names](bug-link-with-two-names.md) | a resume left a later owner on one name of a symbolic link |
-| [Own system calls](bug-own-system-calls.md) | only the C library's `syscall` instructions were diverted; the scan that mended it has been [replaced](own-system-calls.md) |
+| [Own system calls](bug-own-system-calls.md) | only the C library's `syscall` instructions were diverted; the scan that mended it has been replaced |
 | [A wild store into a log changed a message in replay](bug-wild-store-into-a-log.md) | nothing checked a message between its send and its receipt |
 | [A finished job left the list of what its resumes had put back](bug-undo-leftovers.md) | `undo/touched` and `undo/remade` were never freed |
 | [A loop that speeds up](bug-loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
