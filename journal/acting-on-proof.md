@@ -99,7 +99,7 @@ Before that it had found a lock that a mapping keeps after `close`, directories 
 a scratch file made again on another file system.
 
 **That was far from enough.** A review that read the code then got wrong files in nine ways, and a second review in five more. Nearly all involved what
-the random programs lack: children, mappings of files that change, resuming, and two ranks in doubt at once. [Those that remain](../docs/limits.md#known-defects) are listed.
+the random programs lack: children, mappings of files that change, resuming, and two ranks in doubt at once. Those that remain are listed.
 The pattern is that claims are made by path, in children, and so every write that does not pass a path is a hole. [Children now claim more](#childrens-claims).
 
 Another 100,000 at e69fedb, on an overloaded computer, gave no wrong answer, but three ordered jobs failed. Seeds 1720 and 1998 halted, and did so every time.

@@ -61,7 +61,7 @@ locks the reopened descriptions and removes their records. From then on only the
 A restored process takes its POSIX locks itself. Images no longer restore locks on named files, because an outer shell would take back one that an inner shell had released.
 
 What else can be seen of a script that is not running? A FIFO or a socket prevents its capture, and so does a process beside the rank, so those halt. Its process id
-is gone, which is [a known defect](../docs/limits.md#known-defects). Reading the code for this showed that a restored program which called `exec` never restored its script. That now halts.
+is gone, which is a known defect. Reading the code for this showed that a restored program which called `exec` never restored its script. That now halts.
 
 A second review found two gaps, and each gave a wrong file. Locks were noted only when a script was captured, so one that came through `exec` was not. Now a rank
 notes every lock that it holds when it begins. And a script whose upgrade was refused because of a record lost its shared lock. Ranks and scripts now give
