@@ -795,8 +795,8 @@ fn a_rank_that_never_reaches_the_cut_holds_the_others_only_for_a_while() {
 
 #[test]
 fn a_job_that_could_not_be_brought_back_is_not_stopped() {
-    let mut job = Job::run("-n 1", &Program::new("limits.c", "hold").through("beside.sh"));
-    job.wait_for_line("under way").assert_refuses("stop job", "beside the rank");
+    let mut job = Job::run("-n 1", &Program::new("limits.c", "hold").through("pipe.sh"));
+    job.wait_for_warning("a pipe to another process").assert_refuses("stop job", "a pipe to another process");
     job.stop();
 }
 

@@ -370,13 +370,6 @@ fn a_job_waits_for_a_redirected_helper_with_protection_off() {
     assert_eq!(job.finish().read("packed"), "first\nsecond\n");
 }
 
-/// A known issue. Nothing tells a helper that the job can do without from one that has work left.
-#[test]
-#[should_panic(expected = "running in the background")]
-fn a_job_can_be_stopped_beside_a_helper_that_never_ends() {
-    packing(ONE, ">/dev/null 2>&1").stop_with_archive();
-}
-
 #[test]
 fn a_job_can_be_stopped_after_its_log_has_been_deleted() {
     let mut job = Job::run(ONE, &program("log"));
@@ -399,11 +392,30 @@ fn so_can_one_whose_ranks_all_append_to_that_log() {
 }
 
 #[test]
-fn a_stop_does_not_cut_off_what_a_rank_has_left_in_the_background() {
+fn a_stop_that_cuts_off_what_a_rank_has_left_in_the_background_leaves_a_doubt() {
+    for redirection in ["", ">/dev/null 2>&1"] {
+        let mut job = packing(ONE, redirection);
+        job.wait_for_file("packed").stop_with_archive();
+        job.resume("").status();
+        job.stop_with_doubt("was resumed without `sh`");
+    }
+}
+
+#[test]
+fn a_stop_after_the_end_of_what_a_rank_had_left_in_the_background_leaves_no_doubt() {
     let mut job = packing(ONE, "");
-    job.assert_refuses("stop job", "running in the background").tell("more");
-    job.wait("a stop once it has ended", |job| (job.command("stop job").0 == 75).then_some(()));
-    job.end_leg(75);
+    let packer = r#"until [ -e more ]"#;
+    job.tell("more").wait("the helper to end", |job| {
+        let runs_here = |it: &std::fs::DirEntry| {
+            std::fs::read_link(it.path().join("cwd")).is_ok_and(|cwd| cwd == job.path(""))
+        };
+        let mut processes = std::fs::read_dir("/proc").unwrap().flatten().filter(runs_here);
+        let is_packer = |it: std::fs::DirEntry| {
+            std::fs::read_to_string(it.path().join("cmdline")).is_ok_and(|it| it.contains(packer))
+        };
+        (!processes.any(is_packer)).then_some(())
+    });
+    job.stop_with_archive();
     job.resume("").status();
     assert_eq!(job.stop().read("packed"), "first\nsecond\n");
 }

@@ -34,6 +34,7 @@ mod linking;
 mod locks;
 mod loose_ends;
 mod models;
+mod monitors;
 mod mpi;
 mod old_releases;
 mod other_ways;

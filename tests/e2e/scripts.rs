@@ -54,7 +54,7 @@ fn a_restored_script_has_room_for_a_larger_stack_than_the_program_s() {
 #[test]
 fn a_script_that_cannot_be_captured_is_reported_and_halts_the_job() {
     let mut job = through("beside.sh", "-n 1 --checkpoint-every 1s");
-    job.wait_for_warning("no checkpoint can bring back").wait_for_checkpoints(1).kill_rank(0);
+    job.wait_for_warning("has had `sleep` running in the background").wait_for_checkpoints(1).kill_rank(0);
     job.assert_halts(&["beside the rank", "`exec`"]);
 }
 

@@ -219,12 +219,13 @@ pub fn give_errand(job: &Job, number: u32, script: &str) {
 }
 
 #[test]
-fn no_archive_is_made_across_work_that_was_left_running_and_work_done_elsewhere_is_refused() {
-    let mut job = Job::run(&format!("{ONE} --archive-every 1s"), &Program::new("errands.c", ""));
-    job.wait_for_archive();
+fn work_that_was_left_running_after_an_archive_is_taken_back_and_work_done_elsewhere_is_refused() {
+    let mut job = Job::run(ONE, &Program::new("errands.c", ""));
+    job.wait_until("the rank", |status| status.state == "running");
+    job.stop_with_archive();
+    job.resume("").status();
     give_errand(&job, 0, "while true; do echo more >>log; sleep 0.05; done >/dev/null 2>&1 &");
-    job.wait_for_line("done 0").wait_for_warning("has left a process running in the background");
-    // This never ends, so no later archive is taken.
+    job.wait_for_line("done 0");
     give_errand(&job, 1, "cp /bin/true ssh; ./ssh; touch sent; sleep 1000");
     job.wait_for_file("sent").wait_for_growth("log").wait_for_growth("log").cut_all_power();
     job.assert_refuses("resume job", "the job ran ./ssh, whose changes to files cannot be seen");

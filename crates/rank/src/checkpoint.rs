@@ -70,7 +70,7 @@ impl Checkpointer {
             copied_memory: &outside.recorded_mappings(),
             shared_memory: &outside.shared_mappings(),
             forgets_directory: outside.knows_working_directory(),
-            leaves_out_children: false,
+            leaves_out_children: outside.has_background_children(),
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
         };
         let (began, roots) = (clock(), outside.roots());

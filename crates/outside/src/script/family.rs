@@ -46,14 +46,15 @@ pub fn ancestors(pid: u32) -> Vec<u32> {
     line[1..=first.unwrap_or(0)].to_vec()
 }
 
-/// A live process that the script has started, and that is neither above the `rank` nor below it. One whose parent has
-/// gone is known by its process group, or by the board, which no watched process can close.
-pub fn detached(rank: u32) -> Option<u32> {
+/// In the rank: its script's and its own live processes that are not above it, nor below it unless `with_children`. One whose
+/// parent has gone is known by its process group, or by the board, which no watched process can close.
+pub fn beside(with_children: bool) -> Vec<u32> {
+    let rank = crate::threads::real_pid() as u32;
     let line = |pid| Vec::from_iter(std::iter::successors(Some(pid), |&pid| parent(pid)));
     let group = |pid: u32| rustix::process::getpgid(Some(rustix::process::Pid::from_raw(pid as i32)?)).ok();
     let board_of = |pid| {
-        let name = format!("fd/{}", regrow_shm::fd::BOARD);
-        link(pid, &name).starts_with(b"/memfd:regrow-board").then_some(())?;
+        let names = [regrow_shm::fd::BOARD, regrow_shm::fd::LENT_BOARD].map(|fd| format!("fd/{fd}"));
+        let name = names.iter().find(|name| link(pid, name).starts_with(b"/memfd:regrow-board"))?;
         rustix::fs::stat(format!("/proc/{pid}/{name}")).ok().map(|status| status.st_ino)
     };
     let (above, own_board) = (line(rank), board_of(rank));
@@ -65,5 +66,6 @@ pub fn detached(rank: u32) -> Option<u32> {
             group(pid).is_some_and(|it| groups.contains(&Some(it)))
                 || board_of(pid).is_some_and(|it| Some(it) == own_board)
         })
-        .find(|&pid| !link(pid, "exe").is_empty() && !line(pid).contains(&rank))
+        .filter(|&pid| !link(pid, "exe").is_empty() && (with_children || !line(pid).contains(&rank)))
+        .collect()
 }

@@ -3,7 +3,7 @@
 //! `regrow __finish`, which restores each in turn.
 
 use super::sharing::{Named, argument};
-use super::waiting::{IMAGE, REFUSAL};
+use super::waiting::{CROWDED, IMAGE, REFUSAL};
 use super::{board, family, nameless};
 use crate::Session;
 use crate::files::Found;
@@ -116,7 +116,8 @@ impl Script {
     }
 }
 
-fn image_of(pid: u32) -> Result<Vec<u8>, String> {
+/// The other children that the process had as it was captured are added to `siblings`.
+fn image_of(pid: u32, siblings: &mut Vec<u32>) -> Result<Vec<u8>, String> {
     let path = format!("fd/{}", fd::IMAGE);
     let mut reason = "it does not simply wait for the rank".into();
     for attempt in 0..PATIENCE.0 {
@@ -129,7 +130,10 @@ fn image_of(pid: u32) -> Result<Vec<u8>, String> {
         let is_final = || {
             family::children(pid).into_iter().filter(|&it| !family::link(it, "exe").is_empty()).count() > 1
         };
-        if is(REFUSAL) {
+        if is(CROWDED) && attempt >= FOR_WRITERS && is_final() {
+            siblings.extend(family::children(pid));
+            return Ok(family::read(pid, &path));
+        } else if is(REFUSAL) {
             reason = String::from_utf8_lossy(&family::read(pid, &path)).into_owned();
             if attempt >= FOR_WRITERS && is_final() {
                 break;
@@ -157,15 +161,11 @@ impl Session<'_> {
         if is_hopeless || !had_detached && !board().awaits_checkpoint() {
             return;
         }
-        self.outside.detached = family::detached(crate::threads::real_pid() as u32)
-            .map(|pid| format!("it has left `{}` running beside the rank", family::name(pid)));
-        match &self.outside.detached {
-            Some(reason) if !had_detached => self.recorder.warn(format!(
-                "is started by a script that no checkpoint can bring back: {reason}. The job will halt if this \
-                 rank fails before a checkpoint without that process"
-            )),
-            None if had_detached => crate::files::sync_for_others(),
-            _ => {}
+        self.outside.detached = family::beside(!self.outside.children.may_be_running())
+            .first()
+            .map(|&pid| format!("it has left `{}` running beside the rank", family::name(pid)));
+        if had_detached && self.outside.detached.is_none() {
+            crate::files::sync_for_others();
         }
     }
 
@@ -177,10 +177,15 @@ impl Session<'_> {
                 let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
             }
         }
+        let mut siblings = Vec::new();
         let images = match ancestors.is_empty() {
             true => Err("it has left the rank running in the background".into()),
-            false => ancestors.iter().copied().map(image_of).collect(),
+            false => ancestors.iter().map(|&pid| image_of(pid, &mut siblings)).collect(),
         };
+        siblings.retain(|&pid| !ancestors.contains(&pid) && pid != crate::threads::real_pid() as u32);
+        if !siblings.is_empty() {
+            self.note_background_of_script(&siblings);
+        }
         let images = images.and_then(|processes| {
             Ok(Images {
                 processes,
@@ -210,6 +215,7 @@ impl Session<'_> {
     /// This process has just been restored.
     pub fn lose_script(&mut self) {
         super::fences::require_none();
+        self.go_on_without_background();
         let script = std::mem::take(&mut self.outside.script);
         self.outside.script = match self.outside.detached.take().map_or(script, |it| Script::Kept(Err(it))) {
             Script::Kept(Ok(images)) => Script::Lost(images),

@@ -31,7 +31,7 @@ pub use nameless::is_deleted;
 pub use tee::take_over_from_tee;
 pub use waiting::{die_with_parent, drops_interrupt};
 
-pub use family::name as name_of;
+pub use family::{beside, name as name_of, parent as parent_of};
 
 use crate::Outside;
 use crate::files::Place;
@@ -66,7 +66,7 @@ pub fn is_command(names: &[&str]) -> bool {
 
 /// In the rank: whether its script has left a process running beside it.
 pub fn has_detached() -> bool {
-    keeping::has_script() && family::detached(crate::threads::real_pid() as u32).is_some()
+    keeping::has_script() && !family::beside(false).is_empty()
 }
 
 pub fn is_watched() -> bool {
@@ -88,6 +88,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         // Python closes every descriptor before it starts a program.
         SYS_close if KEPT.contains(&call.int(0)) => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),
+        SYS_kill if call.int(1) != 0 && waiting::ends_lost_child(call) => Some(0),
         SYS_wait4 => Some(waiting::wait(call)),
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {

@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
 pub const IMAGE: &str = "regrow-script-image";
+/// An image of a process that has other children too, which will not come back.
+pub const CROWDED: &str = "regrow-script-crowded";
 pub const REFUSAL: &str = "regrow-script-refusal";
 
 /// A wait looks this often for the rank to have called `MPI_Init`. Most are short, so it starts at the least.
@@ -25,10 +27,15 @@ const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_mi
 /// In a restored process, the child that it had. That has ended, and it has yet to be told.
 static ENDED_CHILD: AtomicI32 = AtomicI32::new(0);
 
+/// In a restored process, the first few of the other children that it had.
+static LOST_CHILDREN: [AtomicI32; 8] = [const { AtomicI32::new(0) }; 8];
+
 /// This process's child that is the rank, or an ancestor of it.
 static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
 /// The thread that has left an image. Whatever it does next will be done again if that is restored.
 static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
+/// Whether it had other children then. It may rightly act when one of those ends.
+static IS_CROWDED: AtomicBool = AtomicBool::new(false);
 /// How long a machine that shuts down is given to send its signal to every process.
 const SHUTDOWN: Duration = Duration::from_secs(1);
 
@@ -75,7 +82,7 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
     if board().has_rank_left() {
         return;
     }
-    if board().is_script_ending_rank() {
+    if board().is_script_ending_rank() || IS_CROWDED.load(Relaxed) {
         return fence_trap();
     }
     if has_trap() {
@@ -98,6 +105,11 @@ fn has_trap() -> bool {
     [SIGUSR1, SIGUSR2, SIGALRM, SIGTERM].into_iter().any(is_trapped)
 }
 
+/// Whether this `kill` is for a monitor that a restore has left out. The script would take an error for its own failure.
+pub fn ends_lost_child(call: Syscall) -> bool {
+    call.int(0) > 0 && LOST_CHILDREN.iter().any(|lost| lost.load(Relaxed) == call.int(0))
+}
+
 /// Comes before `kill`. A rank that its own script ends has not failed, and must not be restarted.
 pub fn note_signal(call: Syscall) {
     let (target, signal, own) = (call.int(0), call.int(1), crate::threads::real_pid());
@@ -115,6 +127,7 @@ pub fn note_signal(call: Syscall) {
     };
     // Otherwise this is the trap for `EXIT` of a script that has been sent a signal itself.
     let is_meant = CAPTURED_THREAD.load(Relaxed) != crate::threads::thread()
+        || IS_CROWDED.load(Relaxed)
         || has_trap()
         || family::name(own as u32) == "timeout";
     // A `SIGTERM` from outside that the script passes on may be a shutdown's, which the job has to survive.
@@ -217,20 +230,21 @@ fn leave_image() -> bool {
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     die_with_parent();
-    let published = match family::children(own)[..] {
-        [child] => {
-            // The capture makes calls of its own.
-            CAPTURED_THREAD.store(0, Relaxed);
-            let ids = [&[rank], &ancestors[..]].concat();
-            let image = capture(child as i32, &ids, ProcessLocks::own(place, descriptors(own)));
-            if child == above_rank && image.is_some() {
-                fence::lower(Fence::Trap);
-                CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
-            }
-            image
-        }
-        _ => refusal("it runs other programs beside the rank"),
+    let mut others = family::children(own);
+    let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;
+    // The capture makes calls of its own.
+    CAPTURED_THREAD.store(0, Relaxed);
+    let ids = [&[rank], &ancestors[..]].concat();
+    let published = match is_parent {
+        true => capture(above_rank as i32, &others, &ids, ProcessLocks::own(place, descriptors(own))),
+        false => refusal("it does not simply wait for the rank"),
     };
+    IS_CROWDED.store(!others.is_empty(), Relaxed);
+    if is_parent && published.is_some() {
+        // With another child, it may be waiting for a command of its trap.
+        others.is_empty().then(|| fence::lower(Fence::Trap));
+        CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
+    }
     if let Some(file) = published {
         Syscall {
             number: SYS_dup3,
@@ -257,8 +271,9 @@ fn refusal(reason: &str) -> Option<OwnedFd> {
 }
 
 /// `None` in the restored process. The `ids` are those of the rank and its ancestors.
-fn capture(child: i32, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
-    let file = rustix::fs::memfd_create(IMAGE, MemfdFlags::CLOEXEC).ok()?;
+fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
+    let file = rustix::fs::memfd_create(if others.is_empty() { IMAGE } else { CROWDED }, MemfdFlags::CLOEXEC)
+        .ok()?;
     regrow_snapshot::launcher_gave(board().input(), fd::OUTPUTS);
     let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
@@ -267,7 +282,8 @@ fn capture(child: i32, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
-            board().set_former_ids(ids);
+            board().set_former_ids(&[ids, others].concat());
+            LOST_CHILDREN.iter().zip(others).for_each(|(lost, &pid)| lost.store(pid as i32, Relaxed));
             die_with_parent();
             if let Err(reason) = locks.retake(&board()) {
                 super::halt(&format!("the script that started it cannot be brought back: {reason}"));

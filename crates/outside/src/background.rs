@@ -1,0 +1,100 @@
+//! Processes that run beside the rank, such as a monitor. No checkpoint holds them, and nothing tells one that the job can
+//! do without from one that has work left.
+//!
+//! A failure halts the job. An archive is made all the same, and a resume goes on without them and leaves a doubt. Those
+//! that `--trust` names are left out of either in silence.
+
+use crate::script::{beside, name_of, parent_of, read};
+use crate::{Outside, Session};
+use regrow_code::unwatched::is_trusted;
+use regrow_shm::Board;
+
+#[derive(Default)]
+pub struct Background {
+    /// What the latest capture has found.
+    latest: Option<Process>,
+    /// What a process of the script had beside the rank as it was captured. Its image goes on expecting that.
+    of_script: Option<Process>,
+}
+
+struct Process {
+    name: String,
+    is_trusted: bool,
+}
+
+/// One of these that is not trusted, if there is any. A trusted one answers for all that it has started.
+fn worst(pids: &[u32]) -> Process {
+    let board = Board::inherited().expect("only a protected rank is captured");
+    let examine = |&pid: &u32| {
+        let (name, line) = (name_of(pid), read(pid, "cmdline"));
+        // The second word is the script of an interpreter.
+        let has_trusted_word = line.split(|&byte| byte == 0).take(2).any(|it| is_trusted(&board, it));
+        let is_relay = line == b"/bin/cat\0";
+        let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
+        Process { name, is_trusted }
+    };
+    let tops = pids.iter().filter(|&&pid| parent_of(pid).is_none_or(|parent| !pids.contains(&parent)));
+    let unknown = Process { name: "a process".into(), is_trusted: false };
+    tops.map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown)
+}
+
+impl Background {
+    fn worst(&self) -> Option<&Process> {
+        self.of_script.iter().chain(&self.latest).min_by_key(|it| it.is_trusted)
+    }
+
+    /// Why the rank could not be restored after a failure. It continues a sentence that starts with the rank's name.
+    pub fn obstacle(&self) -> Option<String> {
+        let name = &self.worst().filter(|it| !it.is_trusted)?.name;
+        Some(format!("has had `{name}` running in the background, which would not be started again"))
+    }
+}
+
+impl Outside {
+    /// Whether the rank's children are only such processes, which a script has started before it became the rank.
+    pub fn has_background_children(&self) -> bool {
+        self.detached.is_some() && !self.children.may_be_running()
+    }
+}
+
+impl Session<'_> {
+    /// The script has just been captured with these beside the rank.
+    pub(crate) fn note_background_of_script(&mut self, pids: &[u32]) {
+        self.outside.background.of_script = Some(worst(pids));
+    }
+
+    /// Comes last before a capture.
+    pub(crate) fn look_at_background(&mut self) {
+        let outside = &mut *self.outside;
+        let is_any = outside.detached.is_some() || outside.children.has_descendants;
+        outside.background.latest = is_any.then(|| worst(&beside(!outside.children.may_be_running())));
+        if let Some(obstacle) = outside.background.obstacle() {
+            self.warn_once("background", || {
+                format!(
+                    "{obstacle}. A failure of this rank will halt the job, and a resume will leave a doubt, unless \
+                     `--trust` names that program"
+                )
+            });
+        }
+    }
+
+    /// In a restored rank. Whatever this leaves halts the job.
+    pub(crate) fn go_on_without_background(&mut self) {
+        let background = std::mem::take(&mut self.outside.background);
+        match background.worst() {
+            None => return,
+            Some(Process { is_trusted: true, .. }) => {}
+            Some(Process { name, .. }) if self.outside.files.comes_from_archive() => {
+                crate::doubt::note(&format!(
+                    "was resumed without `{name}`, which had been running in the background and may have had work left. \
+                     Give `--trust` with that program if it only monitors"
+                ));
+            }
+            Some(Process { name, .. }) if background.of_script.is_some() => {
+                return self.outside.detached = Some(format!("it runs `{name}` beside the rank"));
+            }
+            Some(_) => return,
+        }
+        (self.outside.detached, self.outside.children.has_descendants) = (None, false);
+    }
+}
