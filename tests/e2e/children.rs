@@ -139,8 +139,8 @@ fn an_eventfd_that_a_child_had_halts_a_replay() {
 
 /// A known issue. Nothing tells whether the command has used the `eventfd`, whose calls are not recorded.
 #[test]
-#[should_panic(expected = "with a child process")]
-fn a_rank_survives_a_failure_after_a_command_that_has_only_inherited_an_eventfd() {
+#[should_panic(expected = "it shared memory, a socket or an eventfd with a child process")]
+fn known_issue_a_rank_survives_a_failure_after_a_command_that_has_only_inherited_an_eventfd() {
     let mut job = learning("idle", "1h");
     job.kill_rank(1).tell("stop");
     job.wait("the job to end", |job| job.has_ended().then_some(()));

@@ -452,15 +452,17 @@ fn it_does_not_if_a_handler_of_its_own_has_reaped_one() {
 
 /// A known issue. The rank has been in one call ever since, where replay could find no point for the child's end.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for() {
+#[should_panic(expected = "it has halted for a command that nobody waited for")]
+fn known_issue_a_rank_survives_a_failure_soon_after_a_command_that_it_did_not_wait_for() {
     let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("launch_and_wait.f90", ""));
     let pid = std::fs::read_to_string(job.wait_for_growth_from("pid", 0).path("pid")).unwrap();
     job.wait("the command to be reaped", |job| {
         (!job.path(&format!("/proc/{}", pid.trim())).exists()).then_some(())
     });
-    job.kill_rank(0);
-    assert_eq!(job.stop().read("pid"), pid);
+    job.kill_rank(0).tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    let has_halted = job.has_warned_of("while a child process was running");
+    assert!(!has_halted, "it has halted for a command that nobody waited for");
+    assert_eq!(job.finish().read("pid"), pid);
 }
 
 #[test]
