@@ -41,6 +41,7 @@ The [bugs](#bugs) follow the decisions.
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
 | [Orphans](orphans.md) | the daemon is a subreaper, and an orphan of no known rank counts for all |
 | [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
+| [Monitors in the background](monitors.md) | an archive is made without them, and its resume is a doubt unless they are trusted |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
 | [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |

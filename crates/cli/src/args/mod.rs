@@ -321,7 +321,7 @@ pub struct JobOptions {
     // Keeps the exit code 0 when a rank is restarted where such a program has run (a gain that has no figure). Nothing
     // is trusted by default, since Regrow cannot see what the program does. Name one that leaves nothing on a machine's
     // own disk, and goes by no process id or time of change. See journal/unwatched-programs.md.
-    /// Running this program, which Regrow cannot watch, leaves no doubt. A name or a path; may be repeated
+    /// This program leaves no doubt, though Regrow cannot watch it or it is a monitor in the background. A name or a path; may be repeated
     #[arg(long = "trust", value_name = "PROGRAM")]
     pub trusted: Vec<String>,
     /// Add to the environment of the ranks, which is otherwise this one
