@@ -121,13 +121,33 @@ fn replay_does_not_make_a_name_again_that_has_gone_since() {
 }
 
 #[test]
+fn replay_does_not_make_a_file_again_that_is_older_than_its_checkpoint_and_has_gone() {
+    let mut job = changed_once("overtaken");
+    job.stop_with_archive();
+    job.resume("").tell("again").wait_for_line("second");
+    fs::remove_file(job.path("log")).unwrap();
+    job.kill_rank(0);
+    assert!(!job.stop().file("log").exists());
+}
+
+#[test]
+fn a_restored_rank_makes_a_name_that_had_gone_before_its_checkpoint() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1s", &Program::new("own_calls.c", "directory"));
+    let count = job.tell("go").wait_for_line("first").status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 3).kill_rank(0).wait_for_recovery();
+    job.tell("again").wait_for_line("second");
+    job.stop();
+}
+
+#[test]
 fn a_rank_goes_on_changing_names_and_modes_after_two_replays() {
-    for (way, log) in [("passing", "x"), ("protected", "y")] {
+    for (way, log) in [("passing", "x"), ("protected", "y"), ("trace", "x")] {
         let mut job = changed_once(way);
         job.kill_rank(0).wait_for_recovery();
         job.kill_rank(0).wait_for_recovery();
         job.tell("again").wait_for_line("second");
-        assert_eq!(job.path("log").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        let mode = job.path("log").metadata().unwrap().permissions().mode() & 0o777;
+        assert!(mode == 0o600 || way == "trace", "{way}: {mode:o}");
         assert_eq!(job.stop().read("log"), log);
     }
 }
