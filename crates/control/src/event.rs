@@ -159,7 +159,7 @@ pub fn explain_stop(by: StoppedBy, pid: impl fmt::Display) -> (&'static str, Str
         StoppedBy::Debugger => ("by a debugger", format!("Continue or detach the debugger of process {pid}")),
         StoppedBy::Freezer => ("in a frozen control group", format!("Thaw the group of process {pid}")),
         StoppedBy::FileSystem => (
-            "in a system call that does not return",
+            "in a system call that waits for a file server or a disk",
             format!("Check the disks and file servers that process {pid} uses"),
         ),
     }

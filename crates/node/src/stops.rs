@@ -16,7 +16,13 @@ use std::{fs, io};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Looks are counted and not timed, so a pause of the whole machine is one look.
-const LOOKS_UNTIL_STOPPED: u32 = 15;
+const LOOKS_UNTIL_STOPPED: u32 = (Stop::NOTICED_AFTER.as_secs() / LOOK_EVERY.as_secs()) as u32;
+/// Where a thread sleeps while NFS tells it to try again, as when a lost machine has a delegation of the file.
+const PUT_OFF: [&str; 4] =
+    ["nfs4_handle_exception", "nfs4_delay", "nfs3_rpc_wrapper", "nfs4_wait_clnt_recover"];
+/// Where it waits for FUSE, NFS or Lustre. A signal can end these waits, so its state is that of any sleep.
+const AWAITING_SERVER: [&str; 4] =
+    ["request_wait_answer", "rpc_wait_bit", "ptlrpc_set_wait", "ldlm_completion_ast"];
 
 /// A rank's process, and that of the script around it.
 type Processes = Vec<(IncarnationId, Vec<u32>)>;
@@ -71,24 +77,31 @@ impl StopDetector {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct HeldThread {
     tid: u32,
-    /// One that works its way through a large file is held at most looks, but its CPU time grows.
-    cpu_ticks: u64,
+    /// One that works its way through a large file is held at most looks, but its CPU time grows. `None` for one
+    /// that its server has put off, which uses a little for each try.
+    cpu_ticks: Option<u64>,
 }
 
 #[derive(Default)]
 struct Watch {
-    /// At how many looks in a row each has been found so.
-    held: BTreeMap<HeldThread, u32>,
+    /// At how many looks in a row each has been found so, by what, and whether it was at the last.
+    held: BTreeMap<HeldThread, (u32, Stop, bool)>,
     stop: Option<Stop>,
 }
 
 impl Watch {
     /// Says whether `stop` has changed.
     fn look(&mut self, held: impl IntoIterator<Item = (HeldThread, Stop)>) -> bool {
-        let (earlier, mut found) = (std::mem::take(&mut self.held), None);
+        let (mut earlier, mut found) = (std::mem::take(&mut self.held), None);
         for (thread, stop) in held {
-            let looks = earlier.get(&thread).map_or(0, |looks| looks + 1);
-            self.held.insert(thread, looks);
+            let looks = earlier.remove(&thread).map_or(0, |(looks, ..)| looks + 1);
+            self.held.insert(thread, (looks, stop, true));
+        }
+        // One look may fall on a try.
+        let trying =
+            earlier.into_iter().filter(|(thread, (.., was_seen))| thread.cpu_ticks.is_none() && *was_seen);
+        self.held.extend(trying.map(|(thread, (looks, stop, _))| (thread, (looks + 1, stop, false))));
+        for &(looks, stop, _) in self.held.values() {
             found = found.or((looks >= LOOKS_UNTIL_STOPPED).then_some(stop));
         }
         std::mem::replace(&mut self.stop, found) != found
@@ -102,19 +115,22 @@ fn held_threads(pid: u32) -> impl Iterator<Item = (HeldThread, Stop)> {
         let (tid, path) = (thread.file_name().to_str()?.parse().ok()?, thread.path());
         let stat = read(path.join("stat"));
         let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+        let place = if matches!(fields[0], "S" | "D") { read(path.join("wchan")) } else { String::new() };
+        let is_put_off = PUT_OFF.iter().any(|it| place.starts_with(it));
         let by = match fields[0] {
             "Z" | "X" => return None,
             _ if is_frozen => StoppedBy::Freezer,
             "T" => StoppedBy::Signal,
             "t" => StoppedBy::Debugger,
             "D" | "I" => StoppedBy::FileSystem,
-            // A call to a FUSE server can be interrupted, so its state is that of any sleep.
-            "S" if read(path.join("wchan")).starts_with("request_wait_answer") => StoppedBy::FileSystem,
+            "S" if is_put_off || AWAITING_SERVER.iter().any(|it| place.starts_with(it)) => {
+                StoppedBy::FileSystem
+            }
             _ => return None,
         };
         // User time and system time.
         let cpu_ticks = fields.get(11..13)?.iter().filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
-        Some((HeldThread { tid, cpu_ticks }, Stop { pid, by }))
+        Some((HeldThread { tid, cpu_ticks: (!is_put_off).then_some(cpu_ticks) }, Stop { pid, by }))
     })
 }
 
@@ -141,7 +157,7 @@ mod tests {
     use super::*;
 
     /// Whether a rank is ever found stopped, if its thread is held with this CPU time at each look, or not held.
-    fn is_reported(cpu_ticks: fn(u64) -> Option<u64>) -> bool {
+    fn is_reported(cpu_ticks: fn(u64) -> Option<Option<u64>>) -> bool {
         let (mut watch, stop) = (Watch::default(), Stop { pid: 7, by: StoppedBy::FileSystem });
         (0..100)
             .any(|look| watch.look(cpu_ticks(look).map(|cpu_ticks| (HeldThread { tid: 7, cpu_ticks }, stop))))
@@ -149,8 +165,14 @@ mod tests {
 
     #[test]
     fn a_rank_that_only_uses_a_slow_disk_is_not_stopped() {
-        assert!(is_reported(|_| Some(5)));
-        assert!(!is_reported(|look| Some(look / 10)));
-        assert!(!is_reported(|look| (look % 10 != 0).then_some(5)));
+        assert!(is_reported(|_| Some(Some(5))));
+        assert!(!is_reported(|look| Some(Some(look / 10))));
+        assert!(!is_reported(|look| (look % 10 != 0).then_some(Some(5))));
+    }
+
+    #[test]
+    fn a_rank_that_its_file_server_keeps_putting_off_is_stopped_though_it_tries_again() {
+        assert!(is_reported(|look| (look % 10 != 0).then_some(None)));
+        assert!(!is_reported(|look| (look % 10 > 1).then_some(None)));
     }
 }

@@ -232,6 +232,10 @@ pub struct Stop {
     pub by: StoppedBy,
 }
 
+impl Stop {
+    pub const NOTICED_AFTER: std::time::Duration = std::time::Duration::from_secs(15);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StoppedBy {

@@ -11,7 +11,7 @@ pub use leg::Leg;
 
 use regrow_control::{Event, What};
 use regrow_protocol::Rank;
-use regrow_protocol::roster::{Archived, End};
+use regrow_protocol::roster::{Archived, End, Stop, StoppedBy};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
@@ -26,6 +26,9 @@ pub struct Chronicle {
     pub others: Vec<Event>,
     /// How many events nobody has kept.
     pub missing: u64,
+    /// From when to when any rank waited for a file system. They are in order, and never overlap.
+    file_waits: Vec<(u64, u64)>,
+    awaiting_files: BTreeSet<Rank>,
     replaying: BTreeSet<Rank>,
     is_waiting: bool,
     /// The machines whose latest daemons have exited for a signal.
@@ -54,15 +57,18 @@ impl Chronicle {
             if missing > 0 {
                 // The job went on, so whatever was open was survived.
                 chronicle.missing += missing;
+                chronicle.awaiting_files.clear();
                 chronicle.close_failure(Outcome::Survived);
             } else if is_resume {
                 chronicle.note_unexplained_end();
             }
+            chronicle.follow_file_waits(event);
             chronicle.add(event);
         }
         match (chronicle.legs.last_mut().filter(|leg| leg.end.is_none()), present) {
             (Some(leg), Present::RunningAt(now_ms)) => {
                 leg.ended_ms = leg.ended_ms.max(now_ms);
+                chronicle.extend_file_wait(now_ms);
                 chronicle.close_failure(Outcome::Open);
             }
             (Some(_), Present::Ended(end)) => chronicle.end_leg(end),
@@ -79,17 +85,62 @@ impl Chronicle {
     }
 
     pub fn lost_ms(&self) -> u64 {
-        self.failures.iter().map(Failure::lost_ms).sum()
+        self.failures.iter().map(Failure::lost_ms).sum::<u64>() + self.file_wait_ms()
+    }
+
+    /// How long ranks have waited for file systems, other than during failures.
+    pub fn file_wait_ms(&self) -> u64 {
+        self.file_waits.iter().map(|&(from, to)| self.outside_failures(from, to)).sum()
+    }
+
+    fn outside_failures(&self, from: u64, to: u64) -> u64 {
+        let stalls = self.failures.iter().filter(|failure| failure.lost_ms() > 0);
+        let lost = stalls.map(|failure| failure.ended_ms.min(to).saturating_sub(failure.began_ms.max(from)));
+        (to - from).saturating_sub(lost.sum())
+    }
+
+    /// Call before the event is added.
+    fn follow_file_waits(&mut self, &Event { unix_ms: at, ref what, .. }: &Event) {
+        if matches!(what, What::Started { .. } | What::Resumed { .. }) {
+            self.awaiting_files.clear();
+        }
+        self.extend_file_wait(at);
+        match *what {
+            What::RankStopped { rank, by: StoppedBy::FileSystem, .. } => {
+                let after = self
+                    .file_waits
+                    .last()
+                    .map_or(0, |wait| wait.1)
+                    .max(self.legs.last().map_or(0, |leg| leg.began_ms));
+                let began = at.saturating_sub(Stop::NOTICED_AFTER.as_millis() as u64).max(after);
+                self.file_waits.push((began, at.max(began)));
+                self.awaiting_files.insert(rank);
+            }
+            What::RankStopped { rank, .. }
+            | What::RankContinued { rank }
+            | What::RankRestarted { rank, .. } => {
+                self.awaiting_files.remove(&rank);
+            }
+            What::Ended(_) => self.awaiting_files.clear(),
+            _ => {}
+        }
+    }
+
+    fn extend_file_wait(&mut self, at: u64) {
+        if let Some(wait) = self.file_waits.last_mut().filter(|_| !self.awaiting_files.is_empty()) {
+            wait.1 = wait.1.max(at);
+        }
     }
 
     /// Without the time that is counted as lost already.
     pub fn redone_ms(&self) -> u64 {
         let redone = |leg: &Leg| {
             let (from, to) = (leg.undone_ms?, leg.ended_ms);
-            let stalls = self.failures.iter().filter(|failure| failure.lost_ms() > 0);
-            let lost =
-                stalls.map(|failure| failure.ended_ms.min(to).saturating_sub(failure.began_ms.max(from)));
-            Some((to - from).saturating_sub(lost.sum()))
+            let waits = self.file_waits.iter().map(|wait| (wait.0.clamp(from, to), wait.1.clamp(from, to)));
+            Some(
+                self.outside_failures(from, to)
+                    - waits.map(|(from, to)| self.outside_failures(from, to)).sum::<u64>(),
+            )
         };
         self.legs.iter().filter_map(redone).sum()
     }
@@ -299,6 +350,19 @@ mod tests {
         let [failure] = &chronicle.failures[..] else { panic!("{chronicle:?}") };
         assert_eq!((failure.phases(), failure.outcome), ([3000, 1000, 2000], Outcome::Survived));
         assert_eq!((failure.title(), chronicle.ran_ms()), ("m1 lost".into(), 30_000));
+    }
+
+    #[test]
+    fn waits_for_a_file_server_are_lost_time_and_none_is_counted_twice() {
+        let stopped =
+            |rank| What::RankStopped { rank, machine: "m0".into(), pid: 7, by: StoppedBy::FileSystem };
+        let mut story = Story::start(8);
+        story.wait(20_000).lose(1..2).wait(1000).catch_up(8..16).wait(14_000).tell(stopped(0));
+        story.wait(1000).tell(stopped(1)).wait(60_000).tell(What::RankContinued { rank: 0 });
+        story.wait(5000).tell(What::RankContinued { rank: 1 }).wait(9000).end(0);
+        let chronicle = Chronicle::of(&story.events, Present::Unknown);
+        assert_eq!((chronicle.file_wait_ms(), chronicle.lost_ms()), (80_000, 84_000));
+        assert!(chronicle.summary()[2].starts_with("1 min 20 s of that was spent waiting for a file server"));
     }
 
     #[test]

@@ -22,6 +22,10 @@ impl Chronicle {
                 longest.map_or(String::new(), |longest| format!("; the longest took {}", duration(longest))),
             ));
         }
+        if let waited @ 1.. = self.file_wait_ms() {
+            let what = if lines.len() > 1 { "of that was spent" } else { "was lost" };
+            lines.push(format!("{} {what} waiting for a file server or a disk", duration(waited)));
+        }
         if self.redone_ms() > 0 {
             lines.push(format!("done again after resuming from archives: {}", duration(self.redone_ms())));
         }
