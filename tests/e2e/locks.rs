@@ -54,9 +54,20 @@ fn out_of_reach(user: &User, way: &str) -> Job {
 }
 
 /// The paused process of rank 1 keeps a shared lock that its successor has released.
-fn assert_not_refused(way: &str) {
+#[test]
+fn a_rank_is_not_refused_or_kept_waiting_for_the_lock_of_one_that_has_been_replaced() {
     let user = User::with_regrow();
-    let mut job = out_of_reach(&user, way);
+    for way in ["after_reader", "waits_after_reader"] {
+        let mut job = out_of_reach(&user, way);
+        job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("PASS");
+        job.wait_for_warning("that a lost machine still has");
+    }
+}
+
+#[test]
+fn a_child_waits_for_the_lock_of_a_replaced_rank_in_place_of_being_refused() {
+    let user = User::with_regrow();
+    let mut job = out_of_reach(&user, "child_after_reader");
     job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert!(!job.stdout().contains("PASS"), "the paused process was not in the way");
@@ -65,26 +76,34 @@ fn assert_not_refused(way: &str) {
 }
 
 #[test]
-fn a_lock_is_not_refused_for_that_of_a_rank_that_has_been_replaced() {
-    assert_not_refused("after_reader");
-}
-
-#[test]
-fn nor_is_a_childs() {
-    assert_not_refused("child_after_reader");
-}
-
-/// A known issue. The kernel answers the query, and the paused process still has its lock there.
-#[test]
-#[should_panic(expected = "it was shown a lock that no rank holds")]
 fn a_query_does_not_show_the_lock_of_a_rank_that_has_been_replaced() {
     let user = User::with_regrow();
     let mut job = out_of_reach(&user, "query_after_reader");
-    job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
-    // The query may wait for the paused process.
-    job.comes_within(60, |job| job.stdout().contains("it is"));
+    job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("it is");
     job.resume_machines();
     assert!(job.stop().stdout.contains("it is free"), "it was shown a lock that no rank holds");
+}
+
+#[test]
+fn ranks_exclude_each_other_under_the_lock_of_one_that_has_been_replaced() {
+    let user = User::with_regrow();
+    for way in ["contended", "contended_ranges"] {
+        let mut job = out_of_reach(&user, way);
+        job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("PASS");
+        job.wait_for_warning("that a lost machine still has");
+    }
+}
+
+#[test]
+fn ranks_go_on_excluding_each_other_when_the_replaced_one_loses_its_lock() {
+    let user = User::with_regrow();
+    let mut job = out_of_reach(&user, "contended");
+    job.wait_for_line("waiting")
+        .pause_machine("m1")
+        .tell("go")
+        .wait_for_warning("that a lost machine still has");
+    job.resume_machines();
+    job.finish().assert_passed();
 }
 
 #[test]
@@ -128,8 +147,8 @@ fn a_failure_halts_the_job_while_a_process_is_left_in_the_background() {
 }
 
 #[test]
-fn a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it() {
+fn a_failure_with_a_lock_leaves_a_doubt_if_a_child_that_cannot_be_watched_may_have_taken_it() {
     let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("loose_ends.c", "guard"));
     job.wait_for_file("waiting").kill_rank(0).tell("stop");
-    job.assert_halts(&["/lock", "a child that cannot be watched"]);
+    job.finish_with_doubt("/lock for a while, and a child that cannot be watched");
 }

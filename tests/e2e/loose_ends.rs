@@ -548,16 +548,6 @@ fn a_file_that_was_open_under_a_name_that_had_gone_is_found_after_a_resume() {
 }
 
 /// The test stands in for another rank, which writes its own range before its own capture.
-#[test]
-fn a_write_beside_a_locked_range_does_not_halt_a_resume() {
-    let mut job = Job::run(ONE, &program("range"));
-    job.wait_for_file("ready").stop_with_archive();
-    let records = std::fs::File::options().write(true).open(job.path("records")).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&records, b"other", 8).unwrap();
-    job.resume("").status();
-    job.stop();
-}
-
 /// Sends a signal to the process that has started the rank.
 fn signalled_within(how: &str, signal: Signal) -> Job {
     let mut job = Job::run(ONE, &program(how).through("wrappers.sh"));

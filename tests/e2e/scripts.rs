@@ -250,7 +250,7 @@ fn a_restored_script_releases_a_lock_by_closing_its_file() {
     let mut job = early("unlocks", "around.sh");
     job.tell("go").wait_for_file("joined").stop_with_archive();
     job.resume("").status();
-    assert_eq!(job.stop().read("final"), "c\n");
+    assert_eq!(job.stop_with_doubt("/data was free").read("final"), "c\n");
 }
 
 /// The job's command is a file whose interpreter is static. That appends to `launches`, and becomes the program.
@@ -355,12 +355,14 @@ fn a_lock_that_a_script_shares_with_its_program_outlives_a_failure() {
 }
 
 #[test]
-fn a_lock_of_a_script_outlives_a_stop() {
+fn a_lock_of_a_script_outlives_a_stop_with_a_doubt_unless_the_program_shares_it() {
     for how in LOCKS {
         let mut job = locking(how);
         job.stop_with_archive();
         job.resume("");
-        assert_lock_was_held(job, how);
+        let is_shared = matches!(how, "inherited" | "command");
+        let outcome = if is_shared { job.stop() } else { job.stop_with_doubt("/lock was free") };
+        assert_eq!([outcome.read("probed"), outcome.read("final")], ["held\n", "2\n"], "{how}");
     }
 }
 
@@ -389,7 +391,7 @@ fn a_script_that_is_refused_an_upgrade_keeps_its_shared_lock() {
         let mut job = locking(how);
         job.stop_with_archive();
         job.resume("");
-        assert_eq!(job.stop().read("probed"), "READ 1 2\n", "{how}");
+        assert_eq!(job.stop_with_doubt("/lock was free").read("probed"), "READ 1 2\n", "{how}");
     }
 }
 

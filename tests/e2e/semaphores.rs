@@ -88,7 +88,7 @@ fn a_child_that_had_it_and_ended_before_mpi_init_halts_nothing() {
 /// A known issue. While it has a name, another process may use it unseen.
 #[test]
 #[should_panic(expected = "it has halted")]
-fn a_job_survives_a_failure_if_it_has_used_a_semaphore_that_had_a_name() {
+fn known_issue_a_job_survives_a_failure_if_it_has_used_a_semaphore_that_had_a_name() {
     let mut job = counting("named", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
@@ -107,7 +107,7 @@ fn assert_survives(job: &mut Job) {
 /// A known issue. Nothing else proves that no other process has it.
 #[test]
 #[should_panic(expected = "it has halted for the semaphore")]
-fn so_it_does_with_a_nameless_one_on_a_kernel_that_grants_no_leases() {
+fn known_issue_a_job_survives_a_failure_with_a_nameless_semaphore_on_a_kernel_that_grants_no_leases() {
     let mut job = counting("no-leases", "1h");
     assert_survives(&mut job);
     assert!(job.finish().stdout.contains("count 1\n"));
@@ -116,7 +116,7 @@ fn so_it_does_with_a_nameless_one_on_a_kernel_that_grants_no_leases() {
 /// A known issue. Replay could not tell whether it is touched before its name goes.
 #[test]
 #[should_panic(expected = "it has halted for the semaphore")]
-fn so_it_does_with_a_nameless_one_that_was_made_with_every_signal_blocked() {
+fn known_issue_a_job_survives_a_failure_with_a_semaphore_that_was_made_with_every_signal_blocked() {
     let mut job = counting("masked-own", "1h");
     assert_survives(&mut job);
     assert!(job.finish().stdout.contains("count 0\n"));
@@ -125,7 +125,7 @@ fn so_it_does_with_a_nameless_one_that_was_made_with_every_signal_blocked() {
 /// A known issue. The kernel kills the rank in place of running the trap.
 #[test]
 #[should_panic(expected = "the job ended with exit status: 139")]
-fn nor_is_the_program_blamed_if_it_blocks_every_signal_later() {
+fn known_issue_the_program_is_not_blamed_if_it_blocks_every_signal_after_making_a_semaphore() {
     let mut job = counting("masked-later", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
@@ -142,17 +142,25 @@ fn before_unlink() -> (Job, tempfile::TempPath) {
 /// A known issue. Replay ends while it still has its name.
 #[test]
 #[should_panic(expected = "it has halted for the semaphore")]
-fn and_between_sem_open_and_sem_unlink() {
+fn known_issue_a_job_survives_a_failure_between_sem_open_and_sem_unlink() {
     let (mut job, _path) = before_unlink();
     assert_survives(&mut job);
     assert!(job.finish().stdout.contains("count 0\n"));
 }
 
-/// A known issue. A lease does not show a process that has only looked the name up. `O_PATH` stands for an `open` that is held
-/// up just after that.
 #[test]
-#[should_panic(expected = "the other process's post has been lost")]
-fn a_post_by_a_process_that_was_opening_the_semaphore_as_its_name_went_is_not_lost() {
+fn a_failure_halts_the_job_if_another_rank_was_opening_the_semaphore_as_its_name_went() {
+    let mut job =
+        Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("semaphores.c", "opening"));
+    let opener = job.wait_for_line("opening").process_of(1);
+    job.wait("rank 1 to be inside its open", |_| opener.read("syscall").starts_with("257 ").then_some(()));
+    job.tell("unlink").wait_for_line("posted").kill_rank(0);
+    job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
+}
+
+/// A descriptor of `O_PATH` shows in no lease, and the file can be opened through it.
+#[test]
+fn a_failure_halts_the_job_if_an_outsider_had_looked_the_semaphore_up_as_its_name_went() {
     let (mut job, path) = before_unlink();
     let found = rustix::fs::open(&*path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
     job.tell("unlink").wait_for_line("awaiting again");
@@ -160,6 +168,5 @@ fn a_post_by_a_process_that_was_opening_the_semaphore_as_its_name_went_is_not_lo
     // The count is the first word.
     opened.unwrap().write_all(&[1]).unwrap();
     job.kill_rank(0).tell("again").tell("stop");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!job.stdout().contains("count 0\n"), "the other process's post has been lost");
+    job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
 }

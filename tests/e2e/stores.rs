@@ -84,11 +84,15 @@ fn a_store_by_a_process_outside_the_job_is_noticed_too() {
     assert!(job.stop().stdout.contains("sum 2\n"));
 }
 
-/// A known issue. That process claims nothing, and tmpfs never cleans a page.
+/// That process claims nothing, and tmpfs never cleans a page.
 #[test]
-#[should_panic(expected = "replay read the later store")]
-fn so_is_an_outsiders_store_on_tmpfs() {
-    assert_notices_an_outsiders_store("/dev/shm");
+fn a_replay_that_reads_a_large_mapping_on_tmpfs_leaves_a_doubt() {
+    let (mut job, directory) = (storing("outside"), tempfile::tempdir_in("/dev/shm").unwrap());
+    let store = store_from_outside(&mut job, directory.path());
+    job.wait_for_line("awaiting stop");
+    store(2);
+    job.kill_rank(1);
+    job.stop_with_doubt("/box mapped into its memory. That is on tmpfs");
 }
 
 /// No comparison of the file's bytes would show that replay has missed the word.

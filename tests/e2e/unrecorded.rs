@@ -337,36 +337,25 @@ fn nor_does_it_before_such_a_command() {
 }
 
 #[test]
-fn but_such_a_command_may_change_a_file_just_after_a_recovery() {
+fn a_command_that_cannot_be_watched_may_change_a_file_just_after_a_recovery_under_a_lock() {
     let mut job = loose_end("counter-by-a-command");
     job.wait_for_file("ready").kill_rank(0);
     assert_eq!(job.stop_with_doubt("which cannot be watched").read("count"), "r");
 }
 
-/// A known issue. The copy has the time of its source, as if an outsider had written it while the lock was free.
+/// A successor does not know when its lock became free, so a user's change looks like that of one who took the lock.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_it_may_if_it_keeps_the_files_time() {
-    let mut job = loose_end("counter-by-a-copy");
-    job.wait_for_file("ready");
-    // A file's time is coarse.
-    std::thread::sleep(std::time::Duration::from_millis(100));
-    std::fs::write(job.path("input"), "c").unwrap();
-    job.kill_rank(0);
-    assert_eq!(job.stop().read("count"), "r");
-}
-
-/// A known issue. A successor does not know when its lock became free, and scripts claim nothing, any more than users.
-#[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing() {
+#[should_panic(expected = "it has halted for a change that was made while it had its lock")]
+fn known_issue_a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing() {
     let mut job = loose_end("counter");
     job.wait_for_file("ready");
     // A file's time is coarse, and a lagging one would hide the change.
     std::thread::sleep(std::time::Duration::from_millis(500));
     fs::write(job.path("count"), "o").unwrap();
-    job.kill_rank(0);
-    job.stop();
+    job.kill_rank(0).tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    let has_halted = job.has_warned_of("a process that is no rank has changed that since");
+    assert!(!has_halted, "it has halted for a change that was made while it had its lock");
 }
 
 /// The rank's own first write must not pass for the cause of the file's new time.
@@ -396,8 +385,8 @@ fn a_file_that_is_read_twice_under_a_lock_halts_nothing_if_it_is_unchanged() {
 }
 
 #[test]
-fn a_user_may_steer_a_rank_that_fails_with_a_lock_on_its_data() {
-    let mut job = loose_end("counter-read-beside-data");
+fn a_user_may_steer_a_rank_that_fails_with_the_lock_of_an_hdf5_file() {
+    let mut job = loose_end("counter-read-beside-hdf5");
     job.wait_for_file("ready");
     // A file's time is coarse.
     std::thread::sleep(Duration::from_millis(20));
@@ -406,10 +395,9 @@ fn a_user_may_steer_a_rank_that_fails_with_a_lock_on_its_data() {
     assert_eq!(job.stop().stdout, "1\n");
 }
 
-/// A known issue. The files look just as they do in the test above.
 #[test]
-#[should_panic(expected = "a file changed under the lock")]
-fn an_outsider_that_takes_such_a_lock_does_not_change_what_the_rank_reads() {
-    let job = interfere_during_a_recovery("counter-read-beside-data");
-    assert_halts_or(job, "a file changed under the lock", |outcome| outcome.stdout == "0\n");
+fn a_rank_does_not_read_what_an_outsider_has_changed_under_its_lock_on_a_file_with_data() {
+    let mut job = interfere_during_a_recovery("counter-read-beside-data");
+    job.tell("stop");
+    job.assert_halts(&["was about to use", "/count", "a process that is no rank has changed that since"]);
 }

@@ -64,6 +64,27 @@ static void read_then_ask(void) {
     while (access("stop", F_OK) != 0) usleep(2000);
 }
 
+static int set_lock(int is_range, int is_taken, int is_patient) {
+    struct flock range = {.l_type = is_taken ? F_WRLCK : F_UNLCK, .l_len = sizeof(int) * (2 - rank)};
+    if (is_range) return fcntl(file, is_patient ? F_SETLKW : F_SETLK, &range);
+    return flock(file, is_taken ? LOCK_EX | (is_patient ? 0 : LOCK_NB) : LOCK_UN);
+}
+
+/* Rank 1 has the lock until the test has broken it. Then both count under it. Rank 0's range is the longer. */
+static void contend(int is_range) {
+    enum { TURNS = 200 };
+    int count = 0;
+    if (rank == 1) set_lock(is_range, 1, 1), await_test(), set_lock(is_range, 0, 0);
+    barrier();
+    for (int turn = 0; turn < TURNS; turn++) {
+        while (set_lock(is_range, 1, turn % 8 == 0)) usleep(100);
+        pread(file, &count, sizeof count, 0), usleep(200), count++, pwrite(file, &count, sizeof count, 0);
+        set_lock(is_range, 0, 0);
+    }
+    barrier();
+    REQUIRE(pread(file, &count, sizeof count, 0) > 0 && count == size * TURNS, "the count is %d", count);
+}
+
 static void ignore(int signal) { (void)signal; }
 
 static void give_up(void) {
@@ -112,6 +133,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "child_after_reader")) read_then_write("flock -n count true", 0);
     if (!strcmp(argv[1], "waits_after_reader")) read_then_write(NULL, 0);
     if (!strcmp(argv[1], "child_waits_after_reader")) read_then_write("flock count true", 0);
+    if (!strncmp(argv[1], "contended", 9)) contend(strlen(argv[1]) > 9);
     if (!strcmp(argv[1], "given_up")) give_up();
     if (!strcmp(argv[1], "scratch")) scratch();
     if (!strcmp(argv[1], "background")) {

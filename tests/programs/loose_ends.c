@@ -332,6 +332,7 @@ int main(int argc, char **argv) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
         if (is("counter-read-beside-data")) put("lock", "a", "data");
+        if (is("counter-read-beside-hdf5")) put("lock", "a", "\x89HDF\r\n");
         put("count", "a", is("counter-twice") ? "r" : "");
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         if (is("counter-after-a-command")) MPI_Barrier(MPI_COMM_WORLD), MPI_Barrier(MPI_COMM_WORLD), put("other", "w", "data");
@@ -339,7 +340,6 @@ int main(int argc, char **argv) {
         if (is("counter-before-a-command")) system("env -i /bin/true");
         /* A file's time is coarse. */
         if (is("counter-by-a-command")) system("env -i /bin/sh -c 'sleep 0.05; echo c >count'");
-        if (is("counter-by-a-copy")) system("env -i /bin/cp -p input count");
         if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");

@@ -10,6 +10,7 @@
 #include <signal.h>
 #include <stddef.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -61,6 +62,20 @@ static void share(void) {
     if (rank == 1 && is("held")) sem_post(counter);
 }
 
+/* Rank 1 stays inside its `open` of the name, since that is a named pipe's at first. */
+static void make_beside_opener(void) {
+    char path[96];
+    int id = getpid();
+    MPI_Bcast(&id, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    snprintf(name, sizeof name, "/regrow-test-%d", id), snprintf(path, sizeof path, "/dev/shm/sem.%s", name + 1);
+    if (rank == 0) mkfifo(path, 0600);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) printf("opening\n"), fflush(stdout), open(path, O_RDONLY);
+    while (access("unlink", F_OK)) usleep(2000);
+    unlink(path), counter = sem_open(name, O_CREAT | O_EXCL, 0600, 0), sem_unlink(name), sem_post(counter);
+    puts("posted"), fflush(stdout), pause();
+}
+
 /* As a kernel does whose `fs.leases-enable` is 0. */
 static void refuse_leases(void) {
     struct sock_filter rules[] = {
@@ -87,6 +102,7 @@ int main(int argc, char **argv) {
     pthread_t thread;
     int count = 0, is_own = rank == 0 && (is("own") || is("child"));
     if (is("held") || is("posted") || is("taken")) share();
+    if (is("opening")) make_beside_opener();
     sigset_t all;
     sigfillset(&all);
     if (is("masked") || is("masked-own")) sigprocmask(SIG_BLOCK, &all, NULL);

@@ -30,6 +30,7 @@ struct Layout {
     saved_fence: u32,
     is_fenced: u32,
     awaited_ranks: u32,
+    has_lock_gaps: u32,
     has_rank_left: u32,
     wants_lease: u32,
     abort: u64,
@@ -210,6 +211,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn has_script(&self) -> bool {
         self.word(at!(has_script)) != 0
+    }
+
+    /// Whether the rank holds a lock that was free for a while, which its other processes have to allow for.
+    pub fn has_lock_gaps(&self) -> bool {
+        self.word(at!(has_lock_gaps)) != 0
+    }
+
+    pub fn set_lock_gaps(&self, has_any: bool) {
+        self.set_word(at!(has_lock_gaps), has_any.into());
     }
 
     pub fn note_script(&self) {

@@ -5,6 +5,7 @@
 //! the ranks which file is whose.
 
 use crate::identity::FileId;
+use crate::inputs::Needed;
 use crate::keeping::{found, look};
 use crate::{Error, OnDoubt, Undo, as_path, directory, predecessors, shelf, sync};
 use rustix::fs::Statx;
@@ -22,10 +23,12 @@ pub(crate) const COPIES: &str = "copies";
 /// A file or directory that a rank or its script had open, mapped or as its working directory when it was captured.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenFile {
-    id: FileId,
+    pub(crate) id: FileId,
     /// In an archive, one in the job directory is relative to that.
-    path: Vec<u8>,
-    is_on_own_disk: bool,
+    pub(crate) path: Vec<u8>,
+    pub(crate) is_on_own_disk: bool,
+    /// `None` for a directory.
+    pub(crate) needed: Option<Needed>,
     at_cut: AtCut,
 }
 
@@ -51,8 +54,8 @@ impl AtCut {
 
 impl OpenFile {
     /// As a rank sends it to its daemon.
-    pub fn encode(id: FileId, path: &[u8], is_on_own_disk: bool) -> Vec<u8> {
-        let file = OpenFile { id, path: path.to_vec(), is_on_own_disk, at_cut: AtCut::Unknown };
+    pub fn encode(id: FileId, path: &[u8], is_on_own_disk: bool, needed: Option<Needed>) -> Vec<u8> {
+        let file = OpenFile { id, path: path.to_vec(), is_on_own_disk, needed, at_cut: AtCut::Unknown };
         postcard::to_stdvec(&file).expect("a Vec has room")
     }
 

@@ -11,6 +11,7 @@
 //! | `directory` | makes and syncs directories that machines share |
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
 //! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
+//! | `inputs` | knows the files that the job only reads by their contents |
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `shelf` | the records of one cut, in the job directory |
@@ -25,6 +26,7 @@ pub mod copies;
 pub mod directory;
 mod error;
 pub mod identity;
+pub mod inputs;
 mod keeping;
 pub mod outage;
 pub mod own_disks;

@@ -93,10 +93,9 @@ fn a_rank_with_a_lock_recovers_while_its_machine_stays_paused() {
     assert_recovers_beside_paused_machine(job.wait_for_line("open").wait_for_checkpoints(2));
 }
 
-/// A known issue. Nobody may look at this rank's descriptors, so it is as far out of reach as on another computer.
+/// Nobody may look at this rank's descriptors, so it is as far out of reach as on another computer.
 #[test]
-#[should_panic(expected = "the successor waits for the paused machine's lock")]
-fn so_does_one_whose_paused_process_is_out_of_reach() {
+fn a_rank_with_a_lock_recovers_while_its_paused_process_is_out_of_reach() {
     let user = User::with_regrow();
     let options = "-n 2 --machines 5 --spares 1 --checkpoint-every 1h";
     let mut job = user.run(options, &built(&user, "hdf5_history.c", "hidden"), &[]);
@@ -130,10 +129,8 @@ fn so_does_one_that_has_not_written_since_that_command() {
     assert_survives_beside_command("idle");
 }
 
-/// A known issue. That command may take the lock while it is free.
 #[test]
-#[should_panic(expected = "a child that cannot be watched may have taken that")]
-fn so_does_one_that_fails_during_such_a_command() {
+fn a_writer_survives_a_failure_during_a_command_that_cannot_be_watched() {
     let user = User::with_regrow();
     let options = "-n 2 --machines 5 --checkpoint-every 1h";
     let mut job = user.run(options, &built(&user, "hdf5_history.c", "during"), &[]);
@@ -144,7 +141,7 @@ fn so_does_one_that_fails_during_such_a_command() {
 /// A known issue. The other ranks cannot see its record of the lock.
 #[test]
 #[should_panic(expected = "cannot see what the other ranks have changed since")]
-fn a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory() {
+fn known_issue_a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory() {
     let user = User::with_regrow();
     let hosts = ["10.0.0.1", "10.0.0.2", "10.0.0.3"];
     let options = format!("-n 3 -k 2 --host-list {}", hosts.join(","));
@@ -157,13 +154,13 @@ fn a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job_directory()
 }
 
 #[test]
-fn a_rank_survives_a_failure_in_a_command_that_has_read_a_file() {
+fn a_failure_in_a_command_that_has_locked_a_file_to_read_it_halts_the_job() {
     let user = User::with_regrow();
     let options = "-n 2 --machines 5 --checkpoint-every 1h";
     let mut job = user.run(options, &built(&user, "hdf5_history.c", "reader"), &[]);
     job.wait("the command to sleep", |_| Process::all().find(|it| it.read("cmdline") == "sleep\x000.512\0"));
     job.kill_rank(1).tell("go");
-    assert_passes(&mut job);
+    job.assert_halts(&["ncdump", "it had used a lock"]);
 }
 
 /// Stops a job whose ranks have their files open, and readies its next leg.

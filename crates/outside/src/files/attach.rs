@@ -54,6 +54,7 @@ impl Session<'_> {
         self.note_versions_of_mappings();
         self.review_semaphores();
         let locked = self.locked_files();
+        self.note_inputs();
         for fd in self.outside.files.table.select(|file| file.state == State::Attached) {
             self.prepare_locks_for_capture(fd);
             let file = &mut self.outside.files.table[fd];
@@ -81,8 +82,13 @@ impl Session<'_> {
                 file.is_lost = file.attributes.is_none()
                     && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
                 if !file.is_copy {
-                    let is_wanted = file.is_lost && !locked.contains(&fd);
-                    self.outside.files.table[fd].remains = is_wanted.then(|| self.keep_deleted(fd)).flatten();
+                    let (was_lost, found) = (file.is_lost, file.found.clone());
+                    let remains =
+                        (was_lost && !locked.contains(&fd)).then(|| self.keep_deleted(fd)).flatten();
+                    let is_lost =
+                        was_lost && (remains.is_some() || self.find_copy_of_input(&found).is_none());
+                    let file = &mut self.outside.files.table[fd];
+                    (file.is_lost, file.remains) = (is_lost, remains);
                 }
             }
         }
@@ -276,7 +282,9 @@ impl Session<'_> {
             _ if found.at.is_given_up() => {
                 return Err("the job has been copied, and that path did not lead to a copy of it".into());
             }
-            _ if !is_copy => found.at.find(patience).ok_or("another process has deleted or replaced it")?,
+            _ if !is_copy => {
+                self.find_or_copy(found, patience).ok_or("another process has deleted or replaced it")?
+            }
             // Each machine has its own, and what the rank had written there is missed when it is needed.
             Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))

@@ -101,7 +101,7 @@ pub fn at(directory: i32) -> std::os::fd::BorrowedFd<'static> {
 }
 
 /// The file whose bytes the call would do away with, and leave others in their place.
-fn overwritten_by(call: Syscall) -> Option<OwnedFd> {
+pub(super) fn overwritten_by(call: Syscall) -> Option<OwnedFd> {
     let place = crate::route::place_of(call);
     let place = match call.number {
         SYS_ftruncate => return reopen(call.int(0), OFlags::PATH).ok(),
@@ -205,7 +205,7 @@ impl Session<'_> {
 
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
-        self.require_no_lost_update(|| overwritten_by(call));
+        self.require_no_intruder(|| overwritten_by(call));
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call);
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());

@@ -217,11 +217,8 @@ pub fn claim_everything() -> Result<()> {
 pub fn end_claims_of_families(own: &Log, has_gone: impl Fn(u64) -> bool) -> Result<()> {
     let (mut log, prefix) = (Log::of_children(own.directory.clone()), format!("{}.", own.rank));
     let family = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
-    let mut was_unwatched = false;
-    for name in log.holders()?.into_iter().filter(|name| family(name).is_some_and(&has_gone)) {
-        was_unwatched |= log.end_claims(&name)?;
-    }
-    if was_unwatched { super::lock_holders::call_roll(own, log.tick(false)?) } else { Ok(()) }
+    let mut ended = log.holders()?.into_iter().filter(|name| family(name).is_some_and(&has_gone));
+    ended.try_for_each(|name| log.end_claims(&name))
 }
 
 #[cfg(test)]

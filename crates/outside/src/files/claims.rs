@@ -349,14 +349,12 @@ impl Log {
         self.write(&file, &frame(&claims))
     }
 
-    /// They are in the log before they cease to be open, so whoever reads the open ones first misses none. Says whether
-    /// they were those of a child that cannot be watched.
-    pub fn end_claims(&mut self, holder: &str) -> Result<bool> {
+    /// They are in the log before they cease to be open, so whoever reads the open ones first misses none.
+    pub fn end_claims(&mut self, holder: &str) -> Result<()> {
         let claims = self.claims_of(holder)?;
-        let is_unwatched = !claims.iter().all(Claim::is_exact);
         self.begin(0)?;
         self.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })?;
-        rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes())).map(|()| is_unwatched)
+        rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes()))
     }
 
     pub fn holders(&self) -> Result<Vec<String>> {
@@ -454,6 +452,20 @@ impl Log {
         Ok(false)
     }
 
+    /// Whether a watched process may have changed `what`, at the tick that `since` gives for its rank or later.
+    pub(super) fn may_have_claimed(&self, what: &[Claim], since: impl Fn(u32) -> Tick) -> Result<bool> {
+        if self.is_claimed_for_good(what[0].key)? || self.open_rivals(what)?.iter().any(Claim::is_exact) {
+            return Ok(true);
+        }
+        for (rank, parts) in self.parts()? {
+            let touches = |entry: &Entry| entry.overlapping(what, since(rank)).any(Claim::is_exact);
+            if self.entries(rank, &parts, since(rank))?.is_none_or(|entries| entries.iter().any(touches)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
         if self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);
@@ -545,20 +557,10 @@ impl Session<'_> {
 
     /// Whether the logs prove that no rank, this one included, has finished changing any of `what` at `since` or later.
     pub(super) fn is_untouched(&mut self, what: &[Claim], since: Tick) -> bool {
-        self.is_untouched_by(|_| true, what, since)
-    }
-
-    /// The same for those claims that `counts` picks.
-    pub(super) fn is_untouched_by(
-        &mut self,
-        counts: fn(&Claim) -> bool,
-        what: &[Claim],
-        since: Tick,
-    ) -> bool {
         let touches =
-            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).any(counts);
+            |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
-            if log.open_rivals(what)?.iter().any(counts) {
+            if !log.open_rivals(what)?.is_empty() {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()? {
@@ -572,24 +574,14 @@ impl Session<'_> {
 
     /// Whether the logs prove that no other rank, and no child or mapping, has touched any of `what` at `since` or later.
     pub(super) fn is_left_alone(&mut self, what: &[Claim], since: Tick) -> bool {
-        self.is_left_alone_by(|_| true, what, since)
-    }
-
-    /// The same for those claims that `counts` picks.
-    pub(super) fn is_left_alone_by(
-        &mut self,
-        counts: fn(&Claim) -> bool,
-        what: &[Claim],
-        since: Tick,
-    ) -> bool {
-        let touches = |entry: &Entry| entry.overlapping(what, since).any(counts);
+        let touches = |entry: &Entry| entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
             for claim in what {
                 if log.is_claimed_for_good(claim.key)? {
                     return Ok(false);
                 }
             }
-            if log.open_rivals(what)?.iter().any(counts) {
+            if !log.open_rivals(what)?.is_empty() {
                 return Ok(false);
             }
             for (rank, parts) in log.parts()?.into_iter().filter(|it| it.0 != log.rank) {

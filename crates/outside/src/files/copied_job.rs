@@ -7,6 +7,7 @@ use super::table::{Kind, State};
 use crate::{Outside, Session};
 use regrow_code::Name;
 use regrow_undo::copies::{Fate, Fates, OpenFile};
+use regrow_undo::inputs::Needed;
 use std::collections::BTreeSet;
 
 impl Outside {
@@ -22,7 +23,12 @@ impl Outside {
         (open.map(|it| &it.found).chain(mappings.values().filter_map(|it| it.needed_file())).chain(of_script))
             .filter(|it| matches!(it.kind, Kind::Regular | Kind::Input | Kind::Directory))
             .filter(|it| !it.at.is_on_another_host() && !it.at.is_given_up() && seen.insert(it.at.id))
-            .map(|it| OpenFile::encode(it.at.id, &it.at.path, it.at.host.is_some()))
+            .map(|it| {
+                let is_mapped =
+                    mappings.values().any(|mapping| mapping.is_of(it.shown) && mapping.needs_same_contents());
+                let needed = (it.kind != Kind::Directory).then_some(Needed { input: it.input, is_mapped });
+                OpenFile::encode(it.at.id, &it.at.path, it.at.host.is_some(), needed)
+            })
             .collect()
     }
 }

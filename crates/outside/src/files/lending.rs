@@ -13,9 +13,6 @@ use rustix::fs::{Mode, OFlags, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::time::Duration;
 
-/// More than the longest step in which the kernel moves the times of files.
-const JIFFY: Duration = Duration::from_millis(12);
-
 /// The flags that the table and the kernel both hold. The kernel may lack `O_DIRECT`: see `set_flags`.
 const SHARED: i32 = SETTABLE & !O_DIRECT;
 
@@ -54,10 +51,8 @@ pub(super) fn read_at(fd: RawFd, piece: &mut [u8], at: u64) -> rustix::io::Resul
 
 /// The same, once a further change is sure to give another time. `None` if times are kept in seconds, and it is too soon.
 fn changed_for_certain(fd: RawFd) -> Option<Stamp> {
-    let (before, now) = (changed(fd), rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse));
-    let age = Duration::new(now.tv_sec as u64, now.tv_nsec as u32).saturating_sub(before.0);
-    super::sleep(JIFFY.saturating_sub(age));
-    (before.0.subsec_nanos() != 0 || age > Duration::from_secs(2)).then_some(before)
+    let (before, time) = Some(changed(fd)).map(|it| (it, super::file_times::FileTime(it.0)))?;
+    time.is_proof().then(|| time.wait_until_past()).map(|()| before)
 }
 
 /// What another process has written must not die in this machine's cache, since replay will not write it again.

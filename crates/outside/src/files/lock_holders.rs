@@ -1,30 +1,43 @@
-//! A rank that was replaced while its machine was paused still has its locks in the kernel, and no record shows them once
-//! its successor has released them. So the successor ends it, if it is within reach. Otherwise a call that does not wait
-//! must not be refused for those.
+//! The locks that ranks still have in the kernel after they have been replaced. A paused machine keeps them until it
+//! wakes, NFS 4 keeps those of a lost one for 90 s, and NFS 3 until that machine is back.
 //!
 //! ```text
 //! JOB/holders/2.7.1     in leg 2, incarnation 1 of rank 7 has asked for a lock. It keeps this file locked while it lives
-//! claims/alive/3        the holders that rank 3 has found alive after its latest child that cannot be watched
 //! ```
+//!
+//! That file lists the locks that the process is sure to have in the kernel. While the file is locked they are too, so
+//! they are *abandoned*, and a rank may borrow them. A lock that was just being taken or released is in no list, and
+//! can only be waited for.
 
-use super::claims::{Log, Tick, frame, frames};
+use super::claims::{Key, Log, key};
+use super::kernel_locks::{Answer, of_no_process, test};
+use super::lock_records::Lock;
 use super::{parent, sleep};
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, clock, fd};
 use rustix::fs::{FlockOperation, OFlags};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
-use std::collections::BTreeSet;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// A process that is ending does not lose all its locks at one instant.
 const GRACE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
-/// Each holder in a roll call takes a file server three round trips. Of more than this, none is called.
-const LONGEST_ROLL: usize = 256;
+/// How long a lock is waited for before the user is told, and before the job halts.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(300));
 
-pub const STILL_HELD: &str = "a rank that was replaced on a paused machine may still hold the lock";
+pub const STILL_HELD: &str = "a rank that was replaced on a paused or lost machine may still hold the lock. Restart \
+    that machine, or have the file server drop its locks";
+
+fn board() -> Board<BorrowedFd<'static>> {
+    Board::lent().unwrap_or(Board(borrow(fd::BOARD)))
+}
+
+fn put_at_holder(file: RawFd) {
+    let args = [file, fd::HOLDER, libc::O_CLOEXEC, 0, 0, 0].map(|it| it as usize);
+    Syscall { number: libc::SYS_dup3, args }.execute_for_regrow();
+}
 
 /// The directory, and the number of this leg.
 fn holders(board: &Board<BorrowedFd>) -> (Log, u32) {
@@ -45,12 +58,23 @@ pub fn enlist() -> Result<()> {
     let (log, leg) = holders(&board);
     let name = format!("{leg}.{}.{}", board.rank(), board.incarnation());
     let file = log.open_despite_umask(name.as_bytes(), OFlags::RDWR | OFlags::CREATE)?;
-    let args = [file.as_raw_fd(), fd::HOLDER, libc::O_CLOEXEC, 0, 0, 0].map(|it| it as usize);
-    Syscall { number: libc::SYS_dup3, args }.execute_for_regrow();
+    put_at_holder(file.as_raw_fd());
     // To close any descriptor of the file would end this lock, which no child inherits.
     drop(file);
-    let _ = rustix::fs::fcntl_lock(borrow(fd::HOLDER), FlockOperation::NonBlockingLockShared);
+    // The NFS 3 server of Linux 6.1 shows a query no shared lock.
+    let _ = rustix::fs::fcntl_lock(borrow(fd::HOLDER), FlockOperation::NonBlockingLockExclusive);
     Ok(())
+}
+
+/// Says which locks this process has in the kernel.
+pub fn list(own: &Log, locks: &[(Key, Lock)]) -> Result<()> {
+    enlist()?;
+    let (file, bytes) =
+        (borrow(fd::HOLDER), postcard::to_stdvec(&(key(&locks), locks)).expect("a Vec has room"));
+    let written =
+        rustix::fs::seek(file, rustix::fs::SeekFrom::Start(0)).and_then(|_| own.write(file, &bytes));
+    // A list that is out of date must not count. NFS 4 also fails every write under a lock that it has lost.
+    written.inspect_err(|_| put_at_holder(fd::BOARD))
 }
 
 fn parse(name: &str) -> Option<[u32; 3]> {
@@ -68,7 +92,7 @@ pub fn end_predecessors(board: &Board<BorrowedFd>) {
         if let Some([leg, rank, incarnation]) = parse(&name)
             && rank == board.rank()
             && (leg, incarnation) < (this_leg, board.incarnation())
-            && let Ok(file) = log.open_despite_umask(name.as_bytes(), OFlags::RDWR)
+            && let Ok(file) = log.open_despite_umask(name.as_bytes(), OFlags::RDONLY)
         {
             end_holder(&file);
         }
@@ -86,66 +110,74 @@ fn end_holder(file: &OwnedFd) -> Option<()> {
     is_proved.then(|| _ = rustix::process::pidfd_send_signal(process, Signal::KILL))
 }
 
-/// Whether a process that has asked for a lock lives on, though a later one has taken its place.
-pub fn is_replaced_one_alive(board: &Board<BorrowedFd>) -> Result<bool> {
-    let ((log, this_leg), parts) = (holders(board), Log::of_rank(board).parts()?);
+/// The files of the processes that have asked for a lock and live on, though a later one has taken their place.
+fn replaced(own: &Log) -> Result<Vec<OwnedFd>> {
+    let board = board();
+    let ((log, this_leg), parts, mut alive) = (holders(&board), own.parts()?, Vec::new());
     for name in log.list(b".")? {
         let Some([leg, rank, incarnation]) = parse(&name) else { continue };
         let newest = parts.get(&rank).and_then(|it| it.last()).map_or(0, |it| it.0);
         // A replaced rank that looked at its own file would end its lock.
         let is_own = (leg, rank, incarnation) == (this_leg, board.rank(), board.incarnation());
         if (leg, incarnation) < (this_leg, newest) && !is_own {
-            let file = match log.open_despite_umask(name.as_bytes(), OFlags::RDWR) {
-                Err(rustix::io::Errno::NOENT) => continue,
-                file => file?,
-            };
-            if lock_on(&file).is_some() {
-                return Ok(true);
+            match log.open_despite_umask(name.as_bytes(), OFlags::RDONLY) {
+                Ok(file) if lock_on(&file).is_some() => alive.push(file),
+                Ok(_) => _ = rustix::fs::unlink(log.path(name.as_bytes())),
+                Err(Errno::NOENT) => {}
+                Err(errno) => return Err(errno),
             }
-            let _ = rustix::fs::unlink(log.path(name.as_bytes()));
         }
     }
-    Ok(false)
+    Ok(alive)
 }
 
-/// A time, and the ranks and incarnations that were alive after it.
-type Roll = (Tick, Vec<[u32; 2]>);
-
-/// Call in a rank when a child that cannot be watched has ended before `now`. That can have had no lock of a rank which
-/// is still alive.
-pub fn call_roll(own: &Log, now: Tick) -> Result<()> {
-    // A rank that looked at its own file would end its lock.
-    let is_other = |&holder: &u32| holder < own.ranks && holder != own.rank;
-    let ranks = BTreeSet::from_iter(own.records()?.into_iter().map(|it| it.1).filter(is_other));
-    if !(1..=LONGEST_ROLL).contains(&ranks.len()) {
-        return Ok(());
-    }
-    let (log, this_leg) = holders(&Board(borrow(fd::BOARD)));
-    let is_alive = |name: &str| {
-        log.open_despite_umask(name.as_bytes(), OFlags::RDWR).is_ok_and(|file| lock_on(&file).is_some())
-    };
-    let answer = |name: &String| {
-        let [leg, rank, incarnation] = parse(name)?;
-        (leg == this_leg && ranks.contains(&rank) && is_alive(name)).then_some([rank, incarnation])
-    };
-    let roll: Roll = (now, log.list(b".")?.iter().filter_map(answer).collect());
-    own.write(own.open(format!("alive/{}", own.rank).as_bytes(), OFlags::TRUNC)?, &frame(&roll))
+pub fn is_replaced_one_alive(own: &Log) -> Result<bool> {
+    Ok(!replaced(own)?.is_empty())
 }
 
-/// The latest time after which a roll call has found that incarnation of this rank, if that shows that it still had the
-/// locks of its description `file`. It does where one kernel keeps those and the holder's, and ends the holder's first.
-pub fn last_answered(own: &Log, incarnation: u32, file: BorrowedFd) -> Result<Tick> {
-    let device = rustix::fs::stat(holders(&Board(borrow(fd::BOARD))).0.directory)?.st_dev;
-    let has_one_keeper = rustix::fs::fstat(file)?.st_dev == device
-        && (regrow_undo::is_on_own_disk(file) || rustix::fs::fstatfs(file)?.f_type == libc::NFS_SUPER_MAGIC);
-    let mut latest = 0;
-    for name in own.list(b"alive")?.iter().filter(|name| has_one_keeper && !name.starts_with('.')) {
-        let (mut bytes, _) = own.read(format!("alive/{name}").as_bytes(), u64::MAX)?.unwrap_or_default();
-        let rolls =
-            frames::<Roll>(&mut bytes).into_iter().filter(|it| it.1.contains(&[own.rank, incarnation]));
-        latest = rolls.map(|it| it.0).fold(latest, Tick::max);
+/// Whether a process's locks on the two files end together.
+fn have_one_keeper(files: [RawFd; 2]) -> Result<bool> {
+    let [one, other] =
+        [rustix::fs::fstat(borrow(files[0]))?.st_dev, rustix::fs::fstat(borrow(files[1]))?.st_dev];
+    let is_nfs_3 = |device| {
+        let number = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        super::show(&mounts)
+            .lines()
+            .any(|line| line.split(' ').nth(2) == Some(&number) && line.contains(" - nfs "))
+    };
+    Ok(one == other || is_nfs_3(one) && is_nfs_3(other))
+}
+
+/// The parts of `wanted` that no abandoned lock on the file stands in the way of. `None` if none does at all.
+pub fn beside_abandoned(own: &Log, fd: RawFd, file: Key, wanted: &Lock) -> Result<Option<Vec<Lock>>> {
+    let (mut rest, mut is_any) = (vec![wanted.clone()], false);
+    for holder in replaced(own)? {
+        let mut bytes = vec![0; super::location::refresh(&holder)? as usize];
+        rustix::io::pread(&holder, &mut bytes[..], 0)?;
+        let listed =
+            postcard::from_bytes::<(Key, Vec<(Key, Lock)>)>(&bytes).ok().filter(|it| it.0 == key(&it.1));
+        for (_, lock) in
+            listed.unwrap_or_default().1.into_iter().filter(|it| it.0 == file && it.1.excludes(wanted))
+        {
+            if have_one_keeper([fd, holder.as_raw_fd()])? && !own.may_be_unrecorded(file, lock.strength)? {
+                Lock { owner: wanted.owner, ..lock }.cut_from(&mut rest);
+                is_any = true;
+            }
+        }
     }
-    Ok(latest)
+    Ok(is_any.then_some(rest))
+}
+
+/// `F_GETLK` as if no lock had been abandoned. `recorded` is one that a record shows to be in the way.
+pub fn query(own: &Log, fd: RawFd, file: Key, wanted: &Lock, recorded: Option<&Lock>) -> Result<Answer> {
+    let mut found = test(fd, wanted);
+    if matches!(found, Ok(Some(_)))
+        && let Some(rest) = beside_abandoned(own, fd, file, wanted)?
+    {
+        found = rest.iter().map(|piece| test(fd, piece)).find(|it| *it != Ok(None)).unwrap_or(Ok(None));
+    }
+    Ok(recorded.filter(|_| found == Ok(None)).map_or(found, of_no_process))
 }
 
 /// One call's wait for such processes to end.
@@ -170,7 +202,11 @@ impl Vigil {
         goes_on || is_first
     }
 
-    pub fn waited(&self) -> Duration {
-        self.began.map_or(Duration::ZERO, |began| clock() - began)
+    pub fn is_long(&self) -> bool {
+        self.began.is_some_and(|began| clock() > began + PATIENCE.0)
+    }
+
+    pub fn is_in_vain(&self) -> bool {
+        self.began.is_some_and(|began| clock() > began + PATIENCE.1)
     }
 }

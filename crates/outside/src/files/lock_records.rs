@@ -4,8 +4,7 @@
 //! claims/locks/1f3a.7     all that rank 7 holds on the file whose key is 1f3a
 //! claims/locks/1f3a.N     the same for a script, where N is from `script_holder`
 //! claims/locks/wait-7     the lock that rank 7 has long been waiting for
-//! claims/refused/1f3a     a process may have learnt that another has a shared lock on that file
-//! claims/abandoned/1f3a   a command that had one there was cut short, and may live on in a paused machine
+//! claims/unrecorded-locks/1f3a.1   a child or a script may have a lock of that strength there, which no record shows
 //! ```
 //!
 //! A rank writes its record after it has the kernel's lock, and removes it before it gives that up. So whoever has
@@ -51,6 +50,20 @@ impl Lock {
             && other.range.start < self.range.end
     }
 
+    /// Cuts its range out of the locks that it would replace, and returns the pieces.
+    pub fn cut_from(&self, locks: &mut Vec<Lock>) -> Vec<Lock> {
+        let met: Vec<_> = locks.extract_if(.., |it| it.owner == self.owner && it.meets(self)).collect();
+        let (start, end) = (self.range.start, self.range.end);
+        for lock in &met {
+            let rest =
+                [lock.range.start..start, end..lock.range.end].into_iter().filter(|range| !range.is_empty());
+            locks.extend(rest.map(|range| Lock { range, ..lock.clone() }));
+        }
+        met.into_iter()
+            .map(|it| Lock { range: it.range.start.max(start)..it.range.end.min(end), ..it })
+            .collect()
+    }
+
     pub fn excludes(&self, other: &Lock) -> bool {
         self.meets(other) && self.strength.max(other.strength) == Strength::Exclusive
     }
@@ -86,20 +99,14 @@ impl Log {
         self.replace_record(&format!("locks/{file:x}.{holder}"), (!locks.is_empty()).then_some(locks))
     }
 
-    /// Comes before the answer that tells a process of a shared lock on `file`.
-    pub(super) fn note_refusal(&self, file: Key) -> Result<()> {
-        self.open(format!("refused/{file:x}").as_bytes(), OFlags::empty()).map(drop)
+    /// Comes before a process that keeps no record has such a lock.
+    pub(super) fn note_unrecorded(&self, file: Key, strength: Strength) -> Result<()> {
+        self.open(format!("unrecorded-locks/{file:x}.{}", strength as u8).as_bytes(), OFlags::empty())
+            .map(drop)
     }
 
-    /// A command that had a shared lock on `file` is to be run again. Says whether a process may have learnt of that lock.
-    #[allow(dead_code)]
-    pub(super) fn abandon_lock(&self, file: Key) -> Result<bool> {
-        self.open(format!("abandoned/{file:x}").as_bytes(), OFlags::empty())?;
-        Ok(self.list(b"refused")?.contains(&format!("{file:x}")))
-    }
-
-    pub(super) fn is_abandoned(&self, file: Key) -> Result<bool> {
-        Ok(self.read(format!("abandoned/{file:x}").as_bytes(), 0)?.is_some())
+    pub(super) fn may_be_unrecorded(&self, file: Key, strength: Strength) -> Result<bool> {
+        Ok(self.list(b"unrecorded-locks")?.contains(&format!("{file:x}.{}", strength as u8)))
     }
 
     pub fn is_own_script(&self, holder: u32) -> bool {
@@ -120,7 +127,7 @@ impl Log {
         picked.try_for_each(|(file, holder)| self.record_locks_of(holder, file, &[]))
     }
 
-    fn replace_record(&self, name: &str, record: Option<impl Serialize>) -> Result<()> {
+    pub(super) fn replace_record(&self, name: &str, record: Option<impl Serialize>) -> Result<()> {
         let path = self.path(name.as_bytes());
         let Some(record) = record else {
             super::require_own_directory()?;

@@ -3,67 +3,52 @@
 //!
 //! Nothing blocks in the kernel for a lock, since the rank could not be captured there, and the holder may be waiting
 //! for that. It tries again and again, and each failed try is a miss, as with a poll.
+//!
+//! The kernel may keep the lock of a replaced rank for good (`lock_holders`). A rank then *borrows* it: that lock keeps
+//! other processes out, and the records alone keep the ranks apart.
 
-use super::change::TIMES;
-use super::claims::{Action, Claim, Key, Log, Tick, frame, frames, key};
+use super::claims::{Key, Log};
 use super::descriptors::with_file;
-use super::location::{Location, reopen};
-use super::lock_holders::{self, STILL_HELD, Vigil};
+use super::kernel_locks::{Pauses, give_back, is_taken, locks_shown_by, origin, request, set, waits};
+use super::location::Location;
+use super::lock_gaps::History;
+use super::lock_holders::{self, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
-use super::open::open_descriptors;
 use super::read::{Asked, Filled};
 use super::sleep;
-use super::table::{Kind, State, Version, version, version_of};
+use super::table::{File, State};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use regrow_shm::{Board, clock};
-use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps};
+use regrow_shm::clock;
+use regrow_undo::identity::{bypass_nfs_cache, true_size};
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::RawFd;
 use std::time::Duration;
 
 /// How often to ask again for a lock that a recovering rank holds.
-const RETRY: Duration = Duration::from_millis(10);
-/// The first and the longest pause between two tries for a lock.
-const PAUSES: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(4));
+pub(super) const RETRY: Duration = Duration::from_millis(10);
 /// A rank looks for a deadlock after each so many tries.
 const TRIES_PER_LOOK: u64 = 64;
-/// How long a successor waits for the kernel's lock. An NFS server keeps that of a lost client for 90 s.
-const RETAKING: Duration = Duration::from_secs(300);
+/// A rank that is using a borrowed lock asks the kernel for it this often.
+const BORROWED_FOR: Duration = Duration::from_millis(100);
 /// How long the ranks of a resumed job are given to write down the locks that they hold.
 const RESUMING: Duration = Duration::from_secs(600);
-/// How far a file server's calendar may be ahead.
-const SKEW: Duration = Duration::from_secs(2);
 /// There once a rank has taken a lock without having heard from them all.
 const IMPATIENT: &[u8] = b"locks/impatient";
-
-/// By the clock of the claims, the file's version, and the calendar, and in which incarnation.
-type Seen = (Tick, Option<Version>, Duration, u32);
-/// By the clock of the claims and by the calendar. The second has [`SKEW`] added to its end.
-type Gap = (Range<Tick>, Range<Duration>);
-
-fn calendar() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::Realtime).try_into().unwrap_or_default()
-}
 
 /// The locks that were taken through one description.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Held {
-    locks: Vec<Lock>,
-    /// How the file was when it was locked, or at the latest capture.
-    pub seen: Seen,
-    /// Each time for which a failure may have left them free.
-    gaps: Vec<Gap>,
-    /// What the rank has read under them, if it took them itself on an empty file. For the key of each path: the
-    /// file's version when it was opened, and the number of gaps that had come before that read.
-    reads: Option<BTreeMap<Key, (Version, usize)>>,
+    pub(super) locks: Vec<Lock>,
+    pub(super) history: History,
     /// The kernel does not know of them.
     pub is_lapsed: bool,
+    /// When a replaced rank was last found to have them in the kernel, in this rank's place.
+    pub(super) borrowed_at: Option<Duration>,
 }
 
 impl Held {
@@ -81,66 +66,13 @@ impl Held {
         self.locks.iter().filter(|lock| lock.owner != Owner::Process)
     }
 
-    /// Cuts `range` out of the locks that `wanted` would replace, and returns the pieces.
     fn cut(&mut self, wanted: &Lock) -> Vec<Lock> {
-        let met: Vec<_> =
-            self.locks.extract_if(.., |it| it.owner == wanted.owner && it.meets(wanted)).collect();
-        let (start, end) = (wanted.range.start, wanted.range.end);
-        for lock in &met {
-            let rest =
-                [lock.range.start..start, end..lock.range.end].into_iter().filter(|range| !range.is_empty());
-            self.locks.extend(rest.map(|range| Lock { range, ..lock.clone() }));
-        }
-        met.into_iter()
-            .map(|it| Lock { range: it.range.start.max(start)..it.range.end.min(end), ..it })
-            .collect()
+        wanted.cut_from(&mut self.locks)
     }
 }
 
 fn everything(owner: Owner) -> Lock {
     Lock { owner, strength: Strength::None, range: 0..u64::MAX }
-}
-
-fn to_flock(lock: &Lock) -> flock {
-    let len = if lock.range.end == u64::MAX { 0 } else { lock.range.end - lock.range.start };
-    let l_type = [F_UNLCK, F_RDLCK, F_WRLCK][lock.strength as usize] as i16;
-    flock { l_type, l_whence: SEEK_SET as i16, l_start: lock.range.start as i64, l_len: len as i64, l_pid: 0 }
-}
-
-/// Asks the kernel, and does not wait.
-fn set(fd: RawFd, lock: &Lock) -> Returned {
-    let range = to_flock(lock);
-    let (number, command) = match lock.owner {
-        Owner::Flock => (SYS_flock, [LOCK_UN, LOCK_SH, LOCK_EX][lock.strength as usize] | LOCK_NB),
-        Owner::Process => (SYS_fcntl, F_SETLK),
-        Owner::Description => (SYS_fcntl, F_OFD_SETLK),
-    };
-    Syscall { number, args: [fd as usize, command as usize, &raw const range as usize, 0, 0, 0] }.execute()
-}
-
-/// The kernel has granted `wanted`, but a record is in the way. Leaves what was `held` before, with no gap in between.
-fn give_back(fd: RawFd, wanted: &Lock, held: &[(RawFd, Lock)]) -> Returned {
-    let mut gained =
-        Held { locks: vec![Lock { strength: Strength::None, ..wanted.clone() }], ..Held::default() };
-    // A `flock` that fails to change its strength is lost, as in the kernel.
-    for (fd, lock) in held.iter().filter(|(_, it)| it.owner != Owner::Flock || it == wanted) {
-        set(*fd, lock);
-        gained.cut(lock);
-    }
-    gained.locks.iter().for_each(|lock| _ = set(fd, lock));
-    failure(EAGAIN)
-}
-
-fn is_taken(result: Returned) -> bool {
-    result == failure(EAGAIN) || result == failure(EACCES)
-}
-
-fn waits(call: Syscall) -> bool {
-    if call.number == SYS_flock {
-        call.int(1) & LOCK_NB == 0
-    } else {
-        matches!(call.int(1), F_SETLKW | F_OFD_SETLKW)
-    }
 }
 
 /// How far one call for a lock has got.
@@ -150,49 +82,6 @@ struct Attempt {
     misses: u64,
     is_live: bool,
     is_interrupted: bool,
-}
-
-/// Holds back the signals that would interrupt a wait in the kernel, so that they arrive only during a pause.
-struct Pauses {
-    mask: sigset_t,
-    can_be_interrupted: bool,
-    next: Duration,
-}
-
-impl Pauses {
-    fn begin() -> Pauses {
-        // SAFETY: zeros are valid for these types, and the calls only fill them or change this thread's mask.
-        unsafe {
-            let (mut held, mut mask, mut action) = std::mem::zeroed::<(sigset_t, sigset_t, sigaction)>();
-            let mut can_be_interrupted = false;
-            for signal in
-                (1..=SIGSYS).filter(|it| ![SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS].contains(it))
-            {
-                sigaction(signal, std::ptr::null(), &mut action);
-                if action.sa_sigaction > SIG_IGN && action.sa_flags & SA_RESTART == 0 {
-                    sigaddset(&mut held, signal);
-                    can_be_interrupted = true;
-                }
-            }
-            pthread_sigmask(SIG_BLOCK, &held, &mut mask);
-            Pauses { mask, can_be_interrupted, next: PAUSES.0 }
-        }
-    }
-
-    /// Whether a signal has interrupted it.
-    fn pause(&mut self) -> bool {
-        let mut time = timespec { tv_sec: 0, tv_nsec: self.next.subsec_nanos().into() };
-        self.next = PAUSES.1.min(2 * self.next);
-        let args = [0, 0, &raw mut time as usize, &raw const self.mask as usize, size_of::<u64>(), 0];
-        Syscall { number: SYS_ppoll, args }.execute() == failure(EINTR) && self.can_be_interrupted
-    }
-}
-
-impl Drop for Pauses {
-    fn drop(&mut self) {
-        // SAFETY: this is the mask that the thread had.
-        unsafe { pthread_sigmask(SIG_SETMASK, &self.mask, std::ptr::null_mut()) };
-    }
 }
 
 /// `flock`, and the commands of `fcntl` that take or release a lock.
@@ -209,133 +98,8 @@ pub(super) fn lock(call: Syscall) -> Option<Returned> {
     }
 }
 
-/// What the call asks for of a file with these flags. `None` if the kernel will refuse it.
-fn request(call: Syscall, flags: i32, locate: impl FnOnce(i32) -> i64) -> Option<Lock> {
-    let command = call.int(1);
-    if flags & O_PATH != 0 {
-        return None;
-    } else if call.number == SYS_flock {
-        let strength = [LOCK_UN, LOCK_SH, LOCK_EX].iter().position(|&it| it == command & !LOCK_NB)?;
-        return Some(Lock { strength: STRENGTHS[strength], ..everything(Owner::Flock) });
-    }
-    let asking: flock = call.input(2)?;
-    let strength =
-        STRENGTHS[[F_UNLCK, F_RDLCK, F_WRLCK].iter().position(|&it| it == asking.l_type.into())?];
-    let forbidden = [-1, O_WRONLY, O_RDONLY][strength as usize];
-    let origin = match asking.l_whence.into() {
-        _ if flags & O_ACCMODE == forbidden && !matches!(command, F_GETLK | F_OFD_GETLK) => return None,
-        SEEK_SET => 0,
-        whence @ (SEEK_CUR | SEEK_END) => locate(whence),
-        _ => return None,
-    };
-    let here = origin.checked_add(asking.l_start)?;
-    let there = here.checked_add(asking.l_len)?;
-    let end = if asking.l_len == 0 { u64::MAX } else { here.max(there) as u64 };
-    let owner =
-        if matches!(command, F_GETLK | F_SETLK | F_SETLKW) { Owner::Process } else { Owner::Description };
-    let is_valid = owner == Owner::Process || asking.l_pid == 0;
-    Some(Lock { owner, strength, range: here.min(there).try_into().ok().filter(|_| is_valid)?..end })
-}
-
-fn origin(fd: RawFd, whence: i32) -> i64 {
-    let size = || rustix::fs::fstat(borrow(fd)).map(|status| status.st_size as u64);
-    (if whence == SEEK_CUR { rustix::fs::tell(borrow(fd)) } else { size() }).unwrap_or(0) as i64
-}
-
-/// Whether the call takes, releases or asks about a lock.
-pub fn is_lock_call(call: Syscall) -> bool {
-    let commands = [F_SETLK, F_SETLKW, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_OFD_GETLK];
-    call.number == SYS_flock || call.number == SYS_fcntl && commands.contains(&call.int(1))
-}
-
-/// In a child or a script: takes a lock or asks about it, and respects those that only a record shows. `None` if the
-/// call is for something else.
-pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
-    let fd = Some(call.int(0)).filter(|&fd| fd >= 0 && is_lock_call(call))?;
-    let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
-    let wanted =
-        request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;
-    let at = Location::of(borrow(fd)).ok()?;
-    let key = at.key();
-    // Its own rank is alive, so the kernel knows that one's locks.
-    let log = Log::of_rank(board);
-    if log.ranks > 0 && await_all_ranks(&log).is_ok() {
-        board.set_awaited_ranks(0);
-    }
-    let held = shown_locks_replaced_by(fd, &wanted);
-    let note_refusal = || match crate::outage::patiently(|_| log.note_refusal(key)) {
-        Err(errno) if !board.is_dismissed() => {
-            crate::script::halt_by(board, &format!("a command cannot use the job directory: {errno}"))
-        }
-        _ => {}
-    };
-    let is_query = call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK);
-    let is_exclusive = wanted.strength == Strength::Exclusive;
-    let is_granted = is_exclusive && !is_query && set(fd, &wanted) == 0;
-    // Only a file server shows a `flock` to a query.
-    if is_exclusive && !is_granted && (!is_query || at.host.is_none()) {
-        note_refusal();
-    }
-    let mut result = if is_granted { 0 } else { call.execute() };
-    if is_query {
-        if is_found_free(call, result)
-            && let Ok(Some(held)) = log.obstacle(key, &wanted)
-        {
-            call.output(2, flock { l_pid: -1, ..to_flock(&held) });
-        }
-        return Some(result);
-    }
-    let is_recorded = || {
-        log.obstacle(key, &wanted) != Ok(None)
-            || log.recorded_locks(key, log.rank).is_ok_and(|own| own.iter().any(|it| it.excludes(&wanted)))
-    };
-    let mut vigil = Vigil::default();
-    while !waits(call)
-        && is_taken(result)
-        && !is_recorded()
-        && vigil.asks_again(
-            lock_holders::is_replaced_one_alive(board) == Ok(true) || log.is_abandoned(key) == Ok(true),
-        )
-    {
-        if vigil.waited() > RETAKING {
-            crate::script::halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"));
-        }
-        result = set(fd, &wanted);
-    }
-    let mut pauses = None;
-    loop {
-        if result == 0 && log.obstacle(key, &wanted) != Ok(None) {
-            result = give_back(fd, &wanted, &held);
-        }
-        if !is_taken(result) || !waits(call) {
-            return Some(result);
-        } else if is_granted && pauses.is_none() {
-            note_refusal();
-        }
-        if pauses.get_or_insert_with(Pauses::begin).pause() {
-            return Some(failure(EINTR));
-        }
-        result = set(fd, &wanted);
-    }
-}
-
-/// The kernel shows a process's lock only at the descriptor through which it was taken.
-fn shown_locks_replaced_by(fd: RawFd, wanted: &Lock) -> Vec<(RawFd, Lock)> {
-    let inode = |fd| rustix::fs::fstat(borrow(fd)).ok().map(|it| (it.st_dev, it.st_ino));
-    let listed = (wanted.owner == Owner::Process).then(|| open_descriptors().ok()).flatten();
-    let (file, owners) = (inode(fd), listed.unwrap_or(vec![fd]));
-    let of = |fd| locks_shown_by("self", fd).into_iter().map(move |lock| (fd, lock));
-    let all = owners.into_iter().filter(|&other| inode(other) == file).flat_map(of);
-    all.filter(|(_, held)| held.owner == wanted.owner && held.meets(wanted)).collect()
-}
-
-/// After `F_GETLK`.
-fn is_found_free(call: Syscall, result: Returned) -> bool {
-    result == 0 && call.input(2).is_some_and(|found: flock| i32::from(found.l_type) == F_UNLCK)
-}
-
 /// The daemon vouches for a rank that had exited before the archive. One with a copy of the job directory is never seen.
-fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
+pub(super) fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
     let deadline = clock() + RESUMING;
     while log.lacks_a_rank()? && log.read(IMPATIENT, 0)?.is_none() {
         if clock() > deadline {
@@ -346,153 +110,7 @@ fn await_all_ranks(log: &Log) -> rustix::io::Result<()> {
     Ok(())
 }
 
-/// Takes locks that were lost in a failure. False if another process keeps one for too long.
-pub(super) fn retake(fd: RawFd, locks: &[Lock], mut when_slow: impl FnMut()) -> bool {
-    let began = clock();
-    while locks.iter().any(|lock| is_taken(set(fd, lock))) {
-        if clock() > began + RETAKING {
-            return false;
-        } else if clock() > began + RETAKING / 30 {
-            when_slow();
-        }
-        sleep(RETRY);
-    }
-    true
-}
-
-/// The locks that the kernel shows as taken through a process's descriptor. Some file systems show none.
-pub fn locks_shown_by(process: impl std::fmt::Display, fd: RawFd) -> Vec<Lock> {
-    let parse = |line: &str| {
-        let words: Vec<_> = line.split_whitespace().collect();
-        let ["lock:", _, kind, _, access, .., start, last] = words[..] else { return None };
-        Some(Lock {
-            owner: match kind {
-                "FLOCK" => Owner::Flock,
-                "OFDLCK" => Owner::Description,
-                "POSIX" => Owner::Process,
-                _ => return None,
-            },
-            strength: if access == "READ" { Strength::Shared } else { Strength::Exclusive },
-            range: start.parse().ok()?..last.parse().map_or(u64::MAX, |last: u64| last + 1),
-        })
-    };
-    let text = std::fs::read_to_string(format!("/proc/{process}/fdinfo/{fd}"));
-    text.unwrap_or_default().lines().filter_map(parse).collect()
-}
-
-fn name_of_stamps(file: Key) -> Vec<u8> {
-    format!("stamped-{file:x}").into_bytes()
-}
-
-/// Gives an empty file the time at which a script has made it again. That is written down first, so that a rank with a
-/// lock on it does not suspect a stranger.
-#[allow(dead_code)]
-pub fn restamp(log: &Log, file: BorrowedFd, path: &[u8], time: Timespec) -> rustix::io::Result<()> {
-    let (Ok(at), Some(old)) = (Location::of(file), version(file)) else { return Ok(()) };
-    let note =
-        |new: Version| log.write(log.open(&name_of_stamps(at.key()), OFlags::APPEND)?, &frame(&(old, new)));
-    let new = (0, time.tv_sec, time.tv_nsec as u32);
-    note(new)?;
-    let times = Timestamps { last_access: time, last_modification: time };
-    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::empty());
-    // Its file system may keep coarser times.
-    version(file).filter(|&it| it != new && it.0 == 0).map_or(Ok(()), note)
-}
-
-/// Those on the rank's description, which a child shares.
-fn shown_locks(fd: RawFd) -> Vec<Lock> {
-    locks_shown_by("self", fd).into_iter().filter(|lock| lock.owner != Owner::Process).collect()
-}
-
 impl Session<'_> {
-    fn see(&mut self, fd: RawFd) -> Seen {
-        (self.read_tick(), version(borrow(fd)), calendar(), self.outside.files.claims.incarnation)
-    }
-
-    /// Live, before the rank claims a change to what `open` gives. A process outside the job may have had one of the
-    /// rank's locks during a recovery. If that has changed the same file, its update would now be lost.
-    pub(super) fn require_no_lost_update(&mut self, open: impl FnOnce() -> Option<OwnedFd>) {
-        let locked = self.outside.files.table.select(|file| !file.locks.gaps.is_empty());
-        let Some(file) = locked.first().and_then(|_| open()) else { return };
-        for fd in locked {
-            self.require_no_change_in_gaps((fd, 0), file.as_fd(), None, "change");
-        }
-    }
-
-    /// Live, before a read. What the rank had read under a lock must not have changed while that may have been free.
-    pub(super) fn require_repeatable_read(&mut self, read: RawFd) {
-        let table = &self.outside.files.table;
-        for fd in table.select(|it| it.locks.reads.is_some() && !it.locks.gaps.is_empty()) {
-            let table = &self.outside.files.table;
-            let (held, path) = (&table[fd].locks, key(&table[read].found.at.path));
-            let earlier = held.reads.as_ref().and_then(|reads| reads.get(&path));
-            if let Some(&(seen, gaps)) = earlier.filter(|it| it.1 < held.gaps.len())
-                // HDF5 locks its file before it writes that. A lock on data says nothing of other files.
-                && version(borrow(fd)).is_some_and(|(size, ..)| size == 0)
-                && let Ok(file) = reopen(read, OFlags::PATH)
-            {
-                self.require_no_change_in_gaps((fd, gaps), file.as_fd(), Some(seen), "read again");
-            }
-        }
-    }
-
-    /// After a read, live or not.
-    pub(super) fn note_read_under_locks(&mut self, fd: RawFd) {
-        let table = &mut self.outside.files.table;
-        if table.files().any(|it| it.locks.reads.is_some()) {
-            let (path, seen) = (key(&table[fd].found.at.path), table[fd].found.version);
-            for Held { reads, gaps, .. } in table.files().map(|it| &mut it.locks) {
-                reads.as_mut().map(|reads| reads.insert(path, (seen, gaps.len())));
-            }
-        }
-    }
-
-    /// Halts if a process that is no rank last wrote `file` in a gap of the locks of `fd`, from the `first` gap on, unless
-    /// the rank has `seen` that version.
-    fn require_no_change_in_gaps(
-        &mut self,
-        (fd, first): (RawFd, usize),
-        file: BorrowedFd,
-        seen: Option<Version>,
-        verb: &str,
-    ) {
-        let Ok(status) = super::table::examine(file, b"") else { return };
-        let changed = Duration::new(status.stx_mtime.tv_sec as u64, status.stx_mtime.tv_nsec);
-        // To create a file claims only its name.
-        let has_bytes =
-            u32::from(status.stx_mode) & S_IFMT == S_IFREG && status.stx_size > 0 && status.stx_nlink > 0;
-        let mut gaps = self.outside.files.table[fd].locks.gaps.iter().skip(first);
-        let gap = gaps
-            .find(|gap| gap.1.contains(&changed))
-            .filter(|_| has_bytes && seen != Some(version_of(&status)));
-        let Some((gap, at)) = gap.and_then(|gap| Some((gap.clone(), Location::of(file).ok()?))) else {
-            return;
-        };
-        // A child that cannot be watched claims every file. That explains only what has changed since the lock was retaken.
-        if changed + SKEW > gap.1.end && self.has_unwatched_run(gap.0.end) {
-            return;
-        }
-        let since = gap.0.start;
-        let keys = [at.key(), key(&(at.id, TIMES)), key(&(at.id, super::scratch::LINKED))];
-        let changes = keys.map(|key| Claim::whole(key, Action::Write));
-        // The rank's own changes before the failure cannot explain a later time.
-        let slack = if at.host.is_some() { Duration::ZERO } else { SKEW };
-        let (device, before) = (super::table::inode_of(&status).0, changed.saturating_sub(slack));
-        let own = self.in_job_directory(|log| log.after_predecessors(&changes, device, before));
-        let own = since.max(own.unwrap_or(0));
-        if self.is_untouched_by(Claim::is_exact, &changes, own)
-            && self.is_left_alone_by(Claim::is_exact, &changes, since)
-            && !self.is_claimed(&changes, own)
-        {
-            self.recorder.halt(format!(
-                "it failed while holding a lock on {}, and was about to {verb} {}, and a process that is no rank \
-                 has changed that since",
-                self.outside.files.table[fd].name(),
-                super::show(&at.path)
-            ));
-        }
-    }
-
     fn requested(&mut self, call: Syscall, asked: Asked) -> Option<Lock> {
         let fd = call.int(0);
         request(call, self.outside.files.table[fd].found.flags, |whence| {
@@ -510,7 +128,7 @@ impl Session<'_> {
             self.outside.files.table[fd].locks.is_lapsed = self.outside.files.is_detached;
         }
         for fd in self.locked_files() {
-            self.outside.files.table[fd].locks.seen = self.remember(question, |session| {
+            self.outside.files.table[fd].locks.history.seen = self.remember(question, |session| {
                 session.in_job_directory(|_| lock_holders::enlist());
                 session.renew_locks(fd);
                 session.record_locks(fd);
@@ -520,7 +138,7 @@ impl Session<'_> {
     }
 
     pub(super) fn lend_locks(&self) -> Vec<RawFd> {
-        self.locked_files().into_iter().filter(|&fd| !shown_locks(fd).is_empty()).collect()
+        self.locked_files().into_iter().filter(|&fd| !self.shown_locks(fd).is_empty()).collect()
     }
 
     /// Live: a child has ended. What it has locked or released through the rank's descriptions counts as the rank's
@@ -528,7 +146,7 @@ impl Session<'_> {
     pub(super) fn take_back_locks(&mut self, lent: &[RawFd]) -> Vec<(RawFd, Held)> {
         let mut all = Vec::new();
         for fd in self.outside.files.table.select(|file| file.state != State::Detached) {
-            let shown = if fd < 0 { Vec::new() } else { shown_locks(fd) };
+            let shown = self.shown_locks(fd);
             if !shown.is_empty() || lent.contains(&fd) {
                 let locks = &mut self.outside.files.table[fd].locks.locks;
                 locks.retain(|lock| lock.owner == Owner::Process);
@@ -543,25 +161,37 @@ impl Session<'_> {
         all
     }
 
+    /// Those on the rank's description, which a child shares.
+    fn shown_locks(&self, fd: RawFd) -> Vec<Lock> {
+        let is_in_kernel = fd >= 0 && self.outside.files.table[fd].locks.borrowed_at.is_none();
+        let shown = if is_in_kernel { locks_shown_by("self", fd) } else { Vec::new() };
+        shown.into_iter().filter(|lock| lock.owner != Owner::Process).collect()
+    }
+
     /// `F_GETLK`.
     pub(super) fn test_lock(&mut self, call: Syscall, asked: Asked) -> Returned {
-        let wanted = self.requested(call, asked);
-        let at = &self.outside.files.table[call.int(0)].found.at;
-        if at.host.is_none() && wanted.as_ref().is_some_and(|it| it.strength == Strength::Exclusive) {
-            let key = at.key();
-            self.in_job_directory(|log| log.note_refusal(key));
-        }
-        if !self.outside.files.is_detached {
-            self.renew_locks(call.int(0));
-        }
-        let result = self.ask(call, asked, Filled::Whole(2, size_of::<flock>()));
-        if let Some(wanted) = wanted.filter(|_| is_found_free(call, result))
-            && let Some(held) =
-                self.remember(asked.question, |session| session.obstacle(call.int(0), &wanted))
-        {
-            call.output(2, flock { l_pid: -1, ..to_flock(&held) });
-        }
-        result
+        let (fd, wanted) = (call.int(0), self.requested(call, asked));
+        let Some(wanted) = wanted.filter(|it| it.strength != Strength::None) else {
+            return self.ask(call, asked, Filled::Whole(2, size_of::<flock>()));
+        };
+        let found = self.remember(asked.question, |session| {
+            session.require(fd);
+            session.renew_locks(fd);
+            let (key, mut vigil) = (session.key_of(fd), Vigil::default());
+            loop {
+                let is_own = session.excludes_itself(fd, &wanted);
+                let recorded = session.obstacle(fd, &wanted);
+                let recorded = recorded
+                    .or_else(|| session.locks_on(fd).into_iter().find(|it| is_own && it.excludes(&wanted)));
+                match session
+                    .in_job_directory(|log| lock_holders::query(log, fd, key, &wanted, recorded.as_ref()))
+                {
+                    Ok(Some(_)) if recorded.is_none() && session.awaits_replaced_holder(fd, &mut vigil) => {}
+                    found => return found,
+                }
+            }
+        });
+        super::kernel_locks::answer(call, found)
     }
 
     /// The result means nothing if this counts a miss.
@@ -591,9 +221,10 @@ impl Session<'_> {
                 self.attach();
                 self.publish_old_writes();
                 self.require(fd);
+                self.review_borrowed_locks();
                 let result = self.acquire_or_wait(call, &wanted, attempt);
                 let answer = result.map(|it| (it, (it == 0).then(|| self.see(fd))));
-                self.recorder.note(answer.map(|answer| asked.question.encode(&answer, &[])));
+                self.recorder.note(answer.as_ref().map(|answer| asked.question.encode(answer, &[])));
                 answer
             }
             Recalled::Found(outcome) => asked.question.decode(&outcome, &mut []).or_else(|| self.stray()),
@@ -608,10 +239,7 @@ impl Session<'_> {
             self.add_lock(fd, wanted);
             let files = &mut self.outside.files;
             let held = &mut files.table[fd].locks;
-            if seen.1.is_some_and(|(size, ..)| size == 0) {
-                held.reads.get_or_insert_default();
-            }
-            (held.seen, held.is_lapsed) = (seen, held.is_lapsed || !is_live);
+            (held.history.seen, held.is_lapsed) = (seen, held.is_lapsed || !is_live);
             files.is_detached |= !is_live;
         }
         result
@@ -623,14 +251,25 @@ impl Session<'_> {
         if attempt.misses == 0 {
             self.recorder.await_lease();
         }
-        let mut result = self.acquire(fd, wanted);
-        if attempt.misses == 0 && is_taken(result) && wanted.strength == Strength::Exclusive {
-            self.in_job_directory(|log| log.note_refusal(key));
-            result = self.acquire(fd, wanted);
-        }
-        let mut vigil = Vigil::default();
-        while !waits(call) && is_taken(result) && self.awaits_replaced_holder(fd, wanted, &mut vigil) {
-            result = self.acquire(fd, wanted);
+        // To look for replaced ranks takes long, and most waits are for a live one.
+        let is_thorough = attempt.misses.is_multiple_of(TRIES_PER_LOOK);
+        let (mut result, mut vigil) = (self.acquire(fd, wanted, is_thorough), Vigil::default());
+        while is_taken(result)
+            && is_thorough
+            && !self.excludes_itself(fd, wanted)
+            && self.obstacle(fd, wanted).is_none()
+        {
+            if waits(call) {
+                if attempt.misses >= TRIES_PER_LOOK.pow(2)
+                    && self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log))
+                {
+                    self.warn_of_replaced_holder(fd);
+                }
+                break;
+            } else if !self.awaits_replaced_holder(fd, &mut vigil) {
+                break;
+            }
+            result = self.acquire(fd, wanted, true);
         }
         // The kernel, too, looks for deadlocks among these alone.
         let may_deadlock = waits(call) && wanted.owner == Owner::Process;
@@ -650,47 +289,112 @@ impl Session<'_> {
         Some(result)
     }
 
-    /// After a refusal. Whether to ask again, because a process that is no longer a rank's may be in the way.
-    fn awaits_replaced_holder(&mut self, fd: RawFd, wanted: &Lock, vigil: &mut Vigil) -> bool {
+    /// Whether the rank has a lock in the way, through another description.
+    fn excludes_itself(&self, fd: RawFd, wanted: &Lock) -> bool {
         let own = self.locks_on(fd).iter().filter(|it| it.excludes(wanted)).count();
-        let replaced = self.locks_replaced_by(fd, wanted).iter().filter(|it| it.1.excludes(wanted)).count();
-        if own > replaced || self.obstacle(fd, wanted).is_some() {
-            return false;
-        }
-        let (name, board) = (self.outside.files.table[fd].name(), Board(borrow(regrow_shm::fd::BOARD)));
-        if vigil.waited() > RETAKING {
-            self.recorder.halt(format!("it cannot lock {name}: {STILL_HELD}"));
-        } else if vigil.waited() > RETAKING / 30 {
-            self.warn_once("holder", || format!("waits to lock {name}: {STILL_HELD}"));
-        }
-        let key = self.key_of(fd);
-        vigil.asks_again(self.in_job_directory(|log| {
-            Ok(lock_holders::is_replaced_one_alive(&board)? || log.is_abandoned(key)?)
-        }))
+        own > self.locks_replaced_by(fd, wanted).iter().filter(|it| it.1.excludes(wanted)).count()
     }
 
-    fn acquire(&mut self, fd: RawFd, wanted: &Lock) -> Returned {
+    /// After a refusal that no record explains. Whether to ask again, because a replaced rank may be in the way.
+    fn awaits_replaced_holder(&mut self, fd: RawFd, vigil: &mut Vigil) -> bool {
+        if vigil.is_in_vain() {
+            let name = self.outside.files.table[fd].name();
+            self.recorder.halt(format!("it cannot lock {name}: {}", lock_holders::STILL_HELD));
+        } else if vigil.is_long() {
+            self.warn_of_replaced_holder(fd);
+        }
+        vigil.asks_again(self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log)))
+    }
+
+    fn warn_of_replaced_holder(&mut self, fd: RawFd) {
+        let name = self.outside.files.table[fd].name();
+        self.warn_once("holder", || format!("waits to lock {name}: {}", lock_holders::STILL_HELD));
+    }
+
+    /// The kernel has refused `wanted`. Whether only replaced ranks are in the way. What they do not have has then been taken.
+    pub(super) fn borrow_lock(&mut self, fd: RawFd, key: Key, wanted: &Lock) -> bool {
+        let rest = self.in_job_directory(|log| lock_holders::beside_abandoned(log, fd, key, wanted));
+        rest.is_some_and(|rest| rest.iter().all(|piece| set(fd, piece) == 0))
+    }
+
+    /// A file server's client drops its cache when it is granted a lock. While it has one on a part of a file, it also
+    /// widens no write to the bytes of others.
+    fn refresh_for_borrowed(&mut self, fd: RawFd, lock: &Lock) {
+        let (table, is_part) = (&self.outside.files.table, lock.range != (0..u64::MAX));
+        let id = table[fd].found.at.id;
+        for fd in table
+            .select(|it| it.state == State::Attached && it.found.at.id == id && it.found.at.host.is_none())
+        {
+            self.persist("read a file that it has locked", |_| {
+                let _ = rustix::fs::fadvise(borrow(fd), 0, None, rustix::fs::Advice::DontNeed);
+                true_size(borrow(fd))
+                    .and_then(|_| if is_part { bypass_nfs_cache(borrow(fd)) } else { Ok(()) })
+            });
+        }
+    }
+
+    pub(super) fn warn_of_borrowing(&mut self, name: &str) {
+        self.warn_once("borrowed", || {
+            format!(
+                "goes on under the lock on {name} that a lost machine still has. Other programs cannot lock that file \
+                 until the machine is back, or the file server drops its locks"
+            )
+        });
+    }
+
+    fn acquire(&mut self, fd: RawFd, wanted: &Lock, may_borrow: bool) -> Returned {
         let key = self.key_of(fd);
         self.in_job_directory(|_| lock_holders::enlist());
         self.renew_locks(fd);
-        let result = loop {
-            let result = set(fd, wanted);
-            if result == 0 && self.obstacle(fd, wanted).is_some() {
-                break give_back(fd, wanted, &self.locks_replaced_by(fd, wanted));
-            } else if !is_taken(result)
-                // If an earlier incarnation got it, whoever is in the way is about to find that out.
-                || !self.in_job_directory(|log| log.recorded_locks(key, log.rank)).contains(wanted)
-                || self.locks_on(fd).contains(wanted)
+        let before = self.locks_replaced_by(fd, wanted);
+        loop {
+            let is_refused = match set(fd, wanted) {
+                result if result != 0 && !is_taken(result) => return result,
+                result => result != 0,
+            };
+            let is_left_over = |session: &mut Self| {
+                session.in_job_directory(|log| log.recorded_locks(key, log.rank)).contains(wanted)
+                    && !session.locks_on(fd).contains(wanted)
+            };
+            if self.excludes_itself(fd, wanted)
+                || (!is_refused || may_borrow) && self.obstacle(fd, wanted).is_some()
             {
-                break result;
+                if is_left_over(self) {
+                    self.record_locks(fd);
+                }
+                return if is_refused { failure(EAGAIN) } else { give_back(fd, wanted, &before) };
+            } else if is_refused && !may_borrow {
+                return failure(EAGAIN);
+            } else if is_refused && !self.borrow_lock(fd, key, wanted) {
+                give_back(fd, wanted, &before);
+                // If an earlier incarnation got it, whoever is in the way is about to find that out.
+                if !is_left_over(self) {
+                    return failure(EAGAIN);
+                }
+                sleep(RETRY);
+                continue;
             }
-            sleep(RETRY);
-        };
-        if result == 0 {
             self.add_lock(fd, wanted.clone());
+            let held = &mut self.outside.files.table[fd].locks;
+            let was_borrowed = held.borrowed_at;
+            held.borrowed_at = was_borrowed.or(is_refused.then(clock));
             self.record_locks(fd);
+            // The kernel does not keep a borrower out. Of two that look after they have written, one sees the other.
+            if self.obstacle(fd, wanted).is_none() && (!is_refused || self.borrow_lock(fd, key, wanted)) {
+                if is_refused {
+                    self.refresh_for_borrowed(fd, wanted);
+                    self.warn_of_borrowing(&self.outside.files.table[fd].name());
+                }
+                return 0;
+            }
+            let table = &mut self.outside.files.table;
+            table[fd].locks.cut(wanted);
+            table[fd].locks.borrowed_at = was_borrowed;
+            before.iter().for_each(|(fd, lock)| table[*fd].locks.add(lock.clone()));
+            self.record_locks(fd);
+            give_back(fd, wanted, &before);
+            sleep(RETRY * (clock().subsec_nanos() % 8));
         }
-        result
     }
 
     fn obstacle(&mut self, fd: RawFd, wanted: &Lock) -> Option<Lock> {
@@ -716,6 +420,7 @@ impl Session<'_> {
         }
         let question = Question::about(SYS_flock, fd as usize);
         self.intend(question, |_| ());
+        self.leave_history_to_script(fd);
         let mut weakened = Vec::new();
         for owner in self.owners(fd, wanted.owner) {
             let held = &mut self.outside.files.table[owner].locks;
@@ -728,7 +433,7 @@ impl Session<'_> {
         held.locks.extend(kept);
         held.is_lapsed |= files.is_detached;
         for held in files.table.files().map(|it| &mut it.locks).filter(|it| it.locks.is_empty()) {
-            (held.gaps, held.reads) = Default::default();
+            (held.history, held.borrowed_at) = Default::default();
         }
         // In replay the kernel may have them from a script that has run again. What is kept is retaken afterwards.
         for lock in weakened.iter().filter(|_| tells_kernel && files.is_detached) {
@@ -736,6 +441,7 @@ impl Session<'_> {
         }
         self.remember(question, |session| {
             session.record_locks(fd);
+            session.publish_gaps();
             weakened.iter().filter(|_| tells_kernel).for_each(|lock| _ = set(fd, lock));
         });
     }
@@ -772,12 +478,13 @@ impl Session<'_> {
 
     /// The program is about to end. A process that goes on to restore its script keeps its descriptors meanwhile.
     pub(crate) fn release_all_locks(&mut self) {
-        let tells_kernel = matches!(self.outside.script, crate::script::Script::Lost(_));
+        let is_lost = matches!(self.outside.script, crate::script::Script::Lost(_));
         for fd in self.locked_files() {
-            self.leave_locks_to_script(fd);
-            [Owner::Process, Owner::Description, Owner::Flock]
-                .into_iter()
-                .for_each(|owner| self.weaken(fd, &everything(owner), tells_kernel));
+            let is_handed_over = self.leave_locks_to_script(fd);
+            self.weaken(fd, &everything(Owner::Process), is_lost);
+            for owner in [Owner::Description, Owner::Flock] {
+                self.weaken(fd, &everything(owner), is_lost && !is_handed_over);
+            }
         }
     }
 
@@ -790,7 +497,7 @@ impl Session<'_> {
     }
 
     pub(super) fn has_process_lock(&self, at: &Location) -> bool {
-        let has = |file: &super::table::File| file.locks.locks.iter().any(|it| it.owner == Owner::Process);
+        let has = |file: &File| file.locks.locks.iter().any(|it| it.owner == Owner::Process);
         !self.outside.files.table.select(|file| file.found.at.id == at.id && has(file)).is_empty()
     }
 
@@ -818,10 +525,21 @@ impl Session<'_> {
         self.owners(fd, Owner::Process).into_iter().flat_map(|fd| table[fd].locks.locks.clone()).collect()
     }
 
+    /// Call after the kernel has granted a lock, and before it is told to release one.
+    pub(super) fn list_kernel_locks(&mut self) {
+        let is_in_kernel = |file: &&mut File| !file.locks.is_lapsed && file.locks.borrowed_at.is_none();
+        let files = self.outside.files.table.files().filter(is_in_kernel);
+        let all =
+            files.flat_map(|file| file.locks.locks.iter().map(|lock| (file.found.at.key(), lock.clone())));
+        let all = Vec::from_iter(all);
+        self.in_job_directory(|log| lock_holders::list(log, &all));
+    }
+
     fn record_locks(&mut self, fd: RawFd) {
         let (key, locks) = (self.key_of(fd), self.locks_on(fd));
         self.recorder.await_lease();
         self.record_script_locks(Some(key));
+        self.list_kernel_locks();
         // A rank that has been replaced must not undo what its successor has written down.
         self.wait_out("use the job directory", |session| {
             let (draft, record) = session.outside.files.claims.draft_locks(key, &locks)?;
@@ -850,8 +568,12 @@ impl Session<'_> {
     pub(super) fn prepare_locks_for_capture(&mut self, fd: RawFd) {
         let held = &self.outside.files.table[fd].locks;
         if !held.locks.is_empty() && !held.is_lapsed {
+            if held.borrowed_at.is_some() {
+                self.retake(fd);
+            }
+            let seen = self.see(fd);
+            self.outside.files.table[fd].locks.history.advance(seen);
             self.renew_locks(fd);
-            self.outside.files.table[fd].locks.seen = self.see(fd);
         }
     }
 
@@ -862,80 +584,80 @@ impl Session<'_> {
 
     /// Replay has ended.
     pub(super) fn retake_locks(&mut self) {
-        let lapsed =
-            self.outside.files.table.select(|file| file.locks.is_lapsed && !file.locks.locks.is_empty());
-        self.outside.files.table.files().for_each(|file| file.locks.is_lapsed = false);
-        for fd in lapsed {
+        let table = &mut self.outside.files.table;
+        for file in table.files() {
+            file.locks.is_lapsed &= !file.locks.locks.is_empty();
+        }
+        for fd in table.select(|file| file.locks.is_lapsed) {
+            let key = self.key_of(fd);
             self.require(fd);
-            let file = &self.outside.files.table[fd];
-            let (doing, (since, seen, seen_at, holder)) =
-                (format!("holding a lock on {}", file.name()), file.locks.seen);
-            let (locks, at, is_ordinary) = (
-                file.locks.locks.clone(),
-                file.found.at.clone(),
-                file.state != State::Scratch && file.found.kind == Kind::Regular,
-            );
+            self.retake(fd);
+            // An input may have been replaced by its copy.
+            if key != self.key_of(fd) {
+                self.record_locks(fd);
+            }
+        }
+        self.publish_gaps();
+    }
+
+    /// Live. The replaced rank may have lost the lock by now.
+    pub(super) fn review_borrowed_locks(&mut self) {
+        let is_due = |file: &File| file.locks.borrowed_at.is_some_and(|at| clock() > at + BORROWED_FOR);
+        self.outside.files.table.select(is_due).into_iter().for_each(|fd| self.retake(fd));
+    }
+
+    fn retake(&mut self, fd: RawFd) {
+        let file = &self.outside.files.table[fd];
+        let (name, at, locks) = (file.name(), file.found.at.clone(), file.locks.locks.clone());
+        let (doing, is_lapsed) = (format!("holding a lock on {name}"), file.locks.is_lapsed);
+        if is_lapsed {
             self.require_logs_of_all(at.host.is_none(), &doing);
-            self.retake_or_halt(fd, &locks, &doing);
-            if seen.is_some() {
-                let gap = (since..self.read_tick(), seen_at..calendar() + SKEW);
-                self.outside.files.table[fd].locks.gaps.push(gap);
-            }
-            // Only ranks respect the record.
-            let changes = [at.key(), key(&(at.id, TIMES))].map(|key| Claim::whole(key, Action::Write));
-            if is_ordinary
-                && seen.is_some()
-                && version(borrow(fd)).is_none_or(|now| !self.is_only_restamped(at.key(), seen, now))
-                && !self.is_claimed(&changes, since)
-            {
-                self.recorder.halt(format!(
-                    "it failed while {doing}, and a process that is no rank has changed that since"
-                ));
-            }
-            // The lock may guard any other file. It was not free before the rank's last change began.
-            let held_until = since.max(self.outside.files.last_live);
-            if is_ordinary && self.has_unwatched_run(held_until) && {
-                // A process that ends loses its own locks one by one, and those of its descriptions after them all.
-                let is_last = seen.is_some() && locks.iter().all(|lock| lock.owner != Owner::Process);
-                let answered = lock_holders::last_answered(&self.outside.files.claims, holder, borrow(fd));
-                self.has_unwatched_run(held_until.max(answered.ok().filter(|_| is_last).unwrap_or(0)))
-            } {
-                self.recorder.halt(format!(
-                    "it failed while {doing}, and a child that cannot be watched may have taken that since"
-                ));
-            }
         }
+        let is_borrowed = self.retake_or_halt(fd, &at, &locks, &doing);
+        locks
+            .iter()
+            .filter(|_| is_borrowed && is_lapsed)
+            .for_each(|lock| self.refresh_for_borrowed(fd, lock));
+        let held = &mut self.outside.files.table[fd].locks;
+        (held.is_lapsed, held.borrowed_at) = (false, is_borrowed.then(clock));
+        if is_lapsed || !is_borrowed {
+            self.list_kernel_locks();
+            self.end_gap(fd);
+        }
+        let seen = self.see(fd);
+        self.outside.files.table[fd].locks.history.advance(seen);
     }
 
-    /// Whether nothing but [`restamp`] has changed the file from the version that was `seen`.
-    fn is_only_restamped(&mut self, file: Key, seen: Option<Version>, now: Version) -> bool {
-        let mut versions = Vec::from_iter(seen);
-        if seen != Some(now) {
-            let stamps = self.in_job_directory(|log| log.read(&name_of_stamps(file), u64::MAX));
-            for (old, new) in frames::<(Version, Version)>(&mut stamps.unwrap_or_default().0) {
-                if versions.contains(&old) {
-                    versions.push(new);
-                }
-            }
-        }
-        versions.contains(&now)
-    }
-
-    pub(super) fn retake_or_halt(&mut self, fd: RawFd, locks: &[Lock], doing: &str) {
-        let warning = || format!("failed while {doing}, and waits for another process to release it");
+    /// Says whether any of them had to be borrowed.
+    pub(super) fn retake_or_halt(&mut self, fd: RawFd, at: &Location, locks: &[Lock], doing: &str) -> bool {
         self.in_job_directory(|_| lock_holders::enlist());
-        if !retake(fd, locks, || self.warn_once("lock", warning)) {
-            self.recorder.halt(format!("it failed while {doing}, and another process has had that since"));
+        let mut vigil = Vigil::default();
+        loop {
+            let refused = Vec::from_iter(locks.iter().filter(|lock| is_taken(set(fd, lock))));
+            if refused.is_empty() {
+                return false;
+            } else if refused.iter().all(|lock| self.borrow_lock(fd, at.key(), lock)) {
+                self.warn_of_borrowing(&super::show(&at.path));
+                return true;
+            } else if vigil.is_in_vain() {
+                let cause = match self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log)) {
+                    true => lock_holders::STILL_HELD,
+                    false => "another process has had that since",
+                };
+                self.recorder.halt(format!("it failed while {doing}, and {cause}"));
+            } else if vigil.is_long() {
+                self.warn_once("lock", || {
+                    format!("failed while {doing}, and waits for another process to release it")
+                });
+            }
+            vigil.asks_again(true);
         }
     }
 
     /// The rank has been restored from an archive. Its locks must be written down before it is seen to have started.
-    pub(super) fn carry_locks_over(&mut self) {
-        // Other ranks may have written between this one's capture and theirs, and this leg has no claims to show that.
-        for held in self.outside.files.table.files().map(|it| &mut it.locks) {
-            (held.seen, held.gaps) = Default::default();
-            held.reads.iter_mut().flat_map(BTreeMap::values_mut).for_each(|read| read.1 = 0);
-        }
+    /// `last` has the claims of the archive's leg, unless the job has been copied, and its files are others.
+    pub(super) fn carry_locks_over(&mut self, last: Option<&Log>) {
+        self.outside.files.table.files().for_each(|file| file.locks.history.enter_leg(last));
         self.outside.files.last_live = 0;
         let locked = self.locked_files();
         let name = locked.first().map(|&fd| self.outside.files.table[fd].name());
@@ -952,5 +674,3 @@ impl Session<'_> {
         }
     }
 }
-
-const STRENGTHS: [Strength; 3] = [Strength::None, Strength::Shared, Strength::Exclusive];

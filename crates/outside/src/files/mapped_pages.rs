@@ -1,22 +1,27 @@
 //! Finds the pages of a mapping that have changed since they were last recorded.
 
+use super::file_times::FileTime;
 use super::table::{Inode, inode_of};
 use crate::syscall::{Syscall, buffer};
 use libc::*;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
-use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub const PAGE: usize = 4096;
-/// Some file systems keep times in whole seconds, so a file this young may change and keep its time.
-const YOUNG_SECONDS: i64 = 2;
+/// A file this young may still be being written, whatever the steps of its time.
+const YOUNG: Duration = Duration::from_secs(2);
 
 /// A file's inode, size and time of change.
-type Stamp = (Inode, u64, (i64, u32));
+type Stamp = (Inode, u64, FileTime);
 
 fn stamp(path: &[u8]) -> Option<Stamp> {
     let status = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::BASIC_STATS).ok()?;
-    Some((inode_of(&status), status.stx_size, (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)))
+    Some((
+        inode_of(&status),
+        status.stx_size,
+        FileTime::new(status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
+    ))
 }
 
 /// Timing decides what is in here, and so how much is recorded. It never decides what the program sees.
@@ -69,8 +74,7 @@ impl Pages {
             if self.is_old && !self.is_changing {
                 return Ok(Vec::new());
             }
-            let old = clock_gettime(ClockId::RealtimeCoarse).tv_sec - YOUNG_SECONDS;
-            let is_old = now.is_some_and(|(_, _, (seconds, _))| seconds < old);
+            let is_old = now.is_some_and(|(_, _, time)| time.is_past() && time.age() > YOUNG);
             // A store sets the time only if its page was clean, as those of a later mapping are.
             self.is_changing |= is_old && is_stored_into()?;
             self.is_old = is_old;

@@ -23,6 +23,7 @@ use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_snapshot::SharedMemory;
 use regrow_undo::copies::{Fate, Fates};
+use regrow_undo::identity::FileId;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,7 +35,7 @@ const MOST_COPIED: usize = 8 << 20;
 /// How long to search for a file that seemed deleted, and may only have lost one of its names.
 const FOR_ORPHAN: Duration = Duration::from_secs(1);
 /// Away from the numbers that the program would be given.
-const ASIDE: RawFd = 800;
+pub(super) const ASIDE: RawFd = 800;
 /// More than the kernel lets a process have by default.
 const SLOTS: usize = 1 << 16;
 
@@ -61,6 +62,8 @@ pub struct Mapping {
     /// Of what was recorded of it, unless it is followed.
     digest: Option<u64>,
     is_recorded: bool,
+    /// The program has changed no part of it, so `call` would make the same again.
+    is_whole: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
     is_orphaned: bool,
     /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
@@ -113,12 +116,18 @@ impl Mapping {
         (!self.is_orphaned && !self.is_scratch).then_some(&self.file)
     }
 
+    /// Whether a restored rank needs its file as it is, and not only the same one.
+    pub(super) fn needs_same_contents(&self) -> bool {
+        self.pages.is_none() && !self.may_store()
+    }
+
     /// Live. `None` if the file has been deleted.
     fn file_now(&mut self) -> Option<OwnedFd> {
         let Range { start, end } = self.addresses();
         let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
         let is_deleted = path.as_ref().is_ok_and(|path| path.as_bytes().ends_with(b" (deleted)"));
-        path.into_iter().for_each(|path| self.file.at.path = path.into_bytes());
+        // A copy may take the path of one that has been deleted.
+        path.into_iter().filter(|_| !is_deleted).for_each(|path| self.file.at.path = path.into_bytes());
         self.file.at.find(if is_deleted { Duration::ZERO } else { Duration::from_millis(100) })
     }
 
@@ -283,6 +292,7 @@ impl Session<'_> {
             call.int(2) & (PROT_READ | PROT_WRITE) == PROT_READ && call.args[1] <= MOST_COPIED;
         let (result, seen, since, is_protected) = self.remember(question, |session| {
             session.require(fd);
+            session.require_no_intruder_in(fd);
             is_replayed = false;
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
             let Found { kind, at, .. } = session.outside.files.table[fd].found.clone();
@@ -307,6 +317,7 @@ impl Session<'_> {
             holder: None,
             digest: None,
             is_recorded: false,
+            is_whole: true,
             is_orphaned: false,
             is_lost: false,
             is_scratch: false,
@@ -451,7 +462,7 @@ impl Session<'_> {
             self.outside.files.mappings.insert(slot, mapping);
             return self.end_mapping(slot);
         }
-        (mapping.is_recorded, mapping.digest, mapping.pages) = (false, None, None);
+        (mapping.is_recorded, mapping.is_whole, mapping.digest, mapping.pages) = (false, false, None, None);
         self.outside.files.is_detached |= mapping.is_replayed;
         if call.number == SYS_mprotect {
             self.note_if_writable(&mut mapping, call.int(2));
@@ -686,13 +697,24 @@ impl Session<'_> {
     /// Bytes that are the same now, or are gone, may have been otherwise meanwhile. Only the claims can rule that out.
     fn is_unchanged(&mut self, mapping: &Mapping, file: Option<&OwnedFd>) -> bool {
         if let Some(file) = file {
-            let is_same = version(file.as_fd()) == mapping.seen;
-            let hides_stores = || rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
-            if (!is_same || hides_stores())
+            let is_same =
+                version(file.as_fd()) == mapping.seen && FileId::of(file.as_fd()) == Ok(mapping.file.at.id);
+            // A store into a page of tmpfs need not give its file a new time.
+            let hides_stores = rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == TMPFS_MAGIC);
+            if (!is_same || hides_stores)
                 && self.in_job_directory(|log| log.may_be_stored_into(mapping.file.at.key()))
             {
                 return false;
+            } else if is_same && hides_stores && mapping.digest.is_some() {
+                return self.digest_of(mapping, file.as_fd()) == mapping.digest;
             } else if is_same {
+                if hides_stores && mapping.is_replayed {
+                    crate::doubt::note(&format!(
+                        "was restarted with {} mapped into its memory. That is on tmpfs, where nothing shows whether \
+                         another process has stored into it since. Keep it on a disk",
+                        show(&mapping.file.at.path)
+                    ));
+                }
                 return true;
             }
         }
@@ -704,7 +726,31 @@ impl Session<'_> {
         };
         file.is_none_or(|file| {
             mapping.digest.is_some() && self.digest_of(mapping, file.as_fd()) == mapping.digest
+                || self.has_mapped_input(mapping, file.as_fd())
         }) && self.is_untouched(&[claim], mapping.since)
+    }
+
+    /// Whether `file` holds what the mapped one did, though it has been touched or is another.
+    fn has_mapped_input(&mut self, mapping: &Mapping, file: BorrowedFd) -> bool {
+        let input = mapping.file.input.as_ref().filter(|it| Some(it.version) == mapping.seen);
+        input.is_some_and(|it| {
+            self.with_descriptor(mapping, file, |session, fd| Some(session.holds_input(fd, it))) == Some(true)
+        })
+    }
+
+    /// Live, before a capture, which could not bring back a large mapping of a file that has been replaced.
+    fn move_to_copy_of_input(&mut self, mapping: &mut Mapping) {
+        let is_read = !mapping.is_recorded && !mapping.is_scratch && !mapping.may_store();
+        if is_read
+            && mapping.file.input.is_some_and(|it| Some(it.version) == mapping.seen)
+            && mapping.is_whole
+            && mapping.file.at.find(Duration::ZERO).is_none()
+            && let Some(copy) = self.find_copy_of_input(&mapping.file)
+            && let (Ok(id), Ok(copy)) = (FileId::of(copy.as_fd()), reopen(copy.as_raw_fd(), OFlags::RDONLY))
+        {
+            self.replace_copy(mapping, &copy);
+            mapping.file.at.id = id;
+        }
     }
 
     /// Checks the file, and puts it in the place of a copy.
@@ -750,6 +796,7 @@ impl Session<'_> {
         for mapping in mappings.values_mut().filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
             mapping.pages.iter_mut().for_each(Pages::forget);
             mapping.since = now;
+            self.move_to_copy_of_input(mapping);
             match mapping.file_now() {
                 Some(file) if version(file.as_fd()) != mapping.seen => {
                     let goes_by_time = mapping.pages.is_none() && !is_for_storing(mapping.call);
@@ -759,6 +806,17 @@ impl Session<'_> {
                     mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
                 }
                 file => mapping.is_orphaned = file.is_none(),
+            }
+            if mapping.pages.is_none()
+                && !mapping.may_store()
+                && let Some(file) = mapping.file.at.find(Duration::ZERO)
+            {
+                let mut found = mapping.file.clone();
+                self.with_descriptor(mapping, file.as_fd(), |session, fd| {
+                    session.renew_input(fd, &mut found);
+                    Some(())
+                });
+                mapping.file.input = found.input;
             }
         }
         for mapping in mappings.values_mut().filter(|it| !it.is_scratch) {
@@ -815,15 +873,19 @@ impl Session<'_> {
             else {
                 continue;
             };
-            let file = mapping.file.at.find(Duration::ZERO).filter(|it| path_of(it.as_raw_fd()) == path);
-            let now = file.and_then(|file| version(file.as_fd()));
-            if now.is_some()
+            let file =
+                mapping.file.at.find(Duration::ZERO).or_else(|| self.find_copy_of_input(&mapping.file));
+            let file = file.filter(|it| path_of(it.as_raw_fd()) == path);
+            let now = file.as_ref().and_then(|file| version(file.as_fd()));
+            if let Some(file) = file
                 && (now == mapping.seen
+                    || self.has_mapped_input(mapping, file.as_fd())
                     || self.in_job_directory(|log| {
                         Ok(is_changed_by_job(log, key, 0)? || is_changed_by_job(last, last_key, since)?)
                     }))
             {
                 (mapping.seen, mapping.is_replayed) = (now, false);
+                mapping.file.at.id = FileId::of(file.as_fd()).unwrap_or(mapping.file.at.id);
             } else if !mapping.file.at.is_on_another_host() {
                 self.halt_for_mapping(mapping);
             }

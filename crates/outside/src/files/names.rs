@@ -2,6 +2,7 @@
 
 use super::change::{Intent, at};
 use super::claims::{Action, Claim, EVERYTHING, Rival, Tick, key};
+use super::file_times::FileTime;
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::read::Asked;
@@ -21,7 +22,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 pub struct Name {
     /// The default, if there is no such directory.
     pub directory: Location,
-    /// When a name in it had last been changed.
+    /// When a name in it had last been changed, unless a further change might leave that time as it is.
     modified: Option<(i64, u32)>,
     last: Vec<u8>,
     /// What it stands for, and what the program is told that that is.
@@ -45,7 +46,8 @@ impl Name {
         };
         Ok(Name {
             directory: Location::of(opened.as_fd())?,
-            modified: modified(opened.as_fd())?,
+            modified: modified(opened.as_fd())?
+                .filter(|&(whole, part)| FileTime::new(whole, part).is_proof()),
             last: last.to_vec(),
             file: file_called(opened.as_fd(), last)?,
         })

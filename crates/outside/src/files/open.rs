@@ -80,6 +80,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
         digest: None,
         is_linkable: false,
         version: Default::default(),
+        input: None,
     })
 }
 
@@ -169,6 +170,7 @@ impl Session<'_> {
             self.note_written(&found);
         }
         self.list(fd, found, inode);
+        self.note_read_under_locks(fd);
         if is_new_scratch {
             self.begin_scratch(fd, flags & O_EXCL == 0);
         } else if let [other, ..] = scratch[..] {
@@ -358,7 +360,9 @@ impl Session<'_> {
                 }
             };
         }
-        Some(Found { flags, offset, ..found })
+        let mut found = Found { flags, offset, ..found };
+        self.note_input_of_script(&mut found, || open(OFlags::RDONLY));
+        Some(found)
     }
 
     /// `None` for a pipe, a socket, or a device with a state of its own.
@@ -398,7 +402,7 @@ impl Session<'_> {
             && matches!(kind, Kind::Regular | Kind::Input)
             && !is_change(flags);
         let digest = may_be_copied.then(|| files.own_disk.digest(at.id, file)).flatten();
-        let found = Found {
+        let mut found = Found {
             kind,
             at,
             flags,
@@ -408,7 +412,9 @@ impl Session<'_> {
             digest,
             is_linkable: false,
             version: super::table::version_of(&status),
+            input: None,
         };
+        self.note_input(file, &mut found);
         Some((found, inode_of(&status)))
     }
 

@@ -169,7 +169,7 @@ impl Session<'_> {
         let mut is_live = false;
         let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
             session.require(fd);
-            session.require_repeatable_read(fd);
+            session.require_no_intruder_in(fd);
             if session.outside.files.table[fd].found.at.host.is_some() {
                 session.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
             }
@@ -222,7 +222,11 @@ impl Session<'_> {
                 session.outage_in(fd, result).map_or(Ok(()), Err)?;
                 if is_scratch { session.sync(fd) } else { session.sync_run(fd) }
             }
-            let result = read();
+            let mut result = read();
+            if result == crate::syscall::failure(ESTALE) {
+                session.replace_stale_input(fd);
+                result = read();
+            }
             session.outage_in(fd, result).map_or(Ok(result), Err)
         })
     }

@@ -354,7 +354,7 @@ impl Session<'_> {
         for &fd in descriptions.iter().filter(|_| result == 0) {
             let file = &mut files.table[fd];
             (file.found.at, file.found.is_linkable) = (at.clone(), false);
-            file.locks.seen.1 = None;
+            file.locks.history.seen = None;
             file.found.offset = rustix::fs::tell(borrow(fd)).unwrap_or(0);
             file.state = if is_same { State::Attached } else { State::Detached };
             files.is_detached |= !is_same;

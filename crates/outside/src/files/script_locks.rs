@@ -4,8 +4,10 @@
 //! A lock on a description that the rank has too is the rank's own until it closes that, since either can release it.
 
 use super::claims::Log;
-use super::lock_records::{Lock, Owner, script_holder};
-use super::locks::{locks_shown_by, retake};
+use super::kernel_locks::{is_taken, locks_shown_by, set};
+use super::lock_gaps::History;
+use super::lock_holders::Vigil;
+use super::lock_records::{Lock, Owner, Strength, script_holder};
 use super::table::Found;
 use crate::Session;
 use regrow_shm::Board;
@@ -19,6 +21,10 @@ pub struct ScriptFile {
     own: Option<u64>,
     /// Each after the name of its record's holder.
     locks: Vec<(u32, Lock)>,
+    /// Of those that the rank has left to it.
+    pub(super) history: History,
+    /// The rank had borrowed them, so they were not free.
+    is_covered: bool,
 }
 
 /// The locks that belong to one process of the script, which only that process can take again.
@@ -38,13 +44,25 @@ impl ProcessLocks {
     pub fn retake(&self, board: &Board<BorrowedFd>) -> Result<(), String> {
         if self.locks.is_empty() {
             return Ok(());
-        } else if !self.locks.iter().all(|(fd, lock)| retake(*fd, std::slice::from_ref(lock), || ())) {
-            return Err("another process has taken a lock that it held".into());
+        }
+        let mut vigil = Vigil::default();
+        while self.locks.iter().any(|(fd, lock)| is_taken(set(*fd, lock))) && vigil.asks_again(true) {
+            if vigil.is_in_vain() {
+                return Err("another process has taken a lock that it held".into());
+            }
         }
         let (log, own) = (Log::of_rank(board), script_holder(board.rank(), Some(self.place)));
         crate::outage::patiently(|_| log.remove_records(|_, holder| holder == own))
             .map_err(|errno| format!("it cannot use the job directory: {errno}"))
     }
+}
+
+/// Call when a script that has no process is found to hold a lock by itself. The kernel does not know of that.
+pub fn doubt_lock(name: &str) {
+    crate::doubt::note(&format!(
+        "has a script whose lock on {name} was free while that had no process, so another may have taken it. Let the \
+         program inherit that lock, and keep it open"
+    ));
 }
 
 impl super::Files {
@@ -75,7 +93,13 @@ impl Session<'_> {
                 }
             }
         }
-        files.script_files.push(ScriptFile { found: found.clone(), own, locks });
+        files.script_files.push(ScriptFile {
+            found: found.clone(),
+            own,
+            locks,
+            history: History::default(),
+            is_covered: false,
+        });
     }
 
     /// Makes the records say what the rank and its script hold, and no more. Others may have been left by an earlier
@@ -110,11 +134,22 @@ impl Session<'_> {
     }
 
     /// The rank is about to give up the description. The record of the script's is written before its own is removed.
-    pub(super) fn leave_locks_to_script(&mut self, fd: RawFd) {
+    /// Says whether the script has that description.
+    pub(super) fn leave_locks_to_script(&mut self, fd: RawFd) -> bool {
         let files = &mut self.outside.files;
         let (own, holder) = (Some(files.table.description(fd)), script_holder(files.claims.rank, None));
-        if let Some(file) = files.script_files.iter_mut().find(|it| it.own == own) {
-            file.locks.extend(files.table[fd].locks.of_description().map(|lock| (holder, lock.clone())));
+        let Some(file) = files.script_files.iter_mut().find(|it| it.own == own) else { return false };
+        file.locks.extend(files.table[fd].locks.of_description().map(|lock| (holder, lock.clone())));
+        true
+    }
+
+    /// Call just before the rank forgets a lock, and after it has taken that again if it ever does.
+    pub(super) fn leave_history_to_script(&mut self, fd: RawFd) {
+        let files = &mut self.outside.files;
+        let (own, held) = (Some(files.table.description(fd)), &files.table[fd].locks);
+        for file in files.script_files.iter_mut().filter(|it| it.own == own && !it.locks.is_empty()) {
+            (file.history, file.is_covered) =
+                (held.history.clone(), held.borrowed_at.is_some() && !held.is_lapsed);
         }
     }
 
@@ -125,22 +160,39 @@ impl Session<'_> {
 
     /// Live. The script is about to go on, so the kernel must know its locks, and only it can say when they end.
     /// `reopened` has its files if it is to be restored, in the order in which they were noted.
-    pub(crate) fn return_locks_to_script(&mut self, reopened: Option<&[Option<OwnedFd>]>) {
+    pub(crate) fn return_locks_to_script(&mut self, mut reopened: Option<&mut [Option<OwnedFd>]>) {
         if self.file_locked_by_script().is_none() {
             return;
         }
         let of_descriptions = script_holder(self.outside.files.claims.rank, None);
         let files = std::mem::take(&mut self.outside.files.script_files);
         for (file, opened) in
-            files.iter().zip(reopened.unwrap_or_default()).filter(|it| !it.0.locks.is_empty())
+            files.iter().zip(reopened.as_deref_mut().unwrap_or_default()).filter(|it| !it.0.locks.is_empty())
         {
             let doing = format!("holding a lock on {} for its script", super::show(&file.found.at.path));
             self.require_logs_of_all(file.found.at.host.is_none(), &doing);
             let Some(opened) = opened else {
                 self.recorder.halt(format!("it failed while {doing}, and that cannot be opened again"))
             };
-            let locks = file.locks.iter().filter(|it| it.0 == of_descriptions).map(|it| it.1.clone());
-            self.retake_or_halt(opened.as_raw_fd(), &Vec::from_iter(locks), &doing);
+            // The rank's description still has its locks, so the script gets that, and they are not free in between.
+            let table = &self.outside.files.table;
+            let own = table.descriptors().find(|&fd| Some(table.description(fd)) == file.own);
+            let own = own.filter(|&fd| file.is_covered || !locks_shown_by("self", fd).is_empty());
+            match own.and_then(|fd| rustix::io::fcntl_dupfd_cloexec(crate::syscall::borrow(fd), 3).ok()) {
+                Some(own) if file.locks.iter().all(|it| it.0 == of_descriptions) => *opened = own,
+                _ => doubt_lock(&super::show(&file.found.at.path)),
+            }
+            let (at, locks) = (&file.found.at, file.locks.iter().filter(|it| it.0 == of_descriptions));
+            if self.retake_or_halt(
+                opened.as_raw_fd(),
+                at,
+                &Vec::from_iter(locks.map(|it| it.1.clone())),
+                &doing,
+            ) {
+                for strength in [Strength::Shared, Strength::Exclusive] {
+                    self.in_job_directory(|log| log.note_unrecorded(at.key(), strength));
+                }
+            }
         }
         self.recorder.await_lease();
         self.in_job_directory(|log| {

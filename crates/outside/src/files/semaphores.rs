@@ -4,6 +4,8 @@
 //! the job if it is touched. When the last name has gone, a receipt says whether no other process has the semaphore.
 //! If so it is the rank's *own* from there on, and is treated as memory. It stays a shared mapping, for a child of `fork`.
 
+use super::kernel_locks::{set, test};
+use super::lock_records::{Lock, Owner, Strength};
 use super::mapped_pages::PAGE;
 use super::mapping::Mapping;
 use super::names::Name;
@@ -20,9 +22,12 @@ use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub type Contents = [u8; size_of::<sem_t>()];
+
+const PREFIX: &[u8] = b"/dev/shm/sem.";
 
 /// Whether replay has a page that must not be touched.
 static IS_TRAPPING: AtomicBool = AtomicBool::new(false);
@@ -79,7 +84,7 @@ fn shared_pages(process: &str) -> BTreeMap<usize, String> {
 /// `Some` if this is how the C library maps a semaphore. Only a live call reads what it holds.
 pub fn contents_if_semaphore(mapping: &Mapping, fd: RawFd) -> Option<Contents> {
     let (call, mut contents) = (mapping.call, Contents::default());
-    let is_semaphore = mapping.file.at.path.starts_with(b"/dev/shm/sem.")
+    let is_semaphore = mapping.file.at.path.starts_with(PREFIX)
         && mapping.len_in_file() == contents.len()
         && call.args[1] == contents.len()
         && (call.int(2), call.int(3), call.args[5]) == (PROT_READ | PROT_WRITE, MAP_SHARED, 0);
@@ -147,6 +152,50 @@ impl Files {
     }
 }
 
+/// Stands for a semaphore's name among the locks on its directory.
+fn lock_of(path: &[u8], strength: Strength) -> Lock {
+    let at = super::claims::key(&path) / 4;
+    Lock { owner: Owner::Description, strength, range: at..at + 1 }
+}
+
+fn open_directory() -> Option<OwnedFd> {
+    let directory = rustix::fs::open(c"/dev/shm", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    // The lowest number is the program's.
+    rustix::io::fcntl_dupfd_cloexec(directory, super::mapping::ASIDE).ok()
+}
+
+/// Comes before a call by any process of the job. One that has looked a semaphore up, and has yet to open it, shows in no
+/// lease. So it is listed, for as long as the result is kept.
+pub fn list_opening(call: Syscall) -> Option<OwnedFd> {
+    let place = crate::route::place_of(call).filter(|&place| super::flags_of(call, place).is_some())?;
+    let (path, _lifted) =
+        (Some(call.path(place.argument)).filter(|path| path.starts_with(PREFIX))?, crate::lift_limits());
+    open_directory().inspect(|directory| _ = set(directory.as_raw_fd(), &lock_of(path, Strength::Shared)))
+}
+
+/// Whether a process may yet open what has just lost this name. A descriptor of `O_PATH` shows in no lease either.
+fn may_be_opened(path: &[u8], own: RawFd) -> bool {
+    let is_listed = open_directory()
+        .is_none_or(|it| test(it.as_raw_fd(), &lock_of(path, Strength::Exclusive)) != Ok(None));
+    let list =
+        |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    let (name, own) =
+        (super::path_of(own), PathBuf::from(format!("/proc/{}/fd/{own}", crate::threads::real_pid())));
+    let processes = other_processes().chain([crate::threads::real_pid()]);
+    let mut links = processes.flat_map(|pid| list(format!("/proc/{pid}/fd").into()));
+    is_listed
+        || links.any(|link| {
+            link != own && rustix::fs::readlink(link, Vec::new()).is_ok_and(|it| it.as_bytes() == name)
+        })
+}
+
+fn other_processes() -> impl Iterator<Item = i32> {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+        .filter(|&pid| pid != crate::threads::real_pid())
+}
+
 /// What a semaphore without a name holds, if that is as it was mapped and no other process has it. A thread that has
 /// used it by now might not do so until later in replay.
 fn contents_if_own(mapping: &Mapping, file: OwnedFd) -> Option<Contents> {
@@ -164,10 +213,8 @@ impl Session<'_> {
     pub(super) fn adopt_semaphore(&mut self, name: &Name, file: Option<OwnedFd>) {
         let Some(slot) = self.outside.files.slot_of_semaphore(name) else { return };
         let look = |session: &mut Self| {
-            let (table, mapping) = (&session.outside.files.table, &session.outside.files.mappings[&slot]);
-            // The lease does not show a descriptor of `O_PATH`, through which the file can be opened again.
-            let is_open = !table.select(|it| it.found.at.id == mapping.file.at.id).is_empty();
-            contents_if_own(mapping, file.filter(|_| !is_open)?)
+            let file = file.filter(|file| !may_be_opened(&name.path(), file.as_raw_fd()))?;
+            contents_if_own(&session.outside.files.mappings[&slot], file)
         };
         let Some(contents) = self.remember(Question::about(SYS_unlink, size_of::<sem_t>()), look) else {
             return;
@@ -209,10 +256,7 @@ impl Session<'_> {
         if !semaphores.may_be_shared || children.has_unreaped() || children.has_descendants {
             return;
         }
-        let Ok(entries) = std::fs::read_dir("/proc") else { return };
-        let pids = entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok());
-        let others = pids.filter(|&pid| pid != crate::threads::real_pid());
-        let mut objects = others.flat_map(|pid| shared_pages(&pid.to_string()).into_values());
+        let mut objects = other_processes().flat_map(|pid| shared_pages(&pid.to_string()).into_values());
         semaphores.may_be_shared =
             !semaphores.own.is_empty() && objects.any(|it| semaphores.own.values().any(|own| own.0 == it));
     }

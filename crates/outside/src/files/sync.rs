@@ -4,14 +4,13 @@
 //! machine's own disk has nothing to gain from that: its cache survives a crashed rank, and its files
 //! do not survive a lost machine. Those are synced only before a checkpoint, as directories are.
 
-use super::table::{Kind, State, Version, version};
+use super::table::{Kind, State, Version, time_of, version};
 use super::{moved, parent, show};
 use crate::Session;
 use crate::outage::is_outage;
 use crate::syscall::{Returned, borrow};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::time::{ClockId, Timespec, clock_gettime};
 use std::collections::BTreeSet;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::time::Duration;
@@ -141,18 +140,10 @@ impl Session<'_> {
     pub(super) fn sync_stores(&mut self, file: BorrowedFd, path: &[u8]) -> Option<Version> {
         /// No page stays dirty for so long after the store that set the time.
         const DIRTY: Duration = Duration::from_secs(600);
-        /// The clock of files moves at least once in this time.
-        const TICK: Duration = Duration::from_millis(10);
-        let before @ (_, seconds, nanoseconds) = version(file)?;
-        let written = Duration::new(seconds.max(0) as u64, nanoseconds);
-        let age = || {
-            Duration::try_from(clock_gettime(ClockId::RealtimeCoarse)).unwrap_or_default().abs_diff(written)
-        };
-        while age() < TICK {
-            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
-        }
+        let before = version(file)?;
+        time_of(before).wait_until_past();
         // Only a descriptor for writing can have had an error to report to the program.
-        if age() < DIRTY
+        if time_of(before).age() < DIRTY
             && let Err(errno) = sync(file)
             && crate::undoing::calls::is_writable(file.as_raw_fd())
         {

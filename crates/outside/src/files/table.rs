@@ -1,6 +1,7 @@
 //! The files that the rank has open, as the program knows them. Replay keeps this up to date, while
 //! the kernel knows only placeholders. The working directory is one of them, under the number `AT_FDCWD`.
 
+use super::file_times::FileTime;
 use super::location::Location;
 use super::locks::Held;
 use super::scratch::Attributes;
@@ -48,8 +49,12 @@ pub enum Kind {
     Pipe(RawFd),
 }
 
-/// Changes whenever a file's contents do.
+/// The size and the time of modification. It changes whenever the contents do, once that time [is past](FileTime::is_past).
 pub type Version = (u64, i64, u32);
+
+pub fn time_of((_, seconds, nanoseconds): Version) -> FileTime {
+    FileTime::new(seconds, nanoseconds)
+}
 
 pub fn version(file: BorrowedFd) -> Option<Version> {
     examine(file, b"").ok().as_ref().map(version_of)
@@ -77,6 +82,8 @@ pub struct Found {
     pub is_linkable: bool,
     /// When it was opened.
     pub version: Version,
+    /// What it held then or at the latest capture, if the rank may only be reading it.
+    pub input: Option<regrow_undo::inputs::Input>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -350,7 +350,7 @@ impl Session<'_> {
     fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
         if self.outside.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
-            self.require_no_lost_update(|| reopen(fd, OFlags::PATH).ok());
+            self.require_no_intruder_in(fd);
         }
         let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;
         if claimed.start <= range.start && range.end <= claimed.end {

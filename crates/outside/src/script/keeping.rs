@@ -225,9 +225,10 @@ impl Session<'_> {
             )),
             other => other,
         };
-        // A resume is the user's own choice, and its locks were free for as long as the job did not run.
-        if let Some(name) = self.file_locked_by_script().filter(|_| !self.outside.files.comes_from_archive())
-        {
+        // Every resume would halt again.
+        if let Some(name) = self.file_locked_by_script().filter(|_| self.outside.files.comes_from_archive()) {
+            crate::files::doubt_lock(&name);
+        } else if let Some(name) = self.file_locked_by_script() {
             self.recorder.halt(format!(
                 "it failed while its script alone had a lock on {name}, which any process may have taken since. Let \
                  the program inherit that lock"
@@ -277,8 +278,8 @@ impl Session<'_> {
             && let Script::Lost(images) = std::mem::take(&mut self.outside.script)
         {
             let _lifted = crate::lift_limits();
-            let opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
-            self.return_locks_to_script(Some(&opened));
+            let mut opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
+            self.return_locks_to_script(Some(&mut opened));
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
             let Err(errno) = finish(&images, opened);
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));

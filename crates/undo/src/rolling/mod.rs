@@ -12,7 +12,7 @@ mod contents;
 mod doubts;
 mod holding;
 mod names;
-mod past;
+pub(crate) mod past;
 mod report;
 mod search;
 mod shares;
@@ -43,7 +43,7 @@ impl Undo {
     }
 
     /// `None` if nothing has been changed since.
-    fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
+    pub(crate) fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
         if !self.directory.try_exists().map_err(Error::io("look at", &self.directory))? {
             return Err(Error::Missing(self.directory.clone()));
         }

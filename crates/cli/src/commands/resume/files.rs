@@ -12,7 +12,7 @@ use std::path::Path;
 
 /// Files that have passed their check.
 pub struct Files {
-    undo: Undo,
+    pub(super) undo: Undo,
     cut: u64,
     on_doubt: OnDoubt,
     /// If the job directory is a copy: what the ranks had open, and the doubts that the user has accepted.

@@ -5,6 +5,7 @@
 
 mod choice;
 mod files;
+mod inputs;
 
 use crate::args::ResumeOptions;
 use crate::console;
@@ -61,6 +62,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         Files::check(&last, &choice, &description.hosts, has_run_on(&last, &survey, &choice), on_doubt)?;
     // An earlier archive could be reached only through records of the originals.
     choice.fallback.take_if(|_| files.are_copies());
+    inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
         await_ports(&description, last.description())?;
     }
@@ -102,7 +104,14 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
             refuse_copy_beside_original(&job)?;
             check_input(&job, on_doubt)?;
             choice.check_build(&job, false)?;
-            Files::check(&job, &choice, &[], has_run_on(&job, &survey, &choice), on_doubt)?;
+            let files = Files::check(&job, &choice, &[], has_run_on(&job, &survey, &choice), on_doubt)?;
+            if let Some(finding) =
+                inputs::finding(&job, &files, &choice)?.filter(|_| matches!(on_doubt, OnDoubt::Refuse))
+            {
+                return Err(refusal!(
+                    "{finding}. If the program needs it no more, give --accept-wrong-files."
+                ));
+            }
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }

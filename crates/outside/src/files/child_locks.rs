@@ -1,0 +1,69 @@
+//! The locks of children and scripts. Only the kernel knows of those, but they respect the ranks' records.
+
+use super::claims::Log;
+use super::kernel_locks::*;
+use super::location::Location;
+use super::lock_holders::{self, STILL_HELD, Vigil};
+use super::lock_records::Strength;
+use super::locks::await_all_ranks;
+use crate::script::halt_by;
+use crate::syscall::{Returned, Syscall, borrow, failure};
+use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
+use regrow_shm::Board;
+use std::os::fd::BorrowedFd;
+
+/// Takes a lock or asks about it. `None` if the call is for something else.
+pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
+    let fd = Some(call.int(0)).filter(|&fd| fd >= 0 && is_lock_call(call))?;
+    let flags = rustix::fs::fcntl_getfl(borrow(fd)).ok()?.bits() as i32;
+    let wanted =
+        request(call, flags, |whence| origin(fd, whence)).filter(|it| it.strength != Strength::None)?;
+    let key = Location::of(borrow(fd)).ok()?.key();
+    // Its own rank is alive, so the kernel knows that one's locks.
+    let log = Log::of_rank(board);
+    if log.ranks > 0 && await_all_ranks(&log).is_ok() {
+        board.set_awaited_ranks(0);
+    }
+    let own = || log.recorded_locks(key, log.rank).ok()?.into_iter().find(|it| it.excludes(&wanted));
+    let mut vigil = Vigil::default();
+    let mut asks_again = || {
+        if vigil.is_in_vain() {
+            halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"));
+        }
+        log.obstacle(key, &wanted) == Ok(None)
+            && own().is_none()
+            && vigil.asks_again(lock_holders::is_replaced_one_alive(&log) == Ok(true))
+    };
+    if call.number == SYS_fcntl && matches!(call.int(1), F_GETLK | F_OFD_GETLK) {
+        loop {
+            let recorded = log.obstacle(key, &wanted).unwrap_or_default();
+            let look = || lock_holders::query(&log, fd, key, &wanted, recorded.as_ref()).ok();
+            let found = own().is_none().then(look).flatten().unwrap_or_else(|| test(fd, &wanted));
+            if !matches!(found, Ok(Some(_))) || !asks_again() {
+                return Some(answer(call, found));
+            }
+        }
+    }
+    // A rank that borrowed a shared lock in order to write would not meet this one.
+    if wanted.strength == Strength::Shared
+        && let Err(errno) = crate::outage::patiently(|_| log.note_unrecorded(key, Strength::Shared))
+        && !board.is_dismissed()
+    {
+        halt_by(board, &format!("a command cannot use the job directory: {errno}"));
+    }
+    let (held, mut result, mut pauses) = (shown_locks_replaced_by(fd, &wanted), call.execute(), None);
+    while !waits(call) && is_taken(result) && asks_again() {
+        result = set(fd, &wanted);
+    }
+    loop {
+        if result == 0 && log.obstacle(key, &wanted) != Ok(None) {
+            result = give_back(fd, &wanted, &held);
+        }
+        if !is_taken(result) || !waits(call) {
+            return Some(result);
+        } else if pauses.get_or_insert_with(Pauses::begin).pause() {
+            return Some(failure(EINTR));
+        }
+        result = set(fd, &wanted);
+    }
+}

@@ -1,0 +1,154 @@
+//! Files that the rank only reads. Job scripts stage those anew, and users touch them against a purge, so a successor
+//! takes any file at the same path that has the same contents (`regrow_undo::inputs`).
+
+use super::claims::{Action, Claim, Key};
+use super::file_times::FileTime;
+use super::location::{open_path, reopen};
+use super::table::{Found, Kind, State};
+use crate::Session;
+use crate::syscall::borrow;
+use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
+use regrow_shm::{Board, fd};
+use regrow_undo::inputs::{Input, SMALL};
+use rustix::fs::{CWD, OFlags};
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A larger file is read through only if it is still open at a checkpoint. A program may want one slice of each.
+const MOST_AT_OPENING: u64 = 64 << 20;
+const MOST_REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub struct Inputs {
+    /// Files that are not read through again when they are next opened. A model may reopen its output at every step.
+    opened: BTreeSet<Key>,
+    /// Those of which the job directory has every digest.
+    learnt: BTreeSet<Input>,
+}
+
+fn job() -> PathBuf {
+    OsStr::from_bytes(super::parent(&Board(borrow(fd::BOARD)).undo())).into()
+}
+
+/// Says whether it is new. To forget the others only costs time.
+fn remember<T: Ord>(set: &mut BTreeSet<T>, item: T) -> bool {
+    if set.len() >= MOST_REMEMBERED {
+        set.clear();
+    }
+    set.insert(item)
+}
+
+fn is_past((seconds, nanoseconds): (i64, u32)) -> bool {
+    FileTime::new(seconds, nanoseconds).is_past()
+}
+
+impl Session<'_> {
+    /// Live. `file` has just been opened.
+    pub(super) fn note_input(&mut self, file: BorrowedFd, found: &mut Found) {
+        let (opened, size) = (&mut self.outside.files.inputs.opened, found.version.0);
+        let is_cheap = size <= SMALL && found.flags & O_ACCMODE == O_RDONLY;
+        if is_cheap || size <= MOST_AT_OPENING && remember(opened, found.at.key()) {
+            self.renew_input(file, found);
+        }
+    }
+
+    /// The same for a file that a process of the script has open, and that `open` opens for reading.
+    pub(super) fn note_input_of_script(&mut self, found: &mut Found, open: impl FnOnce() -> Option<OwnedFd>) {
+        // To open and close a file that the rank has too would drop its locks.
+        if let Some(file) = self.outside.files.table.files().find(|it| it.found.at.id == found.at.id) {
+            found.input = file.found.input;
+        } else if found.flags & O_ACCMODE == O_RDONLY
+            && found.kind != Kind::Directory
+            && let Some(file) = open()
+        {
+            self.note_input(file.as_fd(), found);
+        }
+    }
+
+    /// Learns more of what `file` holds now, if that looks like an input. Fortran opens those for writing too.
+    pub(super) fn renew_input(&mut self, file: BorrowedFd, found: &mut Found) {
+        if !matches!(found.kind, Kind::Regular | Kind::Input)
+            || found.flags & (O_WRONLY | O_APPEND | O_PATH) != 0
+        {
+            return;
+        }
+        // A file server forgets a deleted file, whose contents are then as they were last seen.
+        let Ok(now) = Input::of(file, found.at.id) else { return };
+        // Output is not read through. It is told from an input that has been touched by what it holds.
+        if found.flags & O_ACCMODE != O_RDONLY
+            && found.input.map_or(found.version, |it| it.version) != now.version
+            && !found.input.is_some_and(|it| self.holds_input(file, &it))
+        {
+            return found.input = None;
+        }
+        let (files, changed) = (&mut self.outside.files, FileTime::new(now.changed.0, now.changed.1));
+        let mut input =
+            found.input.filter(|it| it.is_same_version(&now) && !changed.is_coarse()).unwrap_or(now);
+        let _lifted = crate::lift_limits();
+        if now.version.0 <= SMALL {
+            input.learn(&job(), file, 0);
+        } else if !files.inputs.learnt.contains(&input) && super::require_own_directory().is_ok() {
+            // The digests of a large file are found by its times.
+            if changed.is_proof() && !input.learn(&job(), file, files.claims.rank.into()) {
+                remember(&mut files.inputs.learnt, input);
+            }
+        }
+        found.input = (now.version.0 > 0).then_some(input);
+    }
+
+    pub(super) fn holds_input(&mut self, file: BorrowedFd, input: &Input) -> bool {
+        let _lifted = crate::lift_limits();
+        input.is_in(&job(), file, self.outside.files.claims.rank.into(), is_past)
+    }
+
+    /// Opens with `O_PATH` the file that now has the path of `found`, if that is as good.
+    pub(super) fn find_copy_of_input(&mut self, found: &Found) -> Option<OwnedFd> {
+        let (input, copy) = (found.input?, open_path(CWD, &found.at.path).ok()?);
+        let is_regular = rustix::fs::fstat(&copy).ok()?.st_mode & libc::S_IFMT == libc::S_IFREG;
+        let readable = is_regular.then(|| reopen(copy.as_raw_fd(), OFlags::RDONLY).ok())??;
+        // The job's writes since the digest was taken would be lost.
+        let written = [Claim::whole(found.at.key(), Action::Write)];
+        (self.holds_input(readable.as_fd(), &input)
+            && !self.is_claimed(&written, 0)
+            && !self.in_job_directory(|log| log.may_be_stored_into(found.at.key())))
+        .then_some(copy)
+    }
+
+    /// The file that was `found`, or else its copy. One that the rank may write is first looked for wherever it may have gone.
+    pub(super) fn find_or_copy(&mut self, found: &Found, patience: Duration) -> Option<OwnedFd> {
+        let is_read_only = found.flags & O_ACCMODE == O_RDONLY;
+        (found.at.find(Duration::ZERO))
+            .or_else(|| is_read_only.then(|| self.find_copy_of_input(found))?)
+            .or_else(|| found.at.find(patience))
+            .or_else(|| {
+                (!is_read_only && patience >= super::location::THOROUGH)
+                    .then(|| self.find_copy_of_input(found))?
+            })
+    }
+
+    /// Live. The file server no longer knows the file at `fd`. A copy that has taken its path takes its place.
+    pub(super) fn replace_stale_input(&mut self, fd: RawFd) {
+        let found = self.outside.files.table[fd].found.clone();
+        if self.find_copy_of_input(&found).is_some() && self.reattach(fd, super::location::THOROUGH).is_ok() {
+            self.retake_locks();
+        }
+    }
+
+    /// Before a capture, which may become part of an archive. It makes no receipt.
+    pub(super) fn note_inputs(&mut self) {
+        for fd in self
+            .outside
+            .files
+            .table
+            .select(|file| file.state == State::Attached && file.found.kind != Kind::Directory)
+        {
+            let mut found = self.outside.files.table[fd].found.clone();
+            self.renew_input(borrow(fd), &mut found);
+            self.outside.files.table[fd].found.input = found.input;
+        }
+    }
+}
