@@ -77,7 +77,10 @@ impl OwnDisk {
                 hasher.update(&piece[..len]);
                 at += len as u64;
             }
-            if at < piece.len() as u64 || self.digests.len() >= MOST_REMEMBERED {
+            if at < piece.len() as u64
+                || self.digests.len() >= MOST_REMEMBERED
+                || !super::table::time_of(now).is_proof()
+            {
                 return Some(hasher.digest128());
             }
             self.digests.insert(id, (now, hasher.digest128()));
