@@ -32,6 +32,9 @@ The [bugs](#bugs) follow the decisions.
 | [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
 | [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
+| [Locks of lost machines](locks-of-lost-machines.md) | ranks go on under a lock that is proved to be a replaced rank's, and waits for a file server are counted |
+| [Gaps in a lock](lock-gaps.md) | one check of every file that is used under a lock which was free; times in whole seconds |
+| [Inputs by their contents](inputs-by-contents.md) | a digest of each piece, once for the job |
 | [Scripts run once](scripts-run-once.md) | a rank that has a script waits in `MPI_Init` for a durable checkpoint |
 | [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |

@@ -1,0 +1,25 @@
+# Inputs are known by their contents
+
+## The problem
+
+Job scripts stage their inputs at each submission. A rank knew its open files by their identity, so an identical copy halted the job at every resume, after `resume --check` had passed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Take a file of the same path, size and time | `cp` without `-p` fails it, and a corrected file of the same size with `-p` passes it |
+| Compare what the rank has read | That says nothing of what it has yet to read |
+| A digest at each open, by each rank | 4,096 ranks would each read all of a file of which they want a slice |
+| A digest of each piece, once for the job | Chosen |
+
+A file of up to 1 MiB is read through when it is opened, and its digest goes into that receipt. Larger ones have a file in `JOB/inputs` for each 256 MiB, which whoever makes it computes.
+That happens at the first open for up to 64 MiB, and otherwise for one piece at each checkpoint of each rank. So a very large input is known only after some checkpoints. None of these costs was measured.
+
+Fortran opens inputs for writing too, so such a file counts until its contents change. A successor searches 10 s for the original first, since its writes would belong there.
+
+`resume --check` goes by the open files that the archive lists. `resume` only warns, because the program may never use that file again.
+
+## What went wrong
+
+The first version took any file that was unchanged between two checkpoints for an input. That would have read a model's whole history file again after each of its writes.
