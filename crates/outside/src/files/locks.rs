@@ -640,11 +640,15 @@ impl Session<'_> {
                 self.warn_of_borrowing(&super::show(&at.path));
                 return true;
             } else if vigil.is_in_vain() {
-                let cause = match self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log)) {
-                    true => lock_holders::STILL_HELD,
-                    false => "another process has had that since",
-                };
-                self.recorder.halt(format!("it failed while {doing}, and {cause}"));
+                if self.in_job_directory(|log| lock_holders::is_replaced_one_alive(log)) {
+                    self.recorder.halt(format!(
+                        "it cannot lock {}: {}",
+                        super::show(&at.path),
+                        lock_holders::STILL_HELD
+                    ));
+                }
+                self.recorder
+                    .halt(format!("it failed while {doing}, and another process has had that since"));
             } else if vigil.is_long() {
                 self.warn_once("lock", || {
                     format!("failed while {doing}, and waits for another process to release it")
