@@ -483,10 +483,8 @@ fn a_job_that_has_written_to_its_stdin_can_be_resumed() {
     assert_eq!(code, 0, "{stderr}");
 }
 
-/// A known issue. A child needs a lease to start, and only the daemon's log says why there is none.
 #[test]
-#[should_panic(expected = "it stood still without a word")]
-fn known_issue_a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
+fn a_job_that_stands_still_for_its_directory_says_so_on_the_console() {
     let mut job = Job::run("-n 1", &Program::new("running_true.c", ""));
     job.wait_for_line("10").stop_with_archive();
     job.resume("").wait_for_line("");

@@ -88,7 +88,16 @@ pub struct DaemonIo<'a> {
 
 impl DaemonState {
     /// By the machine's clock.
-    fn end_of_lease(&self, until: Time) -> std::time::Duration {
+    fn end_of_lease(&self, rank: Rank, until: Time) -> std::time::Duration {
+        if let Some(rank_process) = self.rank_processes.get(&rank)
+            && self.fence.as_ref().is_some_and(|fence| fence.has_begun_to_hold_ranks())
+        {
+            let text = format!(
+                "waits for the job directory and its key to be back at {}. After five minutes its machine leaves the job",
+                self.job.path().display()
+            );
+            self.member.propose(Proposal::Warn { incarnation_id: rank_process.incarnation_id, text });
+        }
         let until = self.clock.on_machine(until);
         self.fence.as_ref().map_or(until, |fence| fence.limit(until))
     }
@@ -314,14 +323,14 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn permit_effect(&mut self, rank: Rank, until: Time) {
-        let (until, cut) = (self.state.end_of_lease(until), self.state.roster.archives.cut);
+        let (until, cut) = (self.state.end_of_lease(rank, until), self.state.roster.archives.cut);
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.permit_effect(until, cut);
         }
     }
 
     fn lend_lease(&mut self, rank: Rank, until: Time) {
-        let (until, cut) = (self.state.end_of_lease(until), self.state.roster.archives.cut);
+        let (until, cut) = (self.state.end_of_lease(rank, until), self.state.roster.archives.cut);
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.lend_lease(until, cut);
         }

@@ -30,6 +30,8 @@ struct Sight {
     is_superseded: AtomicBool,
     /// Whether a lease has been asked for since the last look.
     is_wanted: AtomicBool,
+    /// The key has been missed for a whole lease, and the user has yet to be told.
+    is_news: AtomicBool,
 }
 
 impl Fence {
@@ -57,6 +59,7 @@ impl Fence {
                         }
                         thread::sleep(LEASE / 4);
                         missed += LEASE / 4;
+                        seen.is_news.fetch_or(missed == LEASE, Relaxed);
                         seen.is_superseded.fetch_or(missed > MISSED_FOR, Relaxed);
                     }
                     Ok(None) => {}
@@ -83,6 +86,11 @@ impl Fence {
             self.looker.unpark();
         }
         until.min(was_latest + LEASE)
+    }
+
+    /// True once each time that ranks have come to a stand for want of the key.
+    pub fn has_begun_to_hold_ranks(&self) -> bool {
+        self.sight.is_news.swap(false, Relaxed)
     }
 
     pub fn is_superseded(&self) -> bool {
