@@ -99,6 +99,20 @@ impl Keeper {
         }
     }
 
+    /// If it is a symbolic link or a FIFO, it is about to gain or lose a name, which moves its time of change.
+    pub(super) fn keep_special(&mut self, seen: &Seen) -> Result<()> {
+        let is_special = matches!(seen.kind, FileType::Symlink | FileType::Fifo);
+        let path = if is_special { self.locate(seen)? } else { None };
+        path.map_or(Ok(()), |path| self.keep_every_name(seen, &path))
+    }
+
+    /// The same for one that loses a name, and so shows that only under its others.
+    pub(super) fn keep_if_shared(&mut self, seen: &Seen) -> Result<()> {
+        let is_shared =
+            !seen.kind.is_file() && !seen.kind.is_dir() && seen.status()?.is_some_and(|it| it.stx_nlink > 1);
+        if is_shared { self.keep_special(seen) } else { Ok(()) }
+    }
+
     /// The attributes of anything but a regular file are recorded with its name, and a change shows under all its names.
     fn keep_every_name(&mut self, seen: &Seen, path: &[u8]) -> Result<()> {
         self.keep_name(path, Fate::Changed)?;

@@ -63,6 +63,9 @@ impl Keeper {
     pub fn before_linking(&mut self, from: At, to: At) -> Result<()> {
         self.durably(|keeper| {
             keeper.at_names([to], Keeper::resolve, |keeper, [to]| {
+                if let Some(seen) = look(&from.path())?.filter(|_| !from.1.is_empty()) {
+                    keeper.keep_special(&seen)?;
+                }
                 if let Some(seen) = follow(&from.path())?
                     && keeper.reach_of(to)? == Reach::Within
                     && keeper.volume(&seen)?.reach == Reach::Within
@@ -89,6 +92,7 @@ impl Keeper {
                 keeper.meet_at(path)?;
                 let Some(seen) = look(path)?.filter(|_| may_change(path)) else { return Ok(()) };
                 keeper.keep_range(&seen, ALL)?;
+                keeper.keep_if_shared(&seen)?;
                 keeper.keep_name(path, Fate::Removed)
             })
         })
@@ -152,6 +156,7 @@ impl Keeper {
         }
         if let Some(replaced) = look(to)?.filter(|_| how == Move::Replacing) {
             self.keep_range(&replaced, ALL)?;
+            self.keep_if_shared(&replaced)?;
         }
         self.keep_name(to, Fate::Made)?;
         if source.as_ref().is_none_or(|it| it.kind.is_dir()) {
@@ -163,6 +168,7 @@ impl Keeper {
             let may_be_replaced = how == Move::Replacing && look(to)?.is_some_and(|it| it.kind.is_dir());
             return if may_be_replaced { self.keep_move(to, to, Move::NotReplacing) } else { Ok(()) };
         };
+        self.keep_if_shared(&source)?;
         if let Some(id) = self.keep_range(&source, 0..0)? {
             self.note(&Record::Moved(id, to.to_vec()))?;
             self.announce(&source, from, to)?;

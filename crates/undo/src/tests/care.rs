@@ -557,3 +557,16 @@ fn a_new_file_that_had_lost_its_name_and_is_gone_leaves_no_doubt() {
     world.run(&[WriteHeld(0, 10), Remove("other")]);
     world.roll_back(1).unwrap();
 }
+
+#[test]
+fn a_symbolic_link_that_gains_or_loses_a_hard_link_gets_its_time_of_change_back() {
+    for change in [HardLink("c", "f"), Remove("e"), Move("e", "f"), Move("a", "e")] {
+        let (mut world, _) = model(false);
+        world.run(&[SoftLink("a", "c"), HardLink("c", "e")]);
+        let listing = world.pass_cut();
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        world.run(&[change]);
+        world.roll_back(2).unwrap();
+        assert_eq!(world.listing(), listing);
+    }
+}

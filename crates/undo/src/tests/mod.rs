@@ -69,8 +69,7 @@ struct Entry {
     mode: u32,
     owner: u32,
     label: Option<u8>,
-    /// Not of a symbolic link, which has no record when it only gains or loses a hard link.
-    changed: Option<(i64, u32)>,
+    changed: (i64, u32),
     /// A file's digest, time and number of links, a link's target, or a directory's time.
     contents: String,
 }
@@ -234,7 +233,7 @@ impl World {
                 };
                 let mut label = [0];
                 let label = rustix::fs::lgetxattr(&path, "user.label", &mut label).ok().map(|_| label[0]);
-                let changed = (!found.is_symlink()).then(|| self.time_of_change(&path));
+                let changed = self.time_of_change(&path);
                 let entry = Entry { mode: found.mode(), owner: found.uid(), label, changed, contents };
                 listing.insert(path.strip_prefix(self.path("")).unwrap().into(), entry);
             }
