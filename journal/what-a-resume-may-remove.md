@@ -21,6 +21,9 @@ A resume now removes only bytes that the job's marks account for (`undo/src/keep
 The price is one rename for each write that lengthens a file, once the job has an archive. For 4,000 writes of 8 KiB on a local disk, three alternating runs on a busy computer gave
 14.1, 14.9 and 13.5 µs a write before, and 32.1, 24.0 and 27.0 after. On a file server it is a round trip, which was not measured. Reserving ahead is the thing to try if that hurts.
 
+A mark comes before its truncation, so the old length is dropped only once the file has been seen shorter. The first version went by the mark alone, and random histories found a needless refusal after 900 cases.
+A process forgets what it had written before its own truncation. It cannot know of another's, so a file that one process has filled and another has emptied still has room for a stranger's lines.
+
 `cp` asks `copy_file_range` for all that there could be, so its count comes from the source. The model in `others_may_act_between_any_look_and_its_call` wrote without telling the keeper, and was rightly refused.
 
 **The resume's own log** has a scheduler's lines, which can have no marks. To refuse would break every batch job whose ranks add to that log, and to cut it lost those lines. So it stays whole, and the ranks' lines

@@ -1,7 +1,7 @@
 //! Tells the job's share of a file's length, or of a new directory, from what somebody else has added.
 //!
 //! ```text
-//! SHELF/marks/FILE.TOKEN.120.0.0.false.share   one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.TOKEN.120.0.0.9.false.share one process's [`Share`]. It renames this before it adds to that
 //! SHELF/marks/FILE.120.remade                  a roll-back has made the file again, with 120 bytes
 //! SHELF/marks/FILE.PID.120.loading             the dynamic loader may have written to it, unseen, since it had 120 bytes
 //! SHELF/marks/NAME.made                        the job has made this name, which has no record because its directory is new
@@ -50,19 +50,34 @@ impl Length {
 }
 
 /// What one process, or the whole job, has done to a file's length.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Share {
     appended: u64,
     /// By how much its other changes went beyond the length that it saw.
     grown: u64,
     /// None of those went beyond this.
     reach: u64,
+    /// The least length that it saw.
+    least: u64,
     has_truncated: bool,
+    /// The length that its latest change has cut the file to, unless that failed. No mark has this.
+    cut_to: Option<u64>,
+}
+
+impl Default for Share {
+    fn default() -> Share {
+        Share { appended: 0, grown: 0, reach: 0, least: u64::MAX, has_truncated: false, cut_to: None }
+    }
 }
 
 impl Share {
     /// `seen` may come from a cache. The job has accounted for any length that the file has had, so that is enough.
     fn after(mut self, length: Length, seen: u64) -> Share {
+        self.least = self.least.min(seen);
+        // What it had written before its own truncation must leave no room for another's bytes.
+        if let Some(end) = self.cut_to.take_if(|_| length != Length::Same).filter(|&end| seen <= end) {
+            (self.grown, self.appended, self.reach) = (self.grown.saturating_add(self.appended), 0, end);
+        }
         match length {
             Length::Same => {}
             Length::Plus(more) => self.appended = self.appended.saturating_add(more),
@@ -73,7 +88,8 @@ impl Share {
             Length::AtLeast(end) | Length::Exactly(end) => {
                 self.grown = self.grown.saturating_add(end.saturating_sub(seen));
                 self.reach = self.reach.max(end);
-                self.has_truncated |= length == Length::Exactly(end);
+                self.cut_to = (length == Length::Exactly(end)).then_some(end);
+                self.has_truncated |= self.cut_to.is_some();
             }
         }
         self
@@ -83,27 +99,34 @@ impl Share {
         self.appended = self.appended.saturating_add(other.appended);
         self.grown = self.grown.saturating_add(other.grown);
         self.reach = self.reach.max(other.reach);
+        self.least = self.least.min(other.least);
         self.has_truncated |= other.has_truncated;
     }
 
-    /// The most that the job can have made of a file of `old` bytes. Its truncations count only if they `were_made`.
-    pub fn most(self, old: u64, were_made: bool) -> u64 {
-        let kept = if self.has_truncated && were_made { 0 } else { old };
+    /// The most that the job can have made of a file of `old` bytes, which has `now`. That is unknown once a roll-back has begun.
+    pub fn most(self, old: u64, now: Option<u64>) -> u64 {
+        // A mark comes before its truncation, which may never have been made.
+        let was_cut = self.has_truncated && now.is_some_and(|now| now.min(self.least) < old);
+        let kept = if was_cut { 0 } else { old };
         old.saturating_add(self.grown).min(kept.max(self.reach)).saturating_add(self.appended)
     }
 
     fn name(self, token: Key) -> String {
-        let Share { appended, grown, reach, has_truncated } = self;
-        format!("{token:032x}.{appended}.{grown}.{reach}.{has_truncated}.{SHARE}")
+        let Share { appended, grown, reach, least, has_truncated, .. } = self;
+        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{SHARE}")
     }
 
-    pub fn parse([appended, grown, reach, has_truncated]: [&str; 4]) -> Option<Share> {
-        let [appended, grown, reach] = [appended, grown, reach].map(|it| it.parse().ok());
+    pub fn parse(fields: &[&str]) -> Option<Share> {
+        let &[appended, grown, reach, least, has_truncated] = fields else { return None };
+        let [appended, grown, reach, least] = [appended, grown, reach, least].map(|it| it.parse().ok());
+        let has_truncated = has_truncated.parse().ok()?;
         Some(Share {
             appended: appended?,
             grown: grown?,
             reach: reach?,
-            has_truncated: has_truncated.parse().ok()?,
+            least: least?,
+            has_truncated,
+            cut_to: None,
         })
     }
 }

@@ -46,7 +46,7 @@ impl Shares {
         let parts = Vec::from_iter(str::from_utf8(name).ok()?.split('.'));
         let key = Key::from_str_radix(parts[0], 16).ok()?;
         match parts[1..] {
-            [_, a, b, c, d, SHARE] => self.lengths.entry(key).or_default().add(Share::parse([a, b, c, d])?),
+            [_, ref fields @ .., SHARE] => self.lengths.entry(key).or_default().add(Share::parse(fields)?),
             [len, REMADE] => _ = self.remade.insert(key, len.parse().ok()?),
             [_, len, LOADING] => {
                 let path = fs::read_link(marks.join(as_path(name))).ok()?;
@@ -63,8 +63,7 @@ impl Shares {
     fn has_more(&self, id: FileId, path: &[u8], old: u64) -> bool {
         let Ok(len) = as_path(path).symlink_metadata().map(|it| it.len()) else { return false };
         let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
-        // A mark comes before its truncation, which may never have been made.
-        let most = share.most(old, len != old && !self.is_interrupted);
+        let most = share.most(old, Some(len).filter(|_| !self.is_interrupted));
         len > most && len - most > self.written_by_loader(id, path)
     }
 

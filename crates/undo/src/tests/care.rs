@@ -207,7 +207,14 @@ fn another_jobs_lines_in_a_file_that_this_one_has_changed_in_any_way_are_refused
     let changes =
         [Write("a", 100, 10), Write("a", 0, 10), Resize("a", 200), Resize("a", 50), Protect("a", 0o600)];
     changes.into_iter().for_each(|change| assert_another_jobs_lines_are_refused(&[change], "a", &[]));
-    assert_another_jobs_lines_are_refused(&[Resize("a", 0), Write("a", 0, 10)], "a", &[]);
+    for change in [Write("a", 0, 10), Append("a", 10)] {
+        assert_another_jobs_lines_are_refused(&[Resize("a", 0), change.clone()], "a", &[]);
+        assert_another_jobs_lines_are_refused(
+            &[Write("a", 0, 500), Append("a", 500), Resize("a", 0), change],
+            "a",
+            &[],
+        );
+    }
 }
 
 /// This is how Fortran appends.
@@ -220,6 +227,7 @@ fn another_jobs_lines_between_writes_at_the_end_of_a_file_are_refused() {
 fn a_file_that_was_about_to_be_emptied_is_taken_for_the_jobs_own() {
     let (mut world, at_cut) = model(false);
     world.keeper().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
+    world.run(&[Append("a", 1)]);
     world.roll_back(1).unwrap();
     assert_eq!(world.listing(), at_cut);
 }
@@ -569,4 +577,15 @@ fn a_symbolic_link_that_gains_or_loses_a_hard_link_gets_its_time_of_change_back(
         world.roll_back(2).unwrap();
         assert_eq!(world.listing(), listing);
     }
+}
+
+/// Guarantees assume that only the job changes its files. Marks have no order, so the truncation may have come first.
+#[test]
+#[should_panic(expected = "the other job's line was not noticed")]
+fn known_issue_another_jobs_line_hides_in_a_file_that_one_process_has_filled_and_another_emptied() {
+    let (mut world, _) = model(false);
+    world.run(&[Append("a", 500)]);
+    world.run(&[Resize("a", 0), Append("a", 10)]);
+    append_as_another_job(&world, "a");
+    assert!(world.undo().check(1, OnDoubt::Refuse).is_err(), "the other job's line was not noticed");
 }
