@@ -33,6 +33,19 @@ Hashing the parent's context would save that broadcast, but would make correctne
 **`mpi_f08`'s array sections are copied**, in before the call and out when its request completes. Turning a section into
 a datatype would avoid the copy, but does not work for calls that index the buffer, such as `Gatherv`.
 
+## Array descriptors
+
+`mpi_f08` passes a buffer by its compiler's own descriptor, under one symbol for all compilers, and each was read as gfortran's. flang's came out as rank 0, so a row of a matrix was sent as if it were contiguous.
+
+| Option | Outcome |
+|---|---|
+| Declare the interfaces `bind(C)`, and get the standard's descriptor | Not tried. That too has a layout for each compiler, and binaries built against MPICH's module would not change |
+| Refuse all but gfortran's | Not tried. Whole arrays from flang and Intel's compiler worked by luck, and would have stopped working |
+| **Tell the three apart by their contents** | Chosen. flang's has a date as its version, gfortran's a version of 0 or 1 and a type, and Intel's a flag and a small rank. Each test fails on the other two for any element under 1 TiB, unless Intel's flags have bits from 40 up |
+
+`tests/programs/sections.F90` passed when built by gfortran 12, flang 19 and flang 22. Intel's compiler could not be had, only its runtime library. The offsets of the length, flags, rank, counts and distances
+are those that this library's own test of contiguity reads, and the tests make such a descriptor by hand. An array that is not allocated is taken as a null buffer before anything else is read.
+
 ## What it costs
 
 CPU time of one thread, best of five, in two runs on a machine with a load of 30 to 60, so read only the large ratios.

@@ -31,6 +31,41 @@ and one reduction finds that. The side file also holds the number of collective 
 and nobody has to reset it. A program that only uses the `_ordered` calls still needs no locks. Opening a file costs three more small collectives, to agree on the
 side file's name, and closing it one. That was not measured.
 
+## NFS
+
+With no failure at all, three ranks on three clients of NFS 4.2 left zeroes in 15 files of 20, and parallel HDF5 in 6 of 6. "Each rank writes only its own bytes"
+was true of the system calls, and not of what the client sent. Linux widens a write to the whole of a page that it believes it knows: one that it has read,
+or one beyond the end of the file. It also answers reads and `fstat` from its cache, and remembers that a name did not exist.
+
+Each option was tried with plain calls in the [emulated computer](emulated-computer.md), under Linux 6.1. Three unprotected ranks wrote interleaved pieces of a new file,
+synced, met at a barrier and read all of it back, twice. There were 15 files for each option and version. Times are the mean for one pass of writes, in one run on a busy host. They show
+the number of round trips, and little else: the emulated disk never waits.
+
+| Option | Wrong on the server, NFS 3 and 4.2 | Read back wrongly | 1 piece of 1,000 bytes, ms | 16 of 64 | 1 of 1 MB |
+|---|---|---|---|---|---|
+| plain, as before | 15, 15 | 15, 15 | 30, 34 | 18, 16 | 86, 50 |
+| a byte-range lock for each access, as MPICH | 0, 0 | 0, 0 | 61, 34 | 546, 352 | 86, 67 |
+| `O_DSYNC` | 0, 0 | 15, 15 | 29, 10 | 178, 137 | 97, 63 |
+| `O_DSYNC`, and `POSIX_FADV_DONTNEED` before reading | 0, 0 | 0, 6 | 24, 15 | 223, 149 | 42, 75 |
+| **`O_DIRECT`** | 0, 0 | 0, 0 | 22, 12 | 264, 124 | 59, 51 |
+
+`O_DIRECT` was chosen. It is right without locks, which NFS 3 keeps for a lost machine, and NFS asks for no alignment. Other file systems do, so it is set only there.
+`MPI_File_get_size` asks the server, and an open first asks about the directory. Without that, a rank that had looked for the file before failed to open it.
+
+The price is a round trip and a sync on the server for each stretch that is written. Gathering the stretches of a collective write would remove most, and is not built.
+Reads lost their read-ahead, so stretches less than 1 KiB apart are read in one call. That gain was not measured.
+
+Three things that Regrow itself did could make a program's *plain* writes less safe than under MPICH. All were found by reading:
+
+- A protected rank's `O_DIRECT` was dropped. NFS now gets it, also after a recovery.
+- Before a write, the old bytes were copied for a resume, through the cache. The write of an `O_WRONLY` descriptor, exact until then, would be widened.
+- A successor compared the file with its held-back writes, and then dropped the pages. Pages that are being read ahead cannot be dropped.
+
+Regrow's own reads of a program's file now bypass the cache. Writes that are made again use the program's own flags and locks. They were not yet ordered with any other rank's,
+or they would have been settled, so they are as safe as the first ones.
+
+A wrong guess: that a replaced file lives on in `JOB/undo`, so that other clients would go on finding it under its name. It is copied there, and not linked. A trial on NFS 3 showed nothing.
+
 ## What it costs
 
 A rank syncs what it has written before it next sends, so a collective write costs a sync on every rank that wrote.
