@@ -188,7 +188,9 @@ impl Striker<'_> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let output = output_of(&mut self.workspace.regrow("status job --json"));
-            let status = serde_json::from_slice(&output.stdout).ok();
+            // It lists no ranks if no daemon has answered in time.
+            let status =
+                serde_json::from_slice(&output.stdout).ok().filter(|it: &Status| !it.ranks.is_empty());
             if status.as_ref().is_some_and(&condition) || Instant::now() > deadline {
                 return status;
             }
