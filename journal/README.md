@@ -72,7 +72,8 @@ The [bugs](#bugs) follow the decisions.
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
-| [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls |
+| [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls, and past the cache on NFS |
+| [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
 | [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |

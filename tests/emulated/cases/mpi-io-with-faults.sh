@@ -1,6 +1,6 @@
 # MPI-IO stays consistent between clients of NFS through archives, failures and a resume.
 
-computer=(-m 4 -t 900) is_long=1
+computer=(-m 4 -t 900)
 
 prepare() { compile consistency; }
 
