@@ -127,6 +127,24 @@ fn a_thread_that_appends_all_through_mpi_init_repeats_nothing() {
     assert!(numbers.lines().zip(0..).all(|(line, number)| line == number.to_string()), "{numbers}");
 }
 
+#[test]
+fn a_file_that_was_mapped_before_mpi_init_halts_a_replay_only_if_it_changes() {
+    let restored = || {
+        let mut job = waiting(r#"exec "$@""#, "mapping");
+        job.tell("go").wait_for_line("joined").tell("slow").kill_rank(0).wait_for_file("restored");
+        job
+    };
+    let job = restored();
+    std::fs::remove_file(job.path("slow")).unwrap();
+    assert!(job.stop().stdout.ends_with("heard one given nothing\n"));
+
+    let mut job = restored();
+    std::fs::write(job.path("input"), "new\n").unwrap();
+    std::fs::remove_file(job.path("slow")).unwrap();
+    job.tell("stop");
+    job.assert_halts(&["it had mapped", "/input before MPI_Init"]);
+}
+
 fn plain(how: &str) -> Job {
     let mut job = Job::run(ALONE, &Program::new("starting.c", how));
     job.wait_for_line("waiting");

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdatomic.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 static atomic_int is_over;
@@ -12,6 +14,11 @@ static void await(const char *line, const char *name) {
     puts(line);
     fflush(stdout);
     while (access(name, F_OK) != 0) usleep(2000);
+}
+
+static long unseen(long number, const char *path, long mode) {
+    __asm__ volatile(UNSEEN : "+a"(number) : "D"(path), "S"(mode) : "rcx", "r11", "memory");
+    return number;
 }
 
 static void append(const char *name, long number) {
@@ -26,11 +33,13 @@ static void *count(void *unused) {
 
 int main(int argc, char **argv) {
     char heard[8] = "";
+    const char *mapped = NULL;
     pthread_t counter;
     if (argc != 2) return 2;
     const char *how = argv[1];
     if (!strcmp(how, "appending")) append("log", 1);
     if (!strcmp(how, "reading")) REQUIRE(read(0, heard, 4) == 4, "stdin is empty");
+    if (!strcmp(how, "mapping")) mapped = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("input", O_RDONLY), 0);
     if (!strcmp(how, "boasting")) printf("process %d\n", getpid());
     if (!strcmp(how, "commanding")) REQUIRE(system("echo 1 >>log") == 0, "the command has failed");
     if (!strcmp(how, "turning")) append("log", 1), execl(argv[0], argv[0], "plain", NULL);
@@ -39,6 +48,9 @@ int main(int argc, char **argv) {
     await("waiting", "go");
     start(&argc, &argv, 1, "HOW");
     if (!strcmp(how, "counting")) usleep(50000), is_over = 1, pthread_join(counter, NULL);
+    /* Only a second incarnation finds `slow`, which nothing records, and waits until that has gone. */
+    while (mapped && unseen(SYS_access, "slow", F_OK) == 0) unseen(SYS_mkdir, "restored", 0755), usleep(2000);
+    if (mapped) memcpy(heard, mapped, 4);
     await("joined", "stop");
     if (!strcmp(how, "late")) REQUIRE(read(0, heard, 4) == 4, "stdin is empty");
     printf("heard %s given %s\n", strtok(heard, "\n") ?: "nothing", getenv("GIVEN") ?: "nothing");

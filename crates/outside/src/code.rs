@@ -255,15 +255,18 @@ fn look_for_deleted(call: Syscall, path: usize) -> Option<Returned> {
     Some(with_path(call, path, &Client::inherited()?.recall(call.path(path), false).ok()??))
 }
 
-/// The files that are mapped as code.
 fn mapped_code() -> Vec<(Range<usize>, Vec<u8>)> {
+    mapped_files().into_iter().filter(|area| area.1).map(|(addresses, _, path)| (addresses, path)).collect()
+}
+
+/// Each area of memory at which a file is mapped, and whether as code.
+pub fn mapped_files() -> Vec<(Range<usize>, bool, Vec<u8>)> {
     let area = |line: &[u8]| {
         let mut fields = line.splitn(6, |&byte| byte == b' ');
         let (start, end) = str::from_utf8(fields.next()?).ok()?.split_once('-')?;
         let addresses = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
         let (is_code, path) = (fields.next()?.contains(&b'x'), fields.nth(3)?.trim_ascii_start());
-        (is_code && path.starts_with(b"/") && !path.starts_with(b"/memfd:"))
-            .then(|| (addresses, path.to_vec()))
+        (path.starts_with(b"/") && !path.starts_with(b"/memfd:")).then(|| (addresses, is_code, path.to_vec()))
     };
     script::read(threads::real_pid() as u32, "maps").split(|&byte| byte == b'\n').filter_map(area).collect()
 }

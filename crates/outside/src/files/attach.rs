@@ -143,6 +143,7 @@ impl Session<'_> {
         self.require_unchanged_system();
         self.arrive();
         self.attach_mappings();
+        self.check_early_mappings();
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
             self.outside.files.table[fd].inode = examine(borrow(fd), b"").as_ref().map_or((0, 0), inode_of);
         }

@@ -159,6 +159,7 @@ impl Session<'_> {
     /// Call before the rank sends, receives or waits: it may tell another rank how far it has come, or be told.
     pub fn prepare_to_communicate(&mut self) {
         self.outside.files.unannounced.clear();
+        self.check_early_mappings();
         self.settle();
         if !self.recorder.is_replaying_receipts() {
             self.attach();
