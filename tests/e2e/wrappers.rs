@@ -151,6 +151,19 @@ fn a_rank_that_always_crashes_fails_the_job_though_its_wrapper_would_hide_that()
 }
 
 #[test]
+fn a_rank_that_has_crashed_before_its_daemon_hears_of_it_fails_the_job_behind_a_wrapper() {
+    let script = r#"echo waiting; until [ -e go ] || [ ! -e job ]; do :; done; "$@"; : >ended"#;
+    let mut job = hidden_by(script, "--protection off --failure-timeout 1m", "crashing");
+    let status = job.wait_for_line("waiting").wait_to_see("the daemon", |it| it.machines[0].pid.is_some());
+    let daemon = status.machines[0].pid.and_then(Process::find).unwrap();
+    assert!(daemon.signal(Signal::STOP));
+    job.wait("the daemon to stop", |_| daemon.is_stopped().then_some(()));
+    job.tell("go").wait_for_file("ended");
+    daemon.signal(Signal::CONT);
+    job.assert_halts(&["rank 0 was killed by"]);
+}
+
+#[test]
 fn a_script_may_kill_its_own_pythons() {
     assert_eq!(run("-n 1", "helpers").finish().read("log"), "done\n");
 }

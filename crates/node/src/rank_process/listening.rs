@@ -98,7 +98,8 @@ impl RankProcess {
                 self.incarnation_id.rank
             );
             self.bury(Death::Killed(libc::SIGSEGV), news);
-        } else if lost_inner
+        // A rank that died before the daemon had heard of it could not be followed.
+        } else if (lost_inner || self.is_inner && death.is_some())
             && !self.is_exiting
             && !self.board.has_rank_left()
             // Then its parent ends the script if it has died of anything else.
@@ -251,7 +252,7 @@ impl RankProcess {
             }
             Record::Initialized { pid } => {
                 self.enter(Phase::Initialized);
-                self.pid = pid;
+                self.is_inner |= std::mem::replace(&mut self.pid, pid) != pid;
                 news.events.extend(self.board.awaits_checkpoint().then_some(RankEvent::WantsCheckpoint));
                 if let Some(process) = &mut self.process {
                     process.follow(pid, registry, tokens::of_rank(incarnation_id.rank));

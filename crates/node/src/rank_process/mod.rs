@@ -128,6 +128,8 @@ pub struct RankProcess {
     ranks: u32,
     phase: Phase,
     is_exiting: bool,
+    /// The process that has called `MPI_Init` is not the one that the daemon started.
+    is_inner: bool,
     /// It has exited with 0, and has never called `MPI_Init`.
     is_absentee: bool,
     /// What the board says, once that has been proposed.
@@ -278,6 +280,7 @@ impl RankProcess {
             ranks: job.ranks,
             phase: if checkpoint.is_some() { Phase::Restoring } else { Phase::Starting },
             is_exiting: false,
+            is_inner: false,
             is_absentee: false,
             is_terminated: false,
             has_lost_log: false,

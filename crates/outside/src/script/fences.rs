@@ -30,15 +30,22 @@ fn due() -> Option<(Fence, u32)> {
 /// Comes before a process of the script does something that cannot be repeated. `what` continues "it had".
 pub fn before_change(what: &str) {
     let Some((fence, number)) = due() else { return };
-    let (when, advice) = match fence {
-        Fence::Start => {
-            ("before its first checkpoint", "Start the job again, or do that before `regrow run`")
-        }
-        _ => ("while the lines after the program were running", "Run those after `regrow run`"),
-    };
     let _lifted = crate::lift_limits();
-    let name = rustix::thread::name().unwrap_or_default();
-    fence::raise(fence, &format!("it failed {when}, and `{}` had {what}. {advice}", name.to_string_lossy()));
+    let deed = format!("`{}` had {what}", rustix::thread::name().unwrap_or_default().to_string_lossy());
+    match fence {
+        Fence::Start => fence::raise(
+            Fence::Start,
+            &format!(
+                "it failed before its first checkpoint, and {deed}. Start the job again, or do that before `regrow run`"
+            ),
+        ),
+        _ => fence::raise(
+            Fence::LastLines,
+            &format!(
+                "it failed while the lines after the program were running, and {deed}. Run those after `regrow run`"
+            ),
+        ),
+    }
     board().want_fence(number);
     while due().is_some_and(|(_, due)| due == number) {
         super::await_lease_of_script();
