@@ -49,6 +49,9 @@ daemon watches the rank's own process, so no wrapper hides its death.
 - The check of piped input had a second effect: it let `seq 50000 | ./model` finish writing, so that the script could be captured. That part was put back.
 - A test demanded that a rank survive with a thread that appends all through `MPI_Init`. That is the old limit on threads that use files beside calls to MPI, and the job halts as diverged.
   The test now demands that nothing is repeated.
+- A file that is mapped before `MPI_Init` is no longer recorded. A restore checks its contents, but another rank could still change it during replay. Replay now looks at its time before each call to MPI.
+- The test of wrappers that hide a crash failed on a busy computer, with code 0. With protection off, the rank had died before its daemon could open a descriptor for it. The daemon now also
+  asks, when the script ends, whether the rank had said that it was exiting. A test pauses the daemon to show that.
 - A child of `fork` that called `MPI_Init` went on with a copy of its parent's records and recorded nothing. It still runs, and its failure now halts the job.
 
 Where a sandbox forbids `kcmp`, two of a script's descriptors with the same file, flags and offset were taken to be one. Now such a script counts as one that cannot be brought back, unless the rank
