@@ -44,7 +44,7 @@ impl Background {
     }
 
     /// Why the rank could not be restored after a failure. It continues a sentence that starts with the rank's name.
-    pub fn obstacle(&self) -> Option<String> {
+    pub fn hindrance(&self) -> Option<String> {
         let name = &self.worst().filter(|it| !it.is_trusted)?.name;
         Some(format!("has had `{name}` running in the background, which would not be started again"))
     }
@@ -68,10 +68,10 @@ impl Session<'_> {
         let outside = &mut *self.outside;
         let is_any = outside.detached.is_some() || outside.children.has_descendants;
         outside.background.latest = is_any.then(|| worst(&beside(!outside.children.may_be_running())));
-        if let Some(obstacle) = outside.background.obstacle() {
+        if let Some(hindrance) = outside.background.hindrance() {
             self.warn_once("background", || {
                 format!(
-                    "{obstacle}. A failure of this rank will halt the job, and a resume will leave a doubt, unless \
+                    "{hindrance}. A failure of this rank will halt the job, and a resume will leave a doubt, unless \
                      `--trust` names that program"
                 )
             });
