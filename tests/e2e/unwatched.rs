@@ -105,6 +105,17 @@ fn a_static_program_or_one_of_32_bits_is_unwatched() {
 }
 
 #[test]
+fn a_program_in_a_container_that_lacks_the_library_leaves_a_doubt() {
+    let mut job = errands(ONE);
+    std::fs::create_dir(job.path("root")).unwrap();
+    let parts = "$(ldd /bin/true | grep -o '/lib[^ ]*' | grep -v libmpi) /bin/true";
+    let command =
+        format!("cp -L --parents {parts} root 2>/dev/null; unshare -r --root=root /bin/true 2>/dev/null");
+    run_errand(&mut job, &command);
+    job.stop_with_doubt("out of sight of the job directory");
+}
+
+#[test]
 fn modules_ldd_time_numactl_and_pythons_search_for_a_library_leave_no_doubt() {
     let mut job = errands(ONE);
     fs::create_dir(job.path("modules")).unwrap();

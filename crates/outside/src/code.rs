@@ -193,9 +193,9 @@ fn is_library(path: &[u8]) -> bool {
     path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(b"libmpi.so.12"))
 }
 
-/// Whether this value of `LD_PRELOAD` has Regrow's library.
-pub fn names_library(preload: &[u8]) -> bool {
-    entries(preload).any(is_library)
+/// Regrow's library, if this value of `LD_PRELOAD` has it.
+pub fn library_in(preload: &[u8]) -> Option<&[u8]> {
+    entries(preload).find(|path| is_library(path))
 }
 
 /// The path from which this library was mapped, unless the loader would split that.
@@ -213,7 +213,7 @@ fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
     let mut environment = words(call, 2);
     for variable in &mut environment {
         let Some(value) = variable.strip_prefix(b"LD_PRELOAD=") else { continue };
-        let Some(own) = (is_swapped || !names_library(value)).then(library).flatten() else { continue };
+        let Some(own) = (is_swapped || library_in(value).is_none()).then(library).flatten() else { continue };
         let mut list = Vec::from_iter(entries(value));
         match list.iter().position(|path| is_library(path)) {
             Some(at) => list[at] = &own,

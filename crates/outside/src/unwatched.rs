@@ -5,14 +5,15 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use crate::code::words;
+use crate::code::{library_in, words};
 use crate::files::{path_of, show, this_host};
 use crate::outage::others::look_before;
 use crate::syscall::Syscall;
 use crate::undoing::others::{is_child, keep_unseen};
 use libc::*;
-use regrow_code::unwatched::{doubt_about, ignores_preload, mark_computer};
+use regrow_code::unwatched::{doubt_about, ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
+use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 
@@ -29,10 +30,13 @@ pub fn cannot_be_watched(call: Syscall) -> bool {
     let (arguments, environment) = (words(call, lists), words(call, lists + 1));
     let has = |options: &[&str]| arguments.get(1).is_some_and(|it| options.contains(&&*show(it)));
     let variable = |name: &str| environment.iter().rev().find_map(|it| it.strip_prefix(name.as_bytes()));
+    // A container may lack the library, or the `/proc` in which that finds the board.
+    let is_there = |path: &[u8]| rustix::fs::access(path, rustix::fs::Access::READ_OK) != Err(Errno::NOENT);
     // `code` puts the library back into a list that has lost it, though not for `execveat`.
-    let is_preloaded = variable("LD_PRELOAD=").is_some_and(|list| {
-        crate::code::names_library(list) || call.number == SYS_execve && crate::code::library().is_some()
-    });
+    let is_put_back = || call.number == SYS_execve && crate::code::library().is_some_and(|it| is_there(&it));
+    let is_preloaded = is_there(b"/proc/self/fd")
+        && variable("LD_PRELOAD=")
+            .is_some_and(|list| library_in(list).is_some_and(is_there) || is_put_back());
     match path.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
         // That is how Python finds libraries, and what `ldd` runs.
         b"ldconfig" | b"ldconfig.real" if has(&["-p", "--print-cache", "--version"]) => false,
@@ -108,11 +112,19 @@ fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
         mark_computer(board, this_host(), program)
     };
     match crate::outage::patiently(mark) {
+        Err(Errno::NOENT) if is_trusted(board, program) => {}
+        // The process is in a container that lacks the job directory, so no restart would learn of it.
+        Err(Errno::NOENT) => board.note_doubt(&format!(
+            "has run {} unwatched, and out of sight of the job directory. Give `--trust` with that program if a restart \
+             cannot affect what it does",
+            show(program)
+        )),
         Err(errno) if !board.is_dismissed() => {
             crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}"))
         }
-        _ => keep_unseen(board, &format!("{what}, whose changes to files cannot be seen")),
+        _ => {}
     }
+    keep_unseen(board, &format!("{what}, whose changes to files cannot be seen"));
 }
 
 /// What a rank that has run such a program takes along. A copy of the job directory lacks the marks of other computers.
