@@ -2,6 +2,7 @@
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 use regrow_tests::repository;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -73,21 +74,38 @@ fn the_journal_lists_each_entry_once() {
     }
 }
 
-#[test]
-fn the_readme_names_each_rust_test_of_a_known_issue() {
-    let readme = fs::read_to_string(repository().join("README.md")).unwrap();
-    let mut directories = vec![repository().join("crates"), repository().join("tests/e2e")];
-    while let Some(directory) = directories.pop() {
-        for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-            if path.is_dir() {
-                directories.push(path);
-            } else if path.extension().is_some_and(|extension| extension == "rs") {
-                for test in fs::read_to_string(&path).unwrap().split("// A known issue").skip(1) {
-                    let name = test.lines().find_map(|line| line.trim_start().strip_prefix("fn ")).unwrap();
-                    let name = name.split_once('(').unwrap().0;
-                    assert!(readme.contains(&format!("`{name}`")), "{name} in {}", path.display());
-                }
-            }
+/// Each with the attributes and comments that precede it.
+fn tests_in(directory: &Path) -> Vec<(String, String)> {
+    let mut found = Vec::new();
+    for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            found.extend(tests_in(&path));
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            let text = fs::read_to_string(&path).unwrap();
+            let tests =
+                text.split("\n\n").filter(|it| it.contains("#[test]")).filter_map(|it| it.split_once("fn "));
+            found
+                .extend(tests.filter_map(|(head, rest)| Some((rest.split_once('(')?.0.into(), head.into()))));
         }
     }
+    found
+}
+
+#[test]
+fn the_known_issues_name_each_expected_failure_and_each_has_its_own_words() {
+    let page = fs::read_to_string(repository().join("docs/known-issues.md")).unwrap();
+    let of_jobs = tests_in(&repository().join("tests/e2e"));
+    for (name, _) in of_jobs.iter().filter(|(_, head)| head.contains("should_panic")) {
+        assert!(name.starts_with("known_issue_"), "{name} would be counted as a pass");
+    }
+    let mut tests = [of_jobs, tests_in(&repository().join("crates"))].concat();
+    tests.retain(|(name, _)| name.starts_with("known_issue_"));
+    for (name, head) in &tests {
+        assert!(
+            head.contains("expected = ") && !head.contains("\"the job ended"),
+            "any failure satisfies {name}"
+        );
+    }
+    let named = BTreeSet::from_iter(page.split_whitespace().filter(|word| word.starts_with("known_issue_")));
+    assert_eq!(named, BTreeSet::from_iter(tests.iter().map(|(name, _)| name.as_str())));
 }

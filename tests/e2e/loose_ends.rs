@@ -529,11 +529,11 @@ fn a_resumed_rank_writes_for_the_first_time_to_a_file_that_was_deleted_while_it_
 
 /// A known issue. Each rank gets a copy of its own, and nothing says whether the other will read what one writes.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 70")]
-fn so_do_two_ranks_that_have_one_such_file_open_for_reading_too() {
+#[should_panic(expected = "which has a copy that may only be read")]
+fn known_issue_two_ranks_that_read_and_write_one_replaced_file_are_resumed() {
     let mut job = stopped_after_an_edit("input-written");
     job.resume("").tell("stop");
-    job.finish();
+    job.finish_or_report();
 }
 
 #[test]

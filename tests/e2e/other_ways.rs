@@ -59,7 +59,9 @@ fn a_view_that_cannot_be_set_for_its_longs_ends_the_job_before_a_write_goes_astr
 
 /// A known issue. A view's offsets are worked out from sizes in memory.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 23")]
-fn a_long_is_written_in_external32() {
-    assert_eq!(Job::run(FROM_THE_START, &program("long")).stop().read("long"), "\0\0\0\0\0\0\0L");
+#[should_panic(expected = "cannot shorten MPI_LONG")]
+fn known_issue_a_long_is_written_in_external32() {
+    let mut job = Job::run(FROM_THE_START, &program("long"));
+    job.tell("stop");
+    assert_eq!(job.finish_or_report().read("long"), "\0\0\0\0\0\0\0L");
 }

@@ -161,7 +161,7 @@ fn output_is_not_given_up_to_a_copy_of_the_job_directory() {
 /// A known issue. What it left in its copy would be lost with the machine, and no console would find it.
 #[test]
 #[should_panic(expected = "the rank waits for a console")]
-fn a_rank_goes_on_without_a_console_with_a_copy_of_the_job_directory_too() {
+fn known_issue_a_rank_with_a_copy_of_the_job_directory_goes_on_without_a_console() {
     let has_printed = torrent_from_a_copy().path("printed").exists();
     assert!(has_printed, "the rank waits for a console");
 }

@@ -87,12 +87,11 @@ fn a_child_that_had_it_and_ended_before_mpi_init_halts_nothing() {
 
 /// A known issue. While it has a name, another process may use it unseen.
 #[test]
-#[should_panic(expected = "it has halted")]
+#[should_panic(expected = "it used a semaphore through a shared mapping")]
 fn known_issue_a_job_survives_a_failure_if_it_has_used_a_semaphore_that_had_a_name() {
     let mut job = counting("named", "1h");
     job.kill_rank(0).tell("again").tell("stop");
-    let status = job.wait_to_see("the end", |it| matches!(&*it.state, "finished" | "halted"));
-    assert!(status.state == "finished", "it has halted");
+    job.finish_or_report();
 }
 
 fn assert_survives(job: &mut Job) {
@@ -124,10 +123,12 @@ fn known_issue_a_job_survives_a_failure_with_a_semaphore_that_was_made_with_ever
 
 /// A known issue. The kernel kills the rank in place of running the trap.
 #[test]
-#[should_panic(expected = "the job ended with exit status: 139")]
+#[should_panic(expected = "the program is blamed")]
 fn known_issue_the_program_is_not_blamed_if_it_blocks_every_signal_after_making_a_semaphore() {
     let mut job = counting("masked-later", "1h");
     job.kill_rank(0).tell("again").tell("stop");
+    job.wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("killed by SIGSEGV"), "the program is blamed");
     job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
 }
 

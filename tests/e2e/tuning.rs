@@ -125,7 +125,7 @@ fn a_job_survives_failures_with_stores_of_a_few_megabytes() {
 /// A known issue. What the receiver has yet to take may be neither dropped nor spilled.
 #[test]
 #[should_panic(expected = "the log is over its budget")]
-fn a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still() {
+fn known_issue_a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still() {
     let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h --log-spill 16MiB";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "slow 1000000"));
     let leave = |cluster: &Cluster, mib: u64| {
@@ -150,7 +150,7 @@ fn a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_s
 /// A known issue. Messages that wait for a rank are in its memory and again in staging. Its own log is empty here.
 #[test]
 #[should_panic(expected = "more than the sizing allows")]
-fn messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it() {
+fn known_issue_messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it() {
     let options = "-n 18 --machines 3 -k 2 --checkpoint-every 1s --log-memory 8MiB";
     let mut job = Job::run(options, &Program::new("besieged.c", ""));
     let status = job.wait_for_line("ready").wait_for_checkpoints(1).status();

@@ -223,6 +223,13 @@ impl Job {
         outcome
     }
 
+    /// Like `finish`, but a job that fails panics with what the console said, which an expected failure can then name.
+    pub fn finish_or_report(mut self) -> Outcome {
+        let exit = self.wait("the job to end", |job| job.console.as_mut()?.try_wait().unwrap());
+        assert!(exit.success(), "{}", self.workspace.read("console.err"));
+        self.finish()
+    }
+
     /// Waits for the program to succeed, and for the job to end with 1 because of a doubt that has these words.
     pub fn finish_with_doubt(self, words: &str) -> Outcome {
         let outcome = self.finish_with(1);

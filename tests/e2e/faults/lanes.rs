@@ -318,7 +318,7 @@ fn nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent() {
 /// A known issue. An outlet has no check.
 #[test]
 #[should_panic(expected = "the job hangs")]
-fn a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
+fn known_issue_a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
     let mut cluster = Cluster::run(
         "-n 3 --machines 3 --slots 3 -k 2 --checkpoint-every 1h",
         &Program::new("wild_sender.c", ""),

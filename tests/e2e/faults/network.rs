@@ -182,7 +182,7 @@ fn and_for_as_long_as_it_cannot_see_the_job_directory_either() {
 /// A known issue. Calls that are all refused pass for proof that the daemons are gone, long before a sign of life is due.
 #[test]
 #[should_panic(expected = "the console has taken the daemons for gone")]
-fn and_if_a_firewall_rejects_all_its_calls() {
+fn known_issue_a_launcher_waits_for_daemons_behind_a_firewall_that_rejects_its_calls() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 1h");
     cluster.lose_console().attach_under_slurm().wait_for_progress();
     let has_ended = cluster.reject_console().comes_within(60, |job| job.has_ended());

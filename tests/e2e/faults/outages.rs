@@ -167,21 +167,21 @@ fn an_outage_gives_its_error_to_an_unwatched_command_as_under_mpich() {
 /// A known issue. Until it ends, an outage looks the same.
 #[test]
 #[should_panic(expected = "the rank waits as in an outage")]
-fn a_mount_that_has_never_answered_gives_the_program_its_error() {
+fn known_issue_a_mount_that_has_never_answered_gives_the_program_its_error() {
     assert_is_passed_over("dead");
 }
 
 /// A known issue, likewise.
 #[test]
 #[should_panic(expected = "the rank waits as in an outage")]
-fn a_dead_mount_behind_a_symbolic_link_gives_the_program_its_error() {
+fn known_issue_a_dead_mount_behind_a_symbolic_link_gives_the_program_its_error() {
     assert_is_passed_over("linked");
 }
 
 /// A known issue, likewise. Python's `subprocess` tries each directory of `PATH` so. An alarm ends the wait.
 #[test]
 #[should_panic(expected = "the command waits as in an outage")]
-fn a_command_that_is_sought_on_a_dead_mount_fails_at_once() {
+fn known_issue_a_command_that_is_sought_on_a_dead_mount_fails_at_once() {
     let cluster = in_a_child_and_a_script(r#""$0" change exec-dead || echo "ended with $?""#).next().unwrap();
     let stdout = cluster.finish().stdout;
     assert!(!stdout.contains("ended with 142"), "the command waits as in an outage");
@@ -296,7 +296,7 @@ fn a_successor_that_is_captured_first_does_not_wait_for_that_mount_in_silence() 
 /// A known issue. The mount might yet deliver the write, after a successor has gone further.
 #[test]
 #[should_panic(expected = "one machine's mount has halted the job")]
-fn so_does_one_that_has_a_write_under_way() {
+fn known_issue_a_rank_with_a_write_under_way_leaves_a_machine_whose_mount_has_failed() {
     let program = Program::new("outage.c", "dying-append");
     let mut cluster = Cluster::init("-n 1 --machines 3 --spares 1 -k 2", &program);
     cluster.shell("mkdir shared && mount -t ramfs shared shared");

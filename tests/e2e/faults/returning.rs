@@ -72,7 +72,7 @@ fn but_it_leaves_once_the_job_has_died_without_a_word() {
 /// A known issue. Nothing tells the machine that the job has gone on, and the daemons of one that has halted must leave.
 #[test]
 #[should_panic(expected = "the daemon of m1 has exited")]
-fn and_with_its_own_copy_of_the_job_directory() {
+fn known_issue_a_machine_with_a_copy_of_the_job_directory_returns_after_a_long_cut() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
     cluster.shell_on("m1", "mkdir copy && cp -a job/job.json job/key copy && mount --bind copy job");
     cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);

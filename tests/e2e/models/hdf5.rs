@@ -205,7 +205,7 @@ fn a_lock_in_a_resume_does_not_wait_for_a_rank_that_had_exited() {
 /// A known issue. The file is what a rank leaves once it has waited ten minutes for another to start.
 #[test]
 #[should_panic(expected = "came back so late")]
-fn a_writer_may_even_start_ten_minutes_late() {
+fn known_issue_a_resumed_writer_of_hdf5_may_start_ten_minutes_late() {
     let user = User::with_regrow();
     let mut job = stopped(&user, "plain");
     std::fs::create_dir_all(job.path("job/legs/1/claims/locks")).unwrap();

@@ -99,7 +99,7 @@ fn a_machine_whose_firewall_rejects_what_comes_in_gets_the_whole_failure_timeout
 /// A known issue. Nothing tells this machine from one whose daemon has died.
 #[test]
 #[should_panic(expected = "a healthy machine was replaced")]
-fn so_does_one_whose_firewall_lets_nothing_out_either() {
+fn known_issue_a_machine_whose_firewall_rejects_and_lets_nothing_out_is_given_time() {
     rejected(Cluster::isolate);
 }
 

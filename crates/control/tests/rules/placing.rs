@@ -139,7 +139,7 @@ fn no_machine_of_a_returning_rack_becomes_everyones_replica_and_any_rack_can_be_
 /// A known issue. No set is whole without it, so it gets a copy of every rank's receipts until its rack has more machines.
 #[test]
 #[should_panic(expected = "a machine stands in for")]
-fn nor_does_the_first_machine_back_stand_in_for_everyone() {
+fn known_issue_the_first_machine_back_in_one_of_three_racks_does_not_stand_in_for_everyone() {
     let mut job = Job::in_racks(3, &[24; 3]);
     job.decide(Command::Silence(Silence::overdue((0..24).map(MachineId)))).repair();
     let most = job.join(1000, machine(0, 0)).repair().loads().into_values().max().unwrap();

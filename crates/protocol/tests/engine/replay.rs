@@ -251,7 +251,7 @@ fn nor_does_a_poll_that_succeeded_the_last_time() {
 /// A known issue. Only the source can say whether a predecessor got the forecast message, and it cannot while it is in replay.
 #[test]
 #[should_panic(expected = "it waits for the source that was forecast")]
-fn a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete() {
+fn known_issue_a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Named { count: 100 });
     first.forecast(ORIGIN, Outcomes::Choices { count: 100 });
@@ -267,7 +267,7 @@ fn a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete() 
 /// A known issue, for the same reason.
 #[test]
 #[should_panic(expected = "it waits for the source that was forecast")]
-fn and_its_wildcard_receive_takes_the_message_that_has_come() {
+fn known_issue_a_restarted_ranks_wildcard_receive_takes_the_message_that_has_come() {
     let mut first = Solo::plain();
     first.foresee(1);
     let [mut told, mut untold] = [first.successor(), first.successor()];

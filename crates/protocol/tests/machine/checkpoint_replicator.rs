@@ -238,6 +238,6 @@ fn a_rank_whose_own_log_is_full_does_not_wait_long_for_a_commit() {
 /// A known issue. It cannot tell a silent machine from a slow round, and storing long tails for the latter costs more.
 #[test]
 #[should_panic(expected = "it waits for the round")]
-fn nor_does_one_with_a_large_log_wait_for_a_second() {
+fn known_issue_a_rank_with_a_large_full_log_does_not_wait_for_a_silent_machine() {
     assert!(gives_up(Pressure::Full, 256 << 20, 5), "it waits for the round");
 }
