@@ -6,7 +6,7 @@
 use rustix::fs::{self, AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use xxhash_rust::xxh3::xxh3_64;
 
 const ZFS: i64 = 0x2fc1_2fc1;
@@ -59,6 +59,17 @@ pub fn bypass_nfs_cache(file: BorrowedFd) -> Result<()> {
         return Ok(());
     }
     fs::fcntl_setfl(file, flags | OFlags::DIRECT)
+}
+
+/// Makes what is read next come from the file server, if there is one, and says how long the file is there.
+pub fn refresh(file: impl AsFd) -> Result<u64> {
+    let is_remote = !is_on_own_disk(file.as_fd());
+    let size = true_size_where(file.as_fd(), is_remote)?;
+    if is_remote {
+        let _ = fs::fadvise(&file, 0, None, fs::Advice::DontNeed);
+        bypass_nfs_cache(file.as_fd())?;
+    }
+    Ok(size)
 }
 
 /// The length of a regular file, as its server has it. GlusterFS answers from its cache until the file has been synced,

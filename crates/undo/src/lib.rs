@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `identity` | tells one file from another, on every machine |
 //! | `directory` | makes and syncs directories that machines share |
+//! | `frames` | parts the entries of a log that several processes append to |
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
 //! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
 //! | `inputs` | knows the files that the job only reads by their contents |
@@ -25,6 +26,7 @@ mod attributes;
 pub mod copies;
 pub mod directory;
 mod error;
+pub mod frames;
 pub mod identity;
 pub mod inputs;
 mod keeping;

@@ -11,7 +11,8 @@
 //!
 //! This runs inside ranks too, so it makes its own system calls.
 
-use crate::identity::{is_own_disk, true_size};
+use crate::frames::{frame, frames};
+use crate::identity::{is_own_disk, refresh};
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -247,8 +248,7 @@ impl Lists {
     fn append(&self, event: Event) -> Result<()> {
         let Viewer { group, leg, host, .. } = self.viewer;
         let entry = Entry { group, leg, stamp: self.read.values().map(|&(len, _)| len).sum(), event };
-        // The first zero ends whatever a failed write has left.
-        let bytes = [&[0], &postcard::to_stdvec_cobs(&entry).expect("a Vec has room")[..]].concat();
+        let bytes = frame(&entry);
         let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
         let list = fs::open(self.viewer.list(host), flags, Mode::empty())?;
         if rustix::io::write(&list, &bytes)? != bytes.len() {
@@ -405,16 +405,11 @@ impl Lists {
 /// Those that are whole after `at`, which moves on.
 fn entries(list: &[u8], at: &mut u64) -> Result<Vec<Entry>> {
     let list = fs::open(list, OFlags::CLOEXEC, Mode::empty())?;
-    let mut bytes = vec![0; true_size(list.as_fd())?.saturating_sub(*at) as usize];
-    if !bytes.is_empty() {
-        // A client of a file server may have kept the page as it was before it was filled.
-        let _ = fs::fadvise(&list, *at & !0xffff, None, fs::Advice::DontNeed);
-    }
+    let mut bytes = vec![0; refresh(&list)?.saturating_sub(*at) as usize];
     let len = rustix::io::pread(&list, &mut bytes[..], *at)?;
     let whole = bytes[..len].iter().rposition(|&byte| byte == 0).map_or(0, |last| last + 1);
     *at += whole as u64;
-    let frames = bytes[..whole].split_mut(|&byte| byte == 0).filter(|frame| !frame.is_empty());
-    Ok(frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect())
+    Ok(frames(&mut [&[0], &bytes[..whole]].concat()))
 }
 
 /// `now` is a file that has been changed at that place and time.

@@ -15,10 +15,10 @@ use super::{join, sleep};
 use crate::Session;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{clock, fd};
+pub use regrow_undo::frames::{frame, frames};
 use regrow_undo::identity::true_size_where;
 use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -42,16 +42,6 @@ pub type Tick = u64;
 
 pub fn key(what: &impl Serialize) -> Key {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(what).expect("a Vec has room"))
-}
-
-/// The first zero ends whatever a failed write has left.
-pub fn frame(what: &impl Serialize) -> Vec<u8> {
-    [&[0], &postcard::to_stdvec_cobs(what).expect("a Vec has room")[..]].concat()
-}
-
-pub fn frames<T: DeserializeOwned>(bytes: &mut [u8]) -> Vec<T> {
-    let frames = bytes.split_mut(|&byte| byte == 0).skip(1).filter(|frame| !frame.is_empty());
-    frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

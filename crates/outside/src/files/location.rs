@@ -4,7 +4,8 @@
 use super::claims::{Key, key};
 use super::own_disk::this_host;
 use regrow_shm::{Board, clock};
-use regrow_undo::identity::{FileId, Generation, bypass_nfs_cache, is_own_disk, system_of, true_size_where};
+pub use regrow_undo::identity::refresh;
+use regrow_undo::identity::{FileId, Generation, is_own_disk, system_of};
 use regrow_undo::outage::{is_outage, wait_out};
 use regrow_undo::search::outwards;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -124,17 +125,6 @@ pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
 /// Another description of the same file, whatever its name is now.
 pub fn reopen(fd: RawFd, flags: OFlags) -> Result<OwnedFd> {
     rustix::fs::open(proc_path(fd), flags | OFlags::CLOEXEC, Mode::empty())
-}
-
-/// Makes what is read next come from the file server, if there is one, and says how long the file is there.
-pub fn refresh(file: &OwnedFd) -> Result<u64> {
-    let is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
-    let size = true_size_where(file.as_fd(), is_remote)?;
-    if is_remote {
-        let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-        bypass_nfs_cache(file.as_fd())?;
-    }
-    Ok(size)
 }
 
 pub fn proc_path(fd: RawFd) -> String {
