@@ -135,6 +135,17 @@ fn scratch_directories_and_temporary_files_of_a_wrapper_are_no_loss() {
 }
 
 #[test]
+fn the_temporary_files_of_models_in_fortran_and_python_are_no_loss() {
+    let programs = [Program::new("temporary.f90", ""), Program::script("temporary.py")];
+    for (program, every) in programs.iter().flat_map(|program| [(program, "1h"), (program, "200ms")]) {
+        let wrapper =
+            format!("export TMPDIR=/mnt/$REGROW_RANK; mkdir -p $TMPDIR; {}", program.path.display());
+        let options = format!("{SPARE} --checkpoint-every {every}");
+        assert_says(&options, &wrapper, "", "lose b; finish", &["recovered", "exit 0"]);
+    }
+}
+
+#[test]
 fn a_log_on_a_lost_disk_goes_on_in_a_new_file_and_leaves_a_doubt() {
     let commands = "lose b; finish; ssh d cat /mnt/log | tr -d '\\0' | sed s/^/d:/";
     let expected = ["has ended without /mnt/log", "exit 1", "d:read 2"];
@@ -232,6 +243,25 @@ fn a_file_of_a_rank_that_has_ended_is_not_missed() {
     let steps = format!("{ENDED} 2:list:/mnt/par*");
     assert_says(SPARE, PLAIN, &steps, &format!("{AWAIT_END}; drain b; finish"), &["drain 2", "exit 0"]);
     assert_says(SPARE, PLAIN, &steps, &format!("{AWAIT_END}; lose b; finish"), LEFT);
+}
+
+#[test]
+fn a_directory_that_a_wrapper_has_found_from_an_earlier_job_is_made_again() {
+    let (wrapper, steps) = (r#"mkdir -p /mnt/a/b; "$@""#, "*:wait:go 2:write:/mnt/a/b/out");
+    assert_says_after(
+        "ssh b mkdir -p /mnt/a/b",
+        SPARE,
+        wrapper,
+        steps,
+        "lose b; finish",
+        &["wrote", "exit 0"],
+    );
+}
+
+#[test]
+fn a_directory_that_joined_ranks_have_removed_is_made_again_for_those_that_rely_on_it() {
+    let steps = "*:wait:go 0:mkdir:/mnt/d 1:run:'mkdir -p /mnt/d' 0:run:'rmdir /mnt/d' 1:write:/mnt/d/f";
+    assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, &["wrote", "exit 0"]);
 }
 
 #[test]

@@ -33,8 +33,10 @@ pub enum Change {
         is_new: bool,
     },
     Written,
+    /// The group relies on it, even if it was there already.
     Directory {
         mode: u32,
+        is_new: bool,
     },
     Removed,
     RenamedFrom(Vec<u8>),
@@ -305,8 +307,11 @@ impl Lists {
                     let from = if let Change::RenamedFrom(from) = &change { Some(from) } else { None };
                     for path in from.into_iter().chain([&path]) {
                         match other.get_mut(path).filter(|it| it.disk == disk) {
+                            Some(Name { kind: Kind::Directory { .. }, .. })
+                                if matches!(change, Change::Directory { .. }) => {}
                             Some(_) if is_own && change != Change::Written => _ = other.remove(path),
                             Some(it) if it.kind == Kind::File => (it.disk, is_mixed) = (NOWHERE, true),
+                            Some(it) if change == Change::Removed || from == Some(path) => it.disk = NOWHERE,
                             _ => {}
                         }
                     }
@@ -374,7 +379,7 @@ impl Lists {
                 && self.loss(path) == Some(Loss::Elsewhere(name.kind))
                 && fs::mkdir(&path[..], Mode::from_raw_mode(mode)).is_ok()
             {
-                self.list(path, Change::Directory { mode }, cut)?;
+                self.list(path, Change::Directory { mode, is_new: false }, cut)?;
             }
         }
         Ok(())
@@ -425,7 +430,9 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
     };
     let name = match change {
         Change::Made { is_new: is_absent } => Name { is_new: is_new(is_absent), ..now },
-        Change::Directory { mode } => Name { kind: Kind::Directory { mode }, is_new: is_new(true), ..now },
+        Change::Directory { mode, is_new: is_absent } => {
+            Name { kind: Kind::Directory { mode }, is_new: is_new(is_absent), ..now }
+        }
         Change::Written if old.is_some_and(|old| old.disk != now.disk) => Name { disk: NOWHERE, ..now },
         Change::Written => Name { is_new: is_new(false), ..now },
         Change::Removed => {
@@ -445,7 +452,8 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
             for (old, name) in below.into_iter().filter(|(_, name)| name.kind != Kind::Removed) {
                 names.insert([&path[..], &old[from.len()..]].concat(), Name { kind: name.kind, ..now });
             }
-            Name { kind: if moved.kind == Kind::Removed { Kind::File } else { moved.kind }, ..now }
+            // An older directory may hold files that are not listed, so it cannot be made again.
+            Name { kind: if moved.is_new { moved.kind } else { Kind::File }, ..now }
         }
     };
     names.insert(path, name);

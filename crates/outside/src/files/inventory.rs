@@ -277,8 +277,9 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
             Change::Made { is_new: false }
         }
         (None, Some(S_IFREG)) if is_edit => Change::Written,
-        (None, None) if matches!(call.number, SYS_mkdir | SYS_mkdirat) => {
-            Change::Directory { mode: call.args[place.argument + 1] as u32 }
+        (None, None | Some(S_IFDIR)) if matches!(call.number, SYS_mkdir | SYS_mkdirat) => {
+            let mode = status(&path).map_or(call.args[place.argument + 1] as u32, |it| it.st_mode & 0o7777);
+            Change::Directory { mode, is_new: kind.is_none() }
         }
         (None, None) if makes_name(call) => Change::Made { is_new: true },
         // A socket or a pipe holds nothing.
