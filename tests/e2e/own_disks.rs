@@ -75,6 +75,12 @@ fn a_file_that_is_lost_with_its_machine_leaves_a_doubt_at_the_end() {
 }
 
 #[test]
+fn a_lost_file_leaves_a_doubt_if_another_computers_rank_aborts_with_code_0() {
+    let steps = "2:write:/mnt/f *:wait:go 0:abort";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has ended without /mnt/f", "exit 1"]);
+}
+
+#[test]
 fn a_lost_file_of_ranks_that_have_all_ended_leaves_a_doubt() {
     let steps = "3:write:/mnt/f *:finalize 2:exit 3:exit *:wait:go";
     let commands = r#"await '[ $(regrow status job --json | grep -o "exit.:0" | wc -l) = 2 ]'

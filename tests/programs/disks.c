@@ -37,6 +37,8 @@ int main(int argc, char **argv) {
             while (access(path, F_OK) != 0) usleep(20000);
         } else if (!strcmp(verb, "finalize")) {
             has_finalized = MPI_Finalize() == MPI_SUCCESS;
+        } else if (!strcmp(verb, "abort")) {
+            MPI_Abort(MPI_COMM_WORLD, 0);
         } else if (!strcmp(verb, "exit")) {
             return 0;
         }

@@ -471,7 +471,7 @@ impl Consensus for DaemonIo<'_> {
         tracing::debug!("proposes {proposal:?}");
         let DaemonState { rank_processes, job, member, .. } = &*self.state;
         match proposal {
-            Proposal::Exited { incarnation_id, .. }
+            Proposal::Exited { incarnation_id, .. } | Proposal::Abort { incarnation_id, code: 0, .. }
                 if let Some(it) = rank_processes.get(&incarnation_id.rank) =>
             {
                 it.propose_exit(proposal, job, member)

@@ -262,9 +262,7 @@ impl Lists {
     /// Reads what has been added to the lists of the group's computers, and applies it in the order in which it happened.
     pub fn follow(&mut self) -> Result<()> {
         let (mut read, mut news) = (self.read.clone(), Vec::new());
-        let arrivals = fs::open(self.viewer.arrivals(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        for name in fs::Dir::new(arrivals)? {
-            let Ok(host) = u32::from_str_radix(&name?.file_name().to_string_lossy(), 16) else { continue };
+        for host in numbers_in(&self.viewer.arrivals(), "")? {
             let (at, stamp) = read.entry(host).or_default();
             for entry in entries(&self.viewer.list(host), at)? {
                 // Another group's stamps are of another clock.
@@ -400,11 +398,34 @@ impl Lists {
         self.append(Event::Ended { rank })?;
         self.follow()?;
         let is_last = self.stays.iter().all(|(&rank, stay)| stay.has_ended || has_exited(rank));
-        let disks = BTreeSet::from_iter(self.stays.values().map(|stay| stay.host).chain([BESIDE_JOB]));
-        let lost =
-            self.own.iter().filter(|(_, it)| is_last && it.kind == Kind::File && !disks.contains(&it.disk));
-        Ok(lost.map(|(path, _)| path.clone()).collect())
+        Ok(if is_last { self.lost_files() } else { Vec::new() })
     }
+
+    /// The same for every group, wherever its ranks are now.
+    pub fn abort(&self) -> Result<Vec<Vec<u8>>> {
+        let mut lost = Vec::new();
+        for group in numbers_in(&self.viewer.path(""), "group-")? {
+            let mut lists = Lists::new(Viewer { group, ..self.viewer.clone() });
+            lists.follow()?;
+            lost.extend(lists.lost_files());
+        }
+        Ok(lost)
+    }
+
+    fn lost_files(&self) -> Vec<Vec<u8>> {
+        let disks = BTreeSet::from_iter(self.stays.values().map(|stay| stay.host).chain([BESIDE_JOB]));
+        let lost = self.own.iter().filter(|(_, it)| it.kind == Kind::File && !disks.contains(&it.disk));
+        lost.map(|(path, _)| path.clone()).collect()
+    }
+}
+
+/// Those that follow `prefix` in the names of a directory.
+fn numbers_in(directory: &[u8], prefix: &str) -> Result<Vec<u32>> {
+    let names = fs::Dir::new(fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)?;
+    let number = |name: fs::DirEntry| {
+        u32::from_str_radix(name.file_name().to_str().ok()?.strip_prefix(prefix)?, 16).ok()
+    };
+    names.filter_map(|name| name.map(number).transpose()).collect()
 }
 
 /// Those that are whole after `at`, which moves on.

@@ -53,13 +53,20 @@ pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
 }
 
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn lost_at_end(job: &Job, board: &Board<File>, roster: &Roster, blocking: &Blocking) -> Option<String> {
+fn lost_at_end(
+    job: &Job,
+    board: &Board<File>,
+    roster: &Roster,
+    is_abort: bool,
+    blocking: &Blocking,
+) -> Option<String> {
     while board.group() == 0 {
         std::thread::sleep(NAP);
     }
     let has_exited = |rank: u32| roster.ranks[rank as usize].exit.is_some();
-    let lost = lists(job, board, blocking)
-        .and_then(|mut lists| outlast(|| Ok(lists.end(board.rank(), has_exited)?)));
+    let lost = lists(job, board, blocking).and_then(|mut lists| {
+        outlast(|| Ok(if is_abort { lists.abort() } else { lists.end(board.rank(), has_exited) }?))
+    });
     match lost {
         Ok(lost) if lost.is_empty() => None,
         Ok(lost) => {
@@ -78,7 +85,7 @@ fn lost_at_end(job: &Job, board: &Board<File>, roster: &Roster, blocking: &Block
 }
 
 impl RankProcess {
-    /// Proposes the rank's exit. If it or a neighbour has moved, a doubt about the files that were lost comes first.
+    /// Proposes the rank's exit or abort. If any rank may have moved, a doubt about the files that were lost comes first.
     #[expect(clippy::disallowed_methods, reason = "a thread of its own waits")]
     pub fn propose_exit(&self, exit: Proposal, job: &Job, member: &Member) {
         if self.board.ranks_here() == 0 {
@@ -87,7 +94,8 @@ impl RankProcess {
         let (job, member, board) = (job.clone(), member.clone(), self.board.0.try_clone().map(Board));
         let check = |board: Board<File>| {
             blocking::spawn("lost files", move |blocking| {
-                if let Some(text) = lost_at_end(&job, &board, &member.view().roster, blocking) {
+                let is_abort = matches!(exit, Proposal::Abort { .. });
+                if let Some(text) = lost_at_end(&job, &board, &member.view().roster, is_abort, blocking) {
                     let doubt = Doubt { rank: board.rank(), text };
                     member.propose(Proposal::Doubt(doubt.clone()));
                     while member.view().roster.lacks(&doubt) && member.view().roster.end.is_none() {
