@@ -55,6 +55,14 @@ fn stdin_goes_on_where_it_was_after_a_resume() {
 }
 
 #[test]
+fn a_restarted_rank_is_told_only_of_the_bytes_that_it_has_yet_to_read() {
+    let program = Program::new("stdin.c", "counting");
+    let mut job = Job::run_with_input("-n 1 --machines 3 -k 2", &program, &input()[..150_009]);
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().stdout, "under way\n9 left\n");
+}
+
+#[test]
 fn stdin_is_as_under_mpich_with_protection_off() {
     for program in programs() {
         let job = Job::run_with_input("-n 1 --protection off", &program, &input());

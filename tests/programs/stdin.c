@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/ioctl.h>
 
 static const char *how;
 static uint64_t digest;
@@ -32,13 +33,18 @@ static void take_half(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "plain|link|command|thread|nonblocking");
+    start(&argc, &argv, 1, "plain|link|command|thread|nonblocking|counting");
     how = argv[1];
     if (rank == 0 && !strcmp(how, "link")) REQUIRE(symlink("/dev/stdin", "link") == 0, "no link");
     if (!strcmp(how, "nonblocking")) fcntl(0, F_SETFL, O_NONBLOCK);
     take_half();
     if (rank == 0) puts("under way"), fflush(stdout);
     while (!is_told("stop")) usleep(2000);
+    if (!strcmp(how, "counting")) {
+        int left;
+        poll(&(struct pollfd){0, POLLIN}, 1, -1), ioctl(0, FIONREAD, &left), printf("%d left\n", left);
+        return MPI_Finalize();
+    }
     take_half();
     if (rank == 0) printf("%lx %d\n", digest, !!(fcntl(0, F_GETFL) & O_NONBLOCK));
     if (!strcmp(how, "nonblocking")) fcntl(0, F_SETFL, 0);

@@ -292,7 +292,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         }
         // What such a thread goes on to read is recorded.
         _ if !threads::is_recorded_thread() => fds.retain(|&fd| !is_input(fd)),
-        _ => {}
+        _ => _ = threads::enter(Patience::Endless, |session| session.catch_up_with_stdin()),
     }
     let is_replayed = fds.iter().any(|&fd| state(fd) == REPLAYED)
         || fds.iter().any(|&fd| state(fd) == RECORDED_EPOLL) && all(REPLAYED).next().is_some();

@@ -213,7 +213,7 @@ impl Session<'_> {
         result
     }
 
-    /// Live, before another process may read it.
+    /// Comes before another process may read it, and before the rank asks what it holds. Replay does not mind.
     pub(crate) fn catch_up_with_stdin(&mut self) {
         if let offset @ 1.. = self.outside.files.stdin_offset {
             self.wait_out("read its stdin", |_| open_at(offset));
