@@ -14,7 +14,7 @@ Job scripts stage their inputs at each submission. A rank knew its open files by
 | A digest of each piece, once for the job | Chosen |
 
 A file of up to 1 MiB is read through when it is opened, and its digest goes into that receipt. Larger ones have a file in `JOB/inputs` for each 256 MiB, which whoever makes it computes.
-That happens at the first open for up to 64 MiB, and otherwise for one piece at each checkpoint of each rank. So a very large input is known only after some checkpoints. None of these costs was measured.
+That happens at the first open for up to 64 MiB, and otherwise for half a second at each checkpoint of each rank. So a very large input is known only after some checkpoints. None of these costs was measured.
 
 Fortran opens inputs for writing too, so such a file counts until its contents change. A successor searches 10 s for the original first, since its writes would belong there.
 

@@ -111,13 +111,17 @@ impl Input {
         let _ = file.and_then(|file| rustix::io::write(file, &digest.to_le_bytes()));
     }
 
-    /// Learns one more piece of the contents, which `file` has. Says whether that may have left any.
-    pub fn learn(&mut self, job: &Path, file: BorrowedFd, first: u64) -> bool {
+    /// Learns more of the contents, which `file` has: one piece, and others while it `has_time`. Says whether any is left.
+    pub fn learn(&mut self, job: &Path, file: BorrowedFd, first: u64, has_time: impl Fn() -> bool) -> bool {
         if self.version.0 <= SMALL {
             self.digest = self.digest.or_else(|| self.compute(file, 0));
-        } else if let Some(piece) = self.pieces(first).find(|&piece| self.claim(job, piece)) {
+            return self.digest.is_none();
+        }
+        for piece in self.pieces(first).filter(|&piece| self.claim(job, piece)) {
             self.compute(file, piece).inspect(|&digest| self.store(job, piece, digest));
-            return true;
+            if !has_time() {
+                break;
+            }
         }
         self.pieces(first).any(|piece| self.stored(job, piece).is_none())
     }
@@ -216,9 +220,8 @@ mod tests {
         });
         let mut input = Input::of(original.as_fd(), FileId::of(original.as_fd()).unwrap()).unwrap();
         let is_in_copy = |input: &Input| input.is_in(home.path(), copy.as_fd(), 0, |_| false);
-        assert!(input.learn(home.path(), original.as_fd(), 1) && !is_in_copy(&input));
-        assert!(input.learn(home.path(), original.as_fd(), 1) && is_in_copy(&input));
-        assert!(!input.learn(home.path(), original.as_fd(), 1));
+        assert!(input.learn(home.path(), original.as_fd(), 1, || false) && !is_in_copy(&input));
+        assert!(!input.learn(home.path(), original.as_fd(), 1, || false) && is_in_copy(&input));
         copy.write_all_at(b"!", PIECE / 2).unwrap();
         assert!(!is_in_copy(&input));
     }

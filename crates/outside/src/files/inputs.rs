@@ -8,7 +8,7 @@ use super::table::{Found, Kind, State};
 use crate::Session;
 use crate::syscall::borrow;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
-use regrow_shm::{Board, fd};
+use regrow_shm::{Board, clock, fd};
 use regrow_undo::inputs::{Input, SMALL};
 use rustix::fs::{CWD, OFlags};
 use std::collections::BTreeSet;
@@ -20,6 +20,8 @@ use std::time::Duration;
 
 /// A larger file is read through only if it is still open at a checkpoint. A program may want one slice of each.
 const MOST_AT_OPENING: u64 = 64 << 20;
+/// After so long on one file, a rank leaves the other pieces for its next checkpoint.
+const LEARNING: Duration = Duration::from_millis(500);
 const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
@@ -90,10 +92,11 @@ impl Session<'_> {
             found.input.filter(|it| it.is_same_version(&now) && !changed.is_coarse()).unwrap_or(now);
         let _lifted = crate::lift_limits();
         if now.version.0 <= SMALL {
-            input.learn(&job(), file, 0);
+            input.learn(&job(), file, 0, || false);
         } else if !files.inputs.learnt.contains(&input) && super::require_own_directory().is_ok() {
+            let end = clock() + LEARNING;
             // The digests of a large file are found by its times.
-            if changed.is_proof() && !input.learn(&job(), file, files.claims.rank.into()) {
+            if changed.is_proof() && !input.learn(&job(), file, files.claims.rank.into(), || clock() < end) {
                 remember(&mut files.inputs.learnt, input);
             }
         }
