@@ -67,12 +67,14 @@ fn a_rank_is_not_refused_or_kept_waiting_for_the_lock_of_one_that_has_been_repla
 #[test]
 fn a_child_waits_for_the_lock_of_a_replaced_rank_in_place_of_being_refused() {
     let user = User::with_regrow();
-    let mut job = out_of_reach(&user, "child_after_reader");
-    job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(!job.stdout().contains("PASS"), "the paused process was not in the way");
-    job.resume_machines();
-    job.finish().assert_passed();
+    for way in ["child_after_reader", "child_waits_after_reader"] {
+        let mut job = out_of_reach(&user, way);
+        job.wait_for_line("waiting").pause_machine("m1").tell("go").wait_for_line("asking");
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        assert!(!job.stdout().contains("PASS"), "the paused process was not in the way");
+        job.resume_machines();
+        job.finish().assert_passed();
+    }
 }
 
 #[test]

@@ -3,14 +3,18 @@
 use super::claims::Log;
 use super::kernel_locks::*;
 use super::location::Location;
-use super::lock_holders::{self, STILL_HELD, Vigil};
+use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
 use super::locks::await_all_ranks;
 use crate::script::halt_by;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
-use regrow_shm::Board;
+use regrow_shm::{Board, clock};
 use std::os::fd::BorrowedFd;
+
+fn halt_for_holder(board: &Board<BorrowedFd>) -> ! {
+    halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"))
+}
 
 /// Takes a lock or asks about it. `None` if the call is for something else.
 pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
@@ -28,7 +32,7 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     let mut vigil = Vigil::default();
     let mut asks_again = || {
         if vigil.is_in_vain() {
-            halt_by(board, &format!("a command cannot lock a file: {STILL_HELD}"));
+            halt_for_holder(board);
         }
         log.obstacle(key, &wanted) == Ok(None)
             && own().is_none()
@@ -51,7 +55,20 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     {
         halt_by(board, &format!("a command cannot use the job directory: {errno}"));
     }
-    let (held, mut result, mut pauses) = (shown_locks_replaced_by(fd, &wanted), call.execute(), None);
+    let (held, mut pauses, began) = (shown_locks_replaced_by(fd, &wanted), None, clock());
+    // The kernel might wait for good.
+    while waits(call)
+        && is_taken(set(fd, &wanted))
+        && lock_holders::abandoned(&log, fd, key, &wanted).is_ok_and(|it| !it.is_empty())
+    {
+        if clock() > began + PATIENCE.1 {
+            halt_for_holder(board);
+        } else if pauses.get_or_insert_with(Pauses::begin).pause() {
+            return Some(failure(EINTR));
+        }
+    }
+    pauses = None;
+    let mut result = call.execute();
     while !waits(call) && is_taken(result) && asks_again() {
         result = set(fd, &wanted);
     }

@@ -25,7 +25,7 @@ use std::time::Duration;
 const GRACE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
 /// How long a lock is waited for before the user is told, and before the job halts.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(300));
+pub const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(300));
 
 pub const STILL_HELD: &str = "a rank that was replaced on a paused or lost machine may still hold the lock. Restart \
     that machine, or have the file server drop its locks";
@@ -149,24 +149,31 @@ fn have_one_keeper(files: [RawFd; 2]) -> Result<bool> {
     Ok(one == other || is_nfs_3(one) && is_nfs_3(other))
 }
 
-/// The parts of `wanted` that no abandoned lock on the file stands in the way of. `None` if none does at all.
-pub fn beside_abandoned(own: &Log, fd: RawFd, file: Key, wanted: &Lock) -> Result<Option<Vec<Lock>>> {
-    let (mut rest, mut is_any) = (vec![wanted.clone()], false);
+/// The abandoned locks on the file that stand in the way of `wanted`.
+pub fn abandoned(own: &Log, fd: RawFd, file: Key, wanted: &Lock) -> Result<Vec<Lock>> {
+    let mut found = Vec::new();
     for holder in replaced(own)? {
         let mut bytes = vec![0; super::location::refresh(&holder)? as usize];
         rustix::io::pread(&holder, &mut bytes[..], 0)?;
         let listed =
             postcard::from_bytes::<(Key, Vec<(Key, Lock)>)>(&bytes).ok().filter(|it| it.0 == key(&it.1));
-        for (_, lock) in
-            listed.unwrap_or_default().1.into_iter().filter(|it| it.0 == file && it.1.excludes(wanted))
-        {
-            if have_one_keeper([fd, holder.as_raw_fd()])? && !own.may_be_unrecorded(file, lock.strength)? {
-                Lock { owner: wanted.owner, ..lock }.cut_from(&mut rest);
-                is_any = true;
-            }
+        if have_one_keeper([fd, holder.as_raw_fd()])? {
+            let on_file = listed.unwrap_or_default().1.into_iter().filter(|it| it.0 == file);
+            found.extend(on_file.map(|it| it.1).filter(|lock| lock.excludes(wanted)));
         }
     }
-    Ok(is_any.then_some(rest))
+    Ok(found)
+}
+
+/// The parts of `wanted` that are left beside those that may be borrowed. `None` if none may.
+pub fn beside_abandoned(own: &Log, fd: RawFd, file: Key, wanted: &Lock) -> Result<Option<Vec<Lock>>> {
+    let mut rest = None;
+    for lock in abandoned(own, fd, file, wanted)? {
+        if !own.may_be_unrecorded(file, lock.strength)? {
+            Lock { owner: wanted.owner, ..lock }.cut_from(rest.get_or_insert_with(|| vec![wanted.clone()]));
+        }
+    }
+    Ok(rest)
 }
 
 /// `F_GETLK` as if no lock had been abandoned. `recorded` is one that a record shows to be in the way.

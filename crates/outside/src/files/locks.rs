@@ -344,6 +344,8 @@ impl Session<'_> {
 
     fn acquire(&mut self, fd: RawFd, wanted: &Lock, may_borrow: bool) -> Returned {
         let key = self.key_of(fd);
+        let held = &mut self.outside.files.table[fd].locks;
+        held.is_lapsed &= !held.locks.is_empty();
         self.in_job_directory(|_| lock_holders::enlist());
         self.renew_locks(fd);
         let before = self.locks_replaced_by(fd, wanted);
