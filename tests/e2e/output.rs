@@ -209,3 +209,24 @@ fn both_do_while_those_lines_are_in_a_buffer_of_the_programs() {
     replay_unrepeated_lines("threads buffered");
     replay_unrepeated_lines("handler buffered");
 }
+
+#[test]
+fn stderr_lacks_no_line_of_successors_whose_predecessors_wrote_other_lines_and_last_words() {
+    for has_console in [true, false] {
+        let mut job =
+            Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("remarks.c", ""));
+        job.wait_for_file("ready");
+        if !has_console {
+            job.kill_launcher();
+        }
+        job.terminate_rank(0).wait_for_recovery();
+        job.kill_rank(0).wait_for_recovery();
+        if !has_console {
+            job.attach();
+        }
+        let stderr = job.stop().stderr;
+        let remarks = Vec::from_iter(stderr.lines().filter_map(|line| line.strip_prefix("remark: ")));
+        assert_eq!(remarks, ["shallow", "I am the first", "shallow", "I am a successor", "dry"]);
+        assert_eq!(stderr.matches("backtrace, frame").count(), 20, "{stderr}");
+    }
+}

@@ -81,6 +81,7 @@ pub fn checkpoint_samples() -> Vec<Vec<u8>> {
         taken,
         tails,
         printed: Mark::START,
+        unrepeated: Default::default(),
         image_len: 70,
         exit: None,
     });

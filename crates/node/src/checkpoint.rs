@@ -283,6 +283,7 @@ mod tests {
             taken: Vec::new(),
             tails: Vec::new(),
             printed: Mark::START,
+            unrepeated: Default::default(),
             image_len: 3 * CHUNK + 5,
             exit: None,
         };

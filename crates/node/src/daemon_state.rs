@@ -222,6 +222,10 @@ impl SenderLogs for DaemonIo<'_> {
         log_of(&mut self.state.rank_processes, rank).digest(stream, start, end)
     }
 
+    fn append_stderr(&mut self, rank: Rank, bytes: &[u8]) {
+        log_of(&mut self.state.rank_processes, rank).append_output(Destination::Stderr, bytes);
+    }
+
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.log.free(stream, end);

@@ -1,7 +1,7 @@
 //! Holds back what a handler prints to stdout about a signal from outside, until it is clear that the rank lives on.
 //!
 //! Many handlers print a line and raise the signal again. The rank's successor gets no signal, so it would not print that
-//! line, and the job would halt for a replay that differs. Such a line goes to stderr, which is not compared.
+//! line, and the job would halt for a replay that differs. Such a line goes to stderr, which a replay need not repeat.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 

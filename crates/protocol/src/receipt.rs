@@ -47,6 +47,12 @@ pub enum Receipt {
     /// The rank's script is about to do something that cannot be repeated. The daemon makes this receipt too, and a
     /// successor that inherits it halts the job.
     Fence,
+    /// What the daemon put at this position of the rank's stderr, which replay need not write again.
+    Stderr {
+        at: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.

@@ -109,6 +109,9 @@ pub struct Focus {
     /// Give every run lanes, and begin it with faults for the ranks that are using them
     #[arg(long, conflicts_with = "no_lanes")]
     pub lanes: bool,
+    /// Follow each print with a line on stderr that no replay repeats
+    #[arg(long)]
+    pub remarks: bool,
 }
 
 impl Scenario {
@@ -160,6 +163,9 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
+        if focus.remarks {
+            scenario.workload.follow_prints_with(Op::Remark);
+        }
         let dice = &mut Dice::new(seed.rotate_left(16) ^ 1);
         if (!dice.one_in(5) || focus.lanes) && !focus.no_lanes {
             scenario.lanes = Some(LaneSettings::draw(dice, scenario.log_size));

@@ -15,8 +15,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// Whether the board of any rank here has said so. The others need not ask the job directory until then.
 static IS_OWN_DISK_IN_USE: AtomicBool = AtomicBool::new(false);
 
-const OUTPUTS: [Destination; 2] = [Destination::Stdout, Destination::Stderr];
-
 /// What a rank has done since the last look.
 #[derive(Default)]
 pub struct News {
@@ -161,10 +159,16 @@ impl RankProcess {
             self.is_capturing = true;
             self.link.hear_pause();
         }
-        for (to, bytes) in OUTPUTS.into_iter().zip(output).filter(|(_, bytes)| !bytes.is_empty()) {
-            self.log.append_output(to, &bytes);
+        let [stdout, stderr] = output;
+        if !stdout.is_empty() {
+            let (to, len) = (Destination::Stdout, stdout.len() as u64);
+            self.log.append_output(to, &stdout);
             self.held_time.note_output();
-            self.push_after_misses(RankEvent::Appended { to, len: bytes.len() as u64 }, missed, news);
+            self.push_after_misses(RankEvent::Appended { to, len }, missed, news);
+        }
+        if !stderr.is_empty() {
+            self.held_time.note_output();
+            self.push_after_misses(RankEvent::Stderr(stderr), missed, news);
         }
         Ok(())
     }

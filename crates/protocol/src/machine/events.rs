@@ -17,6 +17,8 @@ pub enum RankEvent {
         to: Destination,
         len: u64,
     },
+    /// It wrote this to stderr. What is no repeat comes back in [`append_stderr`](super::SenderLogs::append_stderr).
+    Stderr(Vec<u8>),
     /// It is about to affect the world outside, and waits for [`permit_effect`](super::RankProcesses::permit_effect).
     Effect,
     /// Its script or a child waits for [`lend_lease`](super::RankProcesses::lend_lease). They make no receipts.

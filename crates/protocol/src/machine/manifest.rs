@@ -1,5 +1,6 @@
 //! What a checkpoint holds besides the rank's memory.
 
+use super::Unrepeated;
 use crate::{Destination, Mark, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ pub struct Manifest {
     pub tails: Vec<Tail>,
     /// The end of its stdout.
     pub printed: Mark,
+    /// Of its stderr.
+    pub unrepeated: Box<Unrepeated>,
     /// The size of the process image.
     pub image_len: u64,
     /// Set if the rank had exited. There is then no image.

@@ -23,7 +23,8 @@ impl Misses {
     pub fn receipt_before(&mut self, event: &RankEvent, noted: Call) -> Option<RankEvent> {
         let may_depend = matches!(
             event,
-            RankEvent::Appended { to: Destination::Stdout | Destination::Stderr, .. }
+            RankEvent::Appended { to: Destination::Stdout, .. }
+                | RankEvent::Stderr(_)
                 | RankEvent::Effect
                 | RankEvent::Exited(_)
         );
@@ -47,7 +48,7 @@ mod tests {
     fn whatever_the_engine_does_not_see_follows_one_receipt_for_the_misses_before_it() {
         let output = |to| RankEvent::Appended { to, len: 1 };
         let exit = RankEvent::Exited(Exit::Orderly(0));
-        for event in [output(Destination::Stdout), output(Destination::Stderr), RankEvent::Effect, exit] {
+        for event in [output(Destination::Stdout), RankEvent::Stderr(vec![0]), RankEvent::Effect, exit] {
             let mut misses = Misses::default();
             assert_eq!(misses.receipt_before(&event, 0), None);
             assert_eq!(misses.receipt_before(&output(Destination::Rank(1)), 7), None);

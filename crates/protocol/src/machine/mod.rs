@@ -20,6 +20,7 @@ mod rounds;
 mod routing;
 mod sender_log;
 mod standstill;
+mod stderr;
 mod wait_for_probe;
 mod window;
 mod world;
@@ -29,6 +30,7 @@ pub use events::{DIVERGED, MAY_BE_WRONG, RankEvent, RankStatus, VaultEvent, dive
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
 pub use standstill::{HAS_WAITED, STANDSTILL};
+pub use stderr::Unrepeated;
 pub use world::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses, SenderLogs,
     Vaults, World,

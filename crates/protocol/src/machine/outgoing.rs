@@ -458,8 +458,7 @@ impl Outgoing {
                 cx.world.digest(self.from.rank, self.to, self.checked, end).ok_or(Unchecked::OnDisk)?;
             if end == expected.position {
                 self.expected = None;
-                // What a program says on stderr about its own crash, it will not say again.
-                if self.checked != expected && self.to != Destination::Stderr {
+                if self.checked != expected {
                     return Err(Unchecked::Diverged);
                 }
             }
@@ -468,7 +467,6 @@ impl Outgoing {
         // The next checkpoint will start from this digest, which must not hide a difference so far.
         if self.is_behind()
             && (self.base.position + 1..=self.written).contains(&self.covered.position)
-            && self.to != Destination::Stderr
             && cx.world.digest(self.from.rank, self.to, self.base, base.position).ok_or(Unchecked::OnDisk)?
                 != base
         {

@@ -55,7 +55,7 @@ impl Totals {
         Totals {
             backlog: stream.backlog(),
             received_backlog: if to < Destination::Stdout { stream.received_backlog() } else { 0 },
-            behind: u64::from(to != Destination::Stderr && stream.is_behind()),
+            behind: u64::from(stream.is_behind()),
             unanswered: u64::from(to < Destination::Stdout && !stream.has_been_answered()),
         }
     }
@@ -308,10 +308,7 @@ impl SenderLog {
         if self.totals.behind == 0 {
             return None;
         }
-        self.streams
-            .iter()
-            .find(|&(&to, stream)| to != Destination::Stderr && stream.is_behind())
-            .map(|(&to, _)| DivergedAt(to))
+        self.streams.iter().find(|(_, stream)| stream.is_behind()).map(|(&to, _)| DivergedAt(to))
     }
 
     /// The output that no console has taken over.

@@ -87,6 +87,11 @@ pub trait SenderLogs {
     /// it out in the background, calls [`flush`](super::Machine::flush), and has it when it is asked again.
     fn digest(&mut self, rank: Rank, stream: Destination, start: Mark, end: u64) -> Option<Mark>;
 
+    /// Adds to the stream of a rank's stderr.
+    fn append_stderr(&mut self, _: Rank, _bytes: &[u8]) {
+        unreachable!("nothing was written there")
+    }
+
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);
 

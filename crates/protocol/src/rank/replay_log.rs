@@ -52,6 +52,7 @@ impl ReplayLog {
                     Receipt::Delivery { .. }
                     | Receipt::Sent(_)
                     | Receipt::Printed(_)
+                    | Receipt::Stderr { .. }
                     | Receipt::Fence
                     | Receipt::Forecast(_),
                     next,

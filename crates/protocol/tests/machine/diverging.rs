@@ -31,8 +31,16 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
     let (taken, tails) = (Vec::new(), tails.to_vec());
     let stdout = tails.iter().find(|tail| tail.stream == regrow_protocol::Destination::Stdout);
     let printed = stdout.map_or(Mark::START, |tail| tail.base.after(&vec![0; tail.bytes() as usize]));
-    let manifest =
-        Manifest { receipts: ORIGIN, deliveries: 0, taken, tails, printed, image_len: 1, exit: None };
+    let manifest = Manifest {
+        receipts: ORIGIN,
+        deliveries: 0,
+        taken,
+        tails,
+        printed,
+        unrepeated: Default::default(),
+        image_len: 1,
+        exit: None,
+    };
     lone.step(|machine, _, _| assert!(machine.handle_fetched(checkpoint(0, 1), &manifest)));
     lone.hear(B, Message::Excerpt { by: incarnation_id(1), writer: 0, at: ORIGIN }, &log);
     assert_eq!(lone.machine.statuses().count(), 1, "it runs");
@@ -71,12 +79,12 @@ fn nothing_that_follows_a_replayed_message_leaves_before_that_has_been_compared(
 /// A checkpoint in the middle of the replay would start from the receiver's digest, and hide the difference for good.
 #[test]
 fn what_a_receiver_has_covered_is_compared_before_it_is_freed() {
-    for (to, is_compared) in [(ONE, true), (Stdout, true), (Stderr, false)] {
+    for to in [ONE, Stdout, Stderr] {
         let mut lone = restored(&[], &[]);
         answer(&mut lone, to, ones(100), ones(40));
         let acts = write(&mut lone, to, 50);
-        assert_eq!(diverges(&acts), is_compared, "{to:?}");
-        assert_eq!(acts.contains(&Act::Free(0, to, ORIGIN + 40)), !is_compared, "{to:?}");
+        assert!(diverges(&acts), "{to:?}");
+        assert!(!acts.contains(&Act::Free(0, to, ORIGIN + 40)), "{to:?}");
     }
 }
 

@@ -48,6 +48,7 @@ fn manifest(receipts: u64) -> Manifest {
         taken: Vec::new(),
         tails: Vec::new(),
         printed: regrow_protocol::Mark::START,
+        unrepeated: Default::default(),
         image_len: 1,
         exit: None,
     }

@@ -45,6 +45,7 @@ fn a_checkpoint_that_was_loaded_for_an_earlier_incarnation_does_not_count() {
         taken,
         tails,
         printed: regrow_protocol::Mark::START,
+        unrepeated: Default::default(),
         image_len: 1000,
         exit: None,
     };

@@ -3,6 +3,7 @@
 //! By the programs' own accounts, each message was received once, whole, and in the order that MPI
 //! requires. Where timing cannot affect the program, the result is also that of a failure-free run.
 
+use super::output::without_remarks;
 use super::{Common, Fact, Verdict, ensure};
 use crate::workload::{Letter, Received, Record, failure_free};
 use regrow_protocol::Rank;
@@ -22,6 +23,7 @@ impl Answer {
         let workload = &common.scenario.workload;
         match *fact {
             Fact::Exited { incarnation_id, record } => {
+                let record = &Record { stderr: without_remarks(&record.stderr), ..record.clone() };
                 let known = self.records.entry(incarnation_id.rank).or_insert_with(|| record.clone());
                 ensure!(
                     common.diverges || known == record,

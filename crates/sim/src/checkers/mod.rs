@@ -127,6 +127,8 @@ pub enum Fact<'a> {
         incarnation_id: IncarnationId,
         end: u64,
     },
+    /// Its daemon has read this many more bytes of its stderr, some of which may be repeats.
+    ReadStderr(IncarnationId, u64),
     Appended {
         incarnation_id: IncarnationId,
         to: Destination,

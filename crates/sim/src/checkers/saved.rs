@@ -39,6 +39,9 @@ struct Dependencies {
     stated: Vec<u64>,
     /// The end of each write of the program's, and how many sights came before it.
     writes: BTreeMap<Destination, Vec<(u64, usize)>>,
+    /// The same for stderr, by the program's own count of bytes, and how many of those its daemon has read.
+    stderr: Vec<(u64, usize)>,
+    stderr_read: u64,
     /// The end of each append, and of the receipts before it.
     appends: BTreeMap<Destination, Vec<(u64, u64)>>,
     /// Where the tails end that came with its checkpoint. What they depend on was checked with that.
@@ -138,6 +141,11 @@ impl Saved {
                 let sent = self.letters.entry((incarnation_id.rank, letter.peer, sequence)).or_default();
                 sent.insert(incarnation_id.incarnation, Letter { peer: incarnation_id.rank, ..letter });
             }
+            Fact::Noted(incarnation_id, &Entry::Wrote(Destination::Stderr, len)) => {
+                let known = self.of(incarnation_id);
+                known.stderr.push((known.stderr.last().map_or(0, |&(end, _)| end) + len, known.sights.len()));
+            }
+            Fact::ReadStderr(incarnation_id, len) => self.of(incarnation_id).stderr_read += len,
             Fact::Noted(incarnation_id, &Entry::Wrote(to, len)) => {
                 let known = self.of(incarnation_id);
                 let writes = known.writes.entry(to).or_default();
@@ -174,6 +182,11 @@ impl Saved {
                 let needed =
                     if let Destination::Rank(_) = to { known.outcomes_end } else { known.receipts.end() };
                 known.appends.entry(to).or_default().push((at + bytes.len() as u64, needed));
+                if to == Destination::Stderr {
+                    let sights =
+                        if known.stderr_read > 0 { reaching(&known.stderr, known.stderr_read) } else { 0 };
+                    known.writes.entry(to).or_default().push((at + bytes.len() as u64, sights));
+                }
             }
             Fact::Pinned { id, .. } => {
                 let known = self.of(IncarnationId { rank: id.rank, incarnation: id.incarnation });

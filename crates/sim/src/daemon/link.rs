@@ -45,6 +45,8 @@ pub struct Link {
     /// The latest missed poll, or zero.
     pub note: Call,
     pub pipe: Vec<(Destination, Vec<u8>)>,
+    /// Until the daemon has read some, what it adds to the stream is inherited.
+    pub has_own_stderr: bool,
     pub diary: Vec<Entry>,
     /// The true time, in nanoseconds.
     pub time: u64,

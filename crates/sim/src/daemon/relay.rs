@@ -110,15 +110,18 @@ impl Daemon {
             }
         } else if let Some(note) = relay.note.take() {
             let output = std::mem::take(&mut relay.output);
-            output.iter().for_each(|(to, bytes)| link.stream(*to).bytes.extend(bytes));
-            let note = if env.has(Bug::ForgetMisses) { 0 } else { note };
             // Like the real daemon, which reads all that a pipe holds at once.
-            for to in [Destination::Stdout, Destination::Stderr] {
-                let len =
-                    output.iter().filter(|part| part.0 == to).map(|(_, bytes)| bytes.len() as u64).sum();
-                if len > 0 {
-                    self.pass_after_misses(incarnation_id, RankEvent::Appended { to, len }, note, env);
-                }
+            let [stdout, stderr] = [Destination::Stdout, Destination::Stderr].map(|to| {
+                Vec::from_iter(output.iter().filter(|part| part.0 == to).flat_map(|part| part.1.clone()))
+            });
+            let (to, len) = (Destination::Stdout, stdout.len() as u64);
+            let note = if env.has(Bug::ForgetMisses) { 0 } else { note };
+            if len > 0 {
+                link.stream(to).bytes.extend(stdout);
+                self.pass_after_misses(incarnation_id, RankEvent::Appended { to, len }, note, env);
+            }
+            if !stderr.is_empty() {
+                self.pass_after_misses(incarnation_id, RankEvent::Stderr(stderr), note, env);
             }
         } else if let Some(event) = link.events.pop_front() {
             let note = link.note;
@@ -149,6 +152,9 @@ impl Daemon {
 
     fn pass(&mut self, incarnation_id: IncarnationId, mut event: RankEvent, env: &mut Env) {
         trace!(env, "{:?} <- {incarnation_id:?} {event:?}", self.here.id);
+        if let (RankEvent::Stderr(_), Some(process)) = (&event, self.here.process(incarnation_id)) {
+            process.link.has_own_stderr = true;
+        }
         match event {
             RankEvent::Report(Report::Receipt(ref receipt)) => {
                 env.observe(Fact::Receipt { incarnation_id, receipt });
@@ -171,6 +177,9 @@ impl Daemon {
                 env.reach(Moment::NewGround, self.here.node, incarnation_id.rank);
             }
             RankEvent::Exited(_) => env.observe(Fact::Closed(incarnation_id.rank)),
+            RankEvent::Stderr(ref bytes) => {
+                env.observe(Fact::ReadStderr(incarnation_id, bytes.len() as u64));
+            }
             RankEvent::Appended { to, len } => {
                 let stream = self.here.process(incarnation_id).expect("it has just appended").link.stream(to);
                 let at = stream.announced;

@@ -10,6 +10,7 @@ use regrow_protocol::machine::{
     ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
 };
 use regrow_protocol::message::{Ack, Message};
+use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
 use std::ops::Range;
@@ -106,6 +107,22 @@ impl SenderLogs for DaemonIo<'_> {
         lie.or_else(|| {
             Some(start.after(hosted(self.here, rank).link.stream(stream).read(start.position..end)))
         })
+    }
+
+    fn append_stderr(&mut self, rank: Rank, bytes: &[u8]) {
+        let Process { incarnation_id, link, .. } = hosted(self.here, rank);
+        let (incarnation_id, to) = (*incarnation_id, Destination::Stderr);
+        let stream = link.stream(to);
+        let at = stream.announced;
+        stream.announced += bytes.len() as u64;
+        stream.bytes.extend(bytes);
+        if !link.has_own_stderr {
+            self.env.count("stderr inherited");
+        } else if self.env.scenario.protected {
+            let receipt = &Receipt::Stderr { at, bytes: bytes.to_vec() };
+            self.env.observe(Fact::Receipt { incarnation_id, receipt });
+        }
+        self.env.observe(Fact::Appended { incarnation_id, to, at, bytes });
     }
 
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {

@@ -90,6 +90,8 @@ pub enum Op {
     /// Forecasts the next receive that names its source.
     ExpectNamed,
     Print(Destination),
+    /// Writes a line to stderr that differs in each incarnation, in its length too.
+    Remark,
     /// Changes a file, for which it needs a lease.
     Effect,
     Compute(Duration),
@@ -159,6 +161,12 @@ impl Workload {
         let mut ops = self.ops[rank as usize].to_vec();
         ops.insert(at, op);
         self.ops[rank as usize] = ops.into();
+    }
+
+    /// Puts `op` after each print.
+    pub fn follow_prints_with(&mut self, op: Op) {
+        let followed = |&old: &Op| std::iter::once(old).chain(matches!(old, Op::Print(_)).then_some(op));
+        self.ops.iter_mut().for_each(|ops| *ops = ops.iter().flat_map(followed).collect());
     }
 
     /// Makes `rank` keep the job alive, once it has nothing else to do.

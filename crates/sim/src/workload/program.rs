@@ -183,6 +183,12 @@ impl Program {
                 self.engine.forecast(system, Forecast { first, outcomes: Outcomes::Named { count: 1 } });
             }
             Op::Print(to) => self.print(system, to),
+            Op::Remark => {
+                let unrecorded = system.clock();
+                let line = format!("remark {:x}\n", unrecorded >> (unrecorded % 32));
+                self.record.stderr.extend_from_slice(line.as_bytes());
+                system.print(Destination::Stderr, line.as_bytes());
+            }
             Op::Effect => step = Step::Effect,
             Op::Compute(time) => step = Step::Compute(time),
             Op::Child(time) => step = Step::Child(time),

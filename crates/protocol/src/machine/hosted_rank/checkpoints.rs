@@ -50,6 +50,10 @@ impl HostedRank {
         if std::mem::take(&mut self.schedule.is_capturing) {
             self.schedule.capture_took = cx.now - self.schedule.asked;
         }
+        // All that it has written has been read by now.
+        if self.is_past_output {
+            self.unrepeated.forget_lines();
+        }
         self.pin(
             Manifest {
                 receipts,
@@ -57,6 +61,7 @@ impl HostedRank {
                 taken,
                 tails: self.log.tails(),
                 printed: self.printed,
+                unrepeated: Box::new(self.unrepeated.for_checkpoint()),
                 image_len,
                 exit: None,
             },
@@ -222,6 +227,7 @@ impl HostedRank {
                         taken,
                         tails,
                         printed: self.printed,
+                        unrepeated: Box::new(self.unrepeated.for_checkpoint()),
                         image_len: 0,
                         exit: Some(exit),
                     },

@@ -48,6 +48,8 @@ impl HostedRank {
 
     pub(super) fn handle_exit(&mut self, exit: Exit, cx: &mut Context<impl World>) {
         if self.stage == Stage::Running {
+            let rest = self.unrepeated.finish();
+            self.add_stderr(rest, cx);
             self.stage = Stage::Exiting(exit);
             self.note_outside_use();
             self.schedule.is_capturing = false;

@@ -6,6 +6,7 @@ mod ending;
 mod holding;
 mod lanes;
 mod moving;
+mod output;
 mod round;
 
 use super::checkpoint_replicator::CheckpointReplicator;
@@ -15,7 +16,7 @@ use super::recovery::Inheritance;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::standstill::{self, Need, STANDSTILL, Standstill};
 use super::wait_for_probe::WaitForProbe;
-use super::{Context, Limits, Peer, RankEvent, RankStatus, World};
+use super::{Context, Limits, Peer, RankEvent, RankStatus, Unrepeated, World};
 use crate::lane::Clearance;
 use crate::message::{Ack, Message};
 use crate::rank::Report;
@@ -65,6 +66,7 @@ pub struct HostedRank {
     deliveries_saved: u64,
     /// The end of its stdout.
     printed: Mark,
+    unrepeated: Unrepeated,
     /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
     effect: Option<Time>,
     /// The same for its script and its children.
@@ -95,10 +97,12 @@ impl HostedRank {
         }
 
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
+        let mut stderr = Vec::new();
         for (receipt, _) in Receipt::all(replay_log) {
             match receipt {
                 Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
                 Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
+                Receipt::Stderr { at, bytes } => stderr.push((at, bytes)),
                 _ => {}
             }
         }
@@ -128,6 +132,7 @@ impl HostedRank {
             deliveries,
             deliveries_saved: 0,
             printed: manifest.map_or(Mark::START, |manifest| manifest.printed),
+            unrepeated: manifest.map(|manifest| (*manifest.unrepeated).clone()).unwrap_or_default(),
             effect: None,
             helpers_effect: None,
             sole_from: if incarnation_id.incarnation == 0 {
@@ -141,6 +146,7 @@ impl HostedRank {
         }
         hosted_rank.handle_roster(cx);
         hosted_rank.hold(Held::Deliveries(deliveries));
+        stderr.into_iter().for_each(|(at, bytes)| hosted_rank.inherit_stderr(at, &bytes, cx));
         if let Some((id, manifest)) = adopted {
             hosted_rank.checkpoint_replicator.hold(id, manifest);
             hosted_rank.hold(Held::Checkpoint);
@@ -281,6 +287,10 @@ impl HostedRank {
             RankEvent::Report(report) => self.handle_report(report, cx),
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
             RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
+            RankEvent::Stderr(bytes) => {
+                let new = self.unrepeated.sift(&bytes);
+                self.add_stderr(new, cx);
+            }
             RankEvent::Effect => {
                 self.note_outside_use();
                 self.hold(Held::Effect);
@@ -338,10 +348,7 @@ impl HostedRank {
             return;
         }
         if to == Destination::Stdout && cx.config.protected {
-            let printed =
-                cx.world.digest(self.incarnation_id.rank, to, self.printed, self.printed.position + len);
-            self.printed = printed.expect("new bytes are in memory");
-            self.receipt_replicator.append(&Receipt::Printed(self.printed));
+            self.note_stdout(len, cx);
         }
         match self.log.append(to, len, cx) {
             Ok(end) => self.hold(Held::Bytes { to, end }),
