@@ -189,14 +189,31 @@ fn replay_unrepeated_lines(args: &str) {
     terminated_after_printing(args).finish();
 }
 
-/// A known issue. Replay compares all that has been printed.
 #[test]
-#[should_panic(expected = "it has halted for the order of its lines")]
-fn known_issue_a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
-    let mut job = terminated_after_printing("threads");
-    job.wait("the job to end", |job| job.has_ended().then_some(()));
-    assert!(!job.has_warned_of("what it printed differs"), "it has halted for the order of its lines");
-    job.finish();
+fn a_rank_survives_a_failure_after_its_threads_have_raced_to_print() {
+    let stdout = terminated_after_printing("threads").finish().stdout;
+    for line in ["thread 0", "thread 1", "the model has come to its end"] {
+        assert_eq!(stdout.lines().filter(|&it| it == line).count(), 2, "once for each rank, in:\n{stdout}");
+    }
+}
+
+#[test]
+fn a_fortran_rank_survives_failures_after_races_to_print_and_each_line_appears_once() {
+    let mut job =
+        Job::run("-n 1 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("racing_lines.f90", ""));
+    job.wait_for_line("ready").kill_rank(0).wait_for_recovery();
+    job.kill_rank(0).wait_for_recovery();
+    let stdout = job.stop().stdout;
+    let mut cells =
+        Vec::from_iter(stdout.lines().filter_map(|line| line.strip_prefix("cell ")?.parse::<u32>().ok()));
+    assert!(!cells.is_sorted(), "the threads have not raced");
+    cells.sort();
+    assert!(cells.into_iter().eq(1..=2000), "{stdout}");
+}
+
+#[test]
+fn a_failure_in_the_middle_of_such_a_race_halts_the_job() {
+    terminated_after_printing("midway").assert_halts(&["what it printed differs from the first time"]);
 }
 
 #[test]

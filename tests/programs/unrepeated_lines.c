@@ -1,5 +1,6 @@
-/* Prints what a replay will not: with `threads`, a line from each thread in an order that differs in a successor, and with `handler`,
- * a line about SIGTERM. With a second argument it gives stdout a buffer. It goes on until there is a file called `stop`. */
+/* Prints what a replay will not: with `threads`, a line from each thread in an order that differs in a successor, with `midway`,
+ * the first of those, and with `handler`, a line about SIGTERM. With a second argument it gives stdout a buffer.
+ * It goes on until there is a file called `stop`. */
 #include "testing.h"
 #include <omp.h>
 #include <signal.h>
@@ -18,10 +19,11 @@ int main(int argc, char **argv) {
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     if (argc > 2) setvbuf(stdout, buffer, _IOFBF, sizeof buffer);
     if (!strcmp(argv[1], "handler")) signal(SIGTERM, complain);
-    if (!strcmp(argv[1], "threads")) {
+    int turns = !strcmp(argv[1], "threads") ? 2 : !strcmp(argv[1], "midway");
+    if (turns > 0) {
         int first = syscall(SYS_getpid) != getpid();
 #pragma omp parallel num_threads(2)
-        for (int turn = 0; turn < 2; turn++) {
+        for (int turn = 0; turn < turns; turn++) {
             if (omp_get_thread_num() == (first + turn) % 2) printf("thread %d\n", omp_get_thread_num());
 #pragma omp barrier
         }

@@ -87,7 +87,8 @@ impl Program {
         };
         let path = built_once(source, |scratch| {
             let flags = ["-O2", "-pthread", "-lm", "-o", "program"];
-            let openmp = fs::read_to_string(&file).is_ok_and(|text| text.contains("#include <omp.h>"));
+            let openmp = fs::read_to_string(&file)
+                .is_ok_and(|text| text.contains("#include <omp.h>") || text.contains("!$omp"));
             let flags = flags.into_iter().chain(["-fopenmp", "-rdynamic"].into_iter().filter(|_| openmp));
             succeed(Command::new(compiler).arg(&file).args(flags).current_dir(scratch));
             scratch.join("program")

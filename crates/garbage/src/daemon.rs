@@ -155,7 +155,7 @@ pub fn samples() -> Vec<Vec<u8>> {
         ])
     };
     let lanes = |shipped, position| {
-        let taken = vec![(1, Mark { position, digest: 0 })];
+        let taken = vec![(1, Mark { position, ..Mark::START })];
         encode(&[
             Step::NeighbourSends(9),
             Step::Appended { to_itself: false, len: 5 },

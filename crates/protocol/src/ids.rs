@@ -54,18 +54,43 @@ pub enum Destination {
 pub struct Mark {
     pub position: u64,
     pub digest: u32,
+    /// In stdout, the digest of the unfinished line, which the other leaves out. Elsewhere zero.
+    pub line: u32,
 }
 
 impl Mark {
-    pub const START: Mark = Mark { position: ORIGIN, digest: 0 };
+    pub const START: Mark = Mark { position: ORIGIN, digest: 0, line: 0 };
 
     /// The mark that follows `bytes`.
     #[must_use]
     pub fn after(self, bytes: &[u8]) -> Mark {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.digest);
-        hasher.update(bytes);
-        Mark { position: self.position + bytes.len() as u64, digest: hasher.finalize() }
+        Mark { position: self.position + bytes.len() as u64, digest: crc(self.digest, bytes), line: 0 }
     }
+
+    /// The same in the stream to `to`. The digest of stdout is a sum over its lines, since threads print in any order.
+    #[must_use]
+    pub fn after_in(mut self, to: Destination, bytes: &[u8]) -> Mark {
+        if to != Destination::Stdout {
+            return self.after(bytes);
+        }
+        self.position += bytes.len() as u64;
+        for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.line = crc(self.line, piece);
+            if piece.ends_with(b"\n") {
+                // A CRC is linear, so a plain sum would often miss that two lines have traded their numbers.
+                let stir = |word: u64| word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+                let term = stir(stir(std::mem::take(&mut self.line).into()));
+                self.digest = self.digest.wrapping_add(term as u32);
+            }
+        }
+        self
+    }
+}
+
+fn crc(so_far: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(so_far);
+    hasher.update(bytes);
+    hasher.finalize()
 }
 
 /// Names one checkpoint. Of two checkpoints of a rank, recovery prefers the greater.
@@ -86,4 +111,28 @@ pub enum Basis {
     Provisional(Round),
     /// Its tails leave out only what durable checkpoints contain.
     SelfContained,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stdout(text: &str) -> Mark {
+        Mark::START.after_in(Destination::Stdout, text.as_bytes())
+    }
+
+    #[test]
+    fn the_mark_of_stdout_depends_on_its_lines_and_not_on_their_order_or_pieces() {
+        let mark = stdout("ebb\nflood\nebb\nsla");
+        assert_eq!(stdout("flood\neb").after_in(Destination::Stdout, b"b\nebb\nsla"), mark);
+        for other in ["ebb\nflood\nebb\nsal", "ebb\nflood\nsla\nebb", "beb\nflood\nbeb\nsla"] {
+            assert_ne!(stdout(other), mark);
+        }
+    }
+
+    #[test]
+    fn the_mark_of_stdout_shows_that_two_lines_have_traded_their_numbers() {
+        let text = |a, b| stdout(&format!("u {a:03}\nv {b:03}\n"));
+        assert!((0..300).all(|a| (0..a).all(|b| text(a, b) != text(b, a))));
+    }
 }

@@ -95,7 +95,11 @@ pub(crate) fn piece_label(source: Rank, end: Mark) -> [u8; 16] {
 pub(crate) fn split_piece(record: &[u8]) -> Option<(Rank, &[u8], Mark)> {
     let (label, bytes) = record.split_first_chunk()?;
     let label = u128::from_le_bytes(*label);
-    Some((label as u32, bytes, Mark { digest: (label >> 32) as u32, position: (label >> 64) as u64 }))
+    Some((
+        label as u32,
+        bytes,
+        Mark { digest: (label >> 32) as u32, position: (label >> 64) as u64, line: 0 },
+    ))
 }
 
 #[cfg(all(test, not(loom)))]

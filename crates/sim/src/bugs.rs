@@ -42,6 +42,8 @@ pub enum Bug {
     NeverRewind,
     /// The console prints bytes again that arrive again.
     PrintRepeats,
+    /// A replay's stdout is joined to what the console has, without a look at whether that is the same lines.
+    TrustJoin,
     /// Senders ignore their receivers' windows.
     IgnoreWindows,
     /// Vaults never delete anything.
@@ -100,7 +102,7 @@ impl Bug {
             Bug::RestartNeighbour | Bug::CommitAfterClose => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
             Bug::NeverRewind | Bug::NeverPassOn => Promise::NeverHangs,
-            Bug::PrintRepeats => Promise::OutputOnce,
+            Bug::PrintRepeats | Bug::TrustJoin => Promise::OutputOnce,
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
             Bug::NeverSettle | Bug::NeverScrub => Promise::RedundancyReturns,

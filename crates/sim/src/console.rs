@@ -23,6 +23,7 @@ pub enum Event {
 }
 
 struct Stream {
+    to: Destination,
     received: Mark,
     covered: Mark,
     unsynced: Vec<u8>,
@@ -93,7 +94,11 @@ impl Console {
     pub fn collect(&mut self, env: &mut Env) {
         self.left.sort();
         for (id, at, bytes) in std::mem::take(&mut self.left) {
-            self.stream(id).accept(at, &bytes);
+            let stream = self.stream(id);
+            if stream.received.position > at {
+                env.observe(Fact::JoinedLeftOutput(id.0, id.1));
+            }
+            stream.accept(at, &bytes);
         }
         self.sync(env);
     }
@@ -117,7 +122,7 @@ impl Console {
         }
         stream.accept(has_sent, &packet.body);
         if rewind || matches!(packet.message, Message::StreamStatus(_)) {
-            stream.ack(to, rewind, env);
+            stream.ack(rewind, env);
         }
         if !stream.unsynced.is_empty() && !std::mem::replace(&mut self.will_sync, true) {
             let delay = env.dice.millis(1, 100);
@@ -130,12 +135,18 @@ impl Console {
         for (&(rank, to), stream) in self.streams.iter_mut().filter(|(_, s)| !s.unsynced.is_empty()) {
             env.observe(Fact::Printed { rank, to, bytes: &std::mem::take(&mut stream.unsynced) });
             stream.covered = stream.received;
-            stream.ack(to, false, env);
+            stream.ack(false, env);
         }
     }
 
     fn stream(&mut self, id: (Rank, Destination)) -> &mut Stream {
-        let new = Stream { received: Mark::START, covered: Mark::START, unsynced: Vec::new(), sender: None };
+        let new = Stream {
+            to: id.1,
+            received: Mark::START,
+            covered: Mark::START,
+            unsynced: Vec::new(),
+            sender: None,
+        };
         self.streams.entry(id).or_insert(new)
     }
 }
@@ -144,15 +155,15 @@ impl Stream {
     fn accept(&mut self, at: u64, bytes: &[u8]) {
         let repeated = self.received.position.checked_sub(at);
         let fresh = repeated.and_then(|repeated| bytes.get(repeated as usize..)).unwrap_or_default();
-        self.received = self.received.after(fresh);
+        self.received = self.received.after_in(self.to, fresh);
         self.unsynced.extend(fresh);
     }
 
-    fn ack(&self, by: Destination, rewind: bool, env: &mut Env) {
+    fn ack(&self, rewind: bool, env: &mut Env) {
         let Some((of, daemon)) = self.sender else { return };
         let (received, covered) = (self.received, self.covered);
         let limit = received.position + env.scenario.limits.window.end;
-        let ack = Ack { of, by, incarnation: 0, received, limit, covered, rewind };
+        let ack = Ack { of, by: self.to, incarnation: 0, received, limit, covered, rewind };
         env.transmit(Peer::Console, daemon, Message::Ack(ack), Vec::new());
     }
 }

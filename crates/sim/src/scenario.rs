@@ -112,6 +112,9 @@ pub struct Focus {
     /// Follow each print with a line on stderr that no replay repeats
     #[arg(long)]
     pub remarks: bool,
+    /// Follow each print with lines on stdout that a replay prints in another order
+    #[arg(long)]
+    pub races: bool,
 }
 
 impl Scenario {
@@ -164,7 +167,10 @@ impl Scenario {
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
         if focus.remarks {
-            scenario.workload.follow_prints_with(Op::Remark);
+            scenario.workload.follow_prints_with(&[Op::Remark]);
+        }
+        if focus.races {
+            scenario.workload.follow_prints_with(&crate::workload::RACE);
         }
         let dice = &mut Dice::new(seed.rotate_left(16) ^ 1);
         if (!dice.one_in(5) || focus.lanes) && !focus.no_lanes {

@@ -6,7 +6,12 @@ use std::collections::BTreeSet;
 
 fn assert_caught(bug: Bug) {
     let archives = [Promise::OneCut, Promise::CutsAreBrief].contains(&bug.breaks());
-    let focus = Focus { forecasts: bug == Bug::NeverPassOn, archives, ..Focus::default() };
+    let focus = Focus {
+        forecasts: bug == Bug::NeverPassOn,
+        archives,
+        races: bug == Bug::TrustJoin,
+        ..Focus::default()
+    };
     let is_caught = |seed| {
         let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
@@ -50,6 +55,7 @@ caught! {
     a_needless_halt_is_caught: CryWolf,
     a_hang_is_caught: NeverRewind,
     repeated_output_is_caught: PrintRepeats,
+    an_unchecked_join_of_stdout_is_caught: TrustJoin,
     ignoring_windows_is_caught: IgnoreWindows,
     hoarding_checkpoints_is_caught: HoardCheckpoints,
     overlapping_leases_are_caught: LongLease,

@@ -58,7 +58,7 @@ impl Collector {
             }
             let Some(bytes) = self.job.read_left_output(&piece)? else { continue };
             if start > received {
-                let gap = Entry::Gap(Mark { position: start, digest: 0 });
+                let gap = Entry::Gap(Mark { position: start, ..Mark::START });
                 self.streams.apply(stream, gap);
                 self.journal.append(stream, gap)?;
             }

@@ -204,7 +204,7 @@ impl Writer {
         let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
         while let Some(Item { stream, entry, .. }) = reader.next()? {
             let end = ends.entry(stream).or_insert(Mark::START);
-            *end = entry.end_after(*end);
+            *end = entry.end_after(stream, *end);
             recall(stream, entry);
         }
         // If it stays, some lines may be printed twice, and none is lost.
@@ -230,7 +230,7 @@ impl Writer {
     }
 
     fn write_record(&mut self, stream: StreamId, at: Mark, bytes: &[u8]) -> io::Result<()> {
-        self.ends.insert(stream, at.after(bytes));
+        self.ends.insert(stream, at.after_in(stream.to, bytes));
         let mut room = [0; MOST_HEADER];
         let header = Header { stream, at, is_carried: self.is_carrying };
         let header = postcard::to_slice(&header, &mut room).expect("a header is a few integers");

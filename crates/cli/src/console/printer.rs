@@ -9,7 +9,7 @@ use super::streams::{Entry, StreamId};
 use crate::words::{self, count};
 use regrow_job::JobDir;
 use regrow_protocol::roster::Finish;
-use regrow_protocol::{Destination, ORIGIN, Rank};
+use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
 use regrow_undo::outage::may_pass;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -122,7 +122,7 @@ struct Terminal {
     buffered_for: Destination,
     job: JobDir,
     /// The position of each stream, and how many bytes before that were skipped.
-    reached: BTreeMap<StreamId, u64>,
+    reached: BTreeMap<StreamId, Mark>,
     missing: BTreeMap<StreamId, u64>,
     goes_on: bool,
     shared: Arc<Mutex<Shared>>,
@@ -188,22 +188,17 @@ impl Terminal {
         let (is_old, before) = (is_carried && self.goes_on, self.reached(stream));
         let (lines, out) = self.select(stream.to);
         let out = if is_old { &mut Vec::new() } else { out };
-        let reached = match entry {
-            Entry::Bytes(bytes) => {
-                lines.push(stream.rank, bytes, out);
-                before + bytes.len() as u64
-            }
-            Entry::Gap(mark) => {
-                lines.cut(stream.rank, out);
-                mark.position
-            }
-        };
+        match entry {
+            Entry::Bytes(bytes) => lines.push(stream.rank, bytes, out),
+            Entry::Gap(_) => lines.cut(stream.rank, out),
+        }
+        let reached = entry.end_after(stream, before);
         self.reached.insert(stream, reached);
         if matches!(entry, Entry::Gap(_)) && !is_old {
             if self.missing.is_empty() {
                 self.say(format_args!("some earlier output is not shown: {WHY_MISSING}"));
             }
-            *self.missing.entry(stream).or_default() += reached - before;
+            *self.missing.entry(stream).or_default() += reached.position - before.position;
         }
     }
 
@@ -211,7 +206,7 @@ impl Terminal {
     fn print_left_output(&mut self) -> io::Result<()> {
         for piece in self.job.left_output()? {
             let stream = StreamId { rank: piece.rank, to: piece.destination };
-            let reached = self.reached(stream);
+            let reached = self.reached(stream).position;
             if piece.positions.contains(&reached)
                 && let Some(bytes) = self.job.read_left_output(&piece)?
             {
@@ -227,11 +222,12 @@ impl Terminal {
         for (&rank, finish) in finishes.iter() {
             for (to, printed) in OUTPUTS.into_iter().zip(finish.printed) {
                 let stream = StreamId { rank, to };
-                if let lacking @ 1.. = printed.saturating_sub(self.reached(stream) - ORIGIN) {
+                if let lacking @ 1.. = printed.saturating_sub(self.reached(stream).position - ORIGIN) {
                     *self.missing.entry(stream).or_default() += lacking;
                 }
             }
         }
+        self.tell_of_bad_joins(&finishes);
         let Some((&StreamId { rank, to }, _)) = self.missing.first_key_value() else { return };
         lock(&self.shared).lacks_output = true;
         let bytes = count(self.missing.values().sum::<u64>() as usize, "byte");
@@ -245,8 +241,24 @@ impl Terminal {
         ));
     }
 
-    fn reached(&self, stream: StreamId) -> u64 {
-        *self.reached.get(&stream).unwrap_or(&ORIGIN)
+    /// No daemon checks where output that was left with the job joins that of another incarnation.
+    fn tell_of_bad_joins(&mut self, finishes: &BTreeMap<Rank, Finish>) {
+        let differs = |&(&rank, finish): &(&Rank, &Finish)| {
+            let stream = StreamId { rank, to: Destination::Stdout };
+            !self.missing.contains_key(&stream)
+                && finish.digest.is_some_and(|digest| digest != self.reached(stream).digest)
+        };
+        if let Some((rank, _)) = finishes.iter().find(differs) {
+            lock(&self.shared).lacks_output = true;
+            self.say(format_args!(
+                "some lines of the stdout of rank {rank} are missing here, and others repeated: it was restarted \
+                 while no console was attached, and its threads printed them in another order."
+            ));
+        }
+    }
+
+    fn reached(&self, stream: StreamId) -> Mark {
+        *self.reached.get(&stream).unwrap_or(&Mark::START)
     }
 
     fn say(&mut self, text: impl Display) {

@@ -1,7 +1,7 @@
 //! The receiving end of every rank's stdout and stderr. Pure: messages in, journal entries and wants out.
 //!
-//! A stream is the same bytes at the same positions in every incarnation of its rank. Taking each
-//! position once is therefore all that it takes to show each line once.
+//! A restarted rank sends more only if it has written the same lines up to the position that the console has
+//! reached. Taking each position once is therefore all that it takes to show each line once.
 
 use regrow_protocol::message::{Ack, Message, StreamStatus};
 use regrow_protocol::roster::Roster;
@@ -32,9 +32,9 @@ pub enum Entry<'a> {
 
 impl Entry<'_> {
     /// Where a stream ends that ended at `end` before this.
-    pub fn end_after(self, end: Mark) -> Mark {
+    pub fn end_after(self, stream: StreamId, end: Mark) -> Mark {
         match self {
-            Entry::Bytes(bytes) => end.after(bytes),
+            Entry::Bytes(bytes) => end.after_in(stream.to, bytes),
             Entry::Gap(mark) => mark,
         }
     }
@@ -118,7 +118,7 @@ impl Streams {
     /// Moves a stream past `entry`, as when reading back the journal.
     pub fn apply(&mut self, id: StreamId, entry: Entry) {
         let stream = self.stream(id);
-        stream.received = entry.end_after(stream.received);
+        stream.received = entry.end_after(id, stream.received);
         stream.rewind = Rewind::No;
         let received = stream.received.position;
         if self.behind.get(&id).is_some_and(|&offered| offered <= received) {
@@ -225,7 +225,8 @@ mod tests {
         }
 
         fn stream_status(&mut self, incarnation: u32, freed: &[u8], sent: u64) {
-            let (from, base) = (IncarnationId { rank: 0, incarnation }, Mark::START.after(freed));
+            let (from, base) =
+                (IncarnationId { rank: 0, incarnation }, Mark::START.after_in(Destination::Stdout, freed));
             let stream_status = StreamStatus {
                 from,
                 to: Destination::Stdout,
@@ -302,7 +303,10 @@ mod tests {
         script.stream_status(0, b"gone\n", 5);
         script.payload(0, 5, b"kept\n");
         assert_eq!(script.journal, b"<gap>kept\n");
-        assert_eq!(script.streams.poll_ack().unwrap().1.received, Mark::START.after(b"gone\nkept\n"));
+        assert_eq!(
+            script.streams.poll_ack().unwrap().1.received,
+            Mark::START.after_in(Destination::Stdout, b"gone\nkept\n")
+        );
     }
 
     #[test]

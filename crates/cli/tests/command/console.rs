@@ -56,7 +56,9 @@ fn say_farewell_after(job: &JobDir, code: i32, stdout: &str) {
     let end = End { code, halted: false, report: "the report".into() };
     let (mut view, ranks) =
         (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
-    let finish = Finish { printed: [stdout.len() as u64, 0], ..Finish::default() };
+    let digest = Some(Mark::START.after_in(Destination::Stdout, stdout.as_bytes()).digest)
+        .filter(|_| !stdout.is_empty());
+    let finish = Finish { printed: [stdout.len() as u64, 0], digest, ..Finish::default() };
     std::sync::Arc::make_mut(&mut view.roster).finishes = std::sync::Arc::new([(0, finish)].into());
     job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, costs: [].into(), end, committed: true })
         .unwrap();
@@ -127,7 +129,7 @@ impl Daemon {
         self.serve_until(|request, _| {
             matches!(request, Request::Collect { insists: true, .. }).then_some(())
         });
-        let (base, sent) = (Mark::START.after(freed.as_bytes()), ORIGIN + sent);
+        let (base, sent) = (Mark::START.after_in(Destination::Stdout, freed.as_bytes()), ORIGIN + sent);
         let stream_status = StreamStatus {
             from: INCARNATION_ID,
             to: Destination::Stdout,
@@ -178,7 +180,7 @@ fn a_second_console_takes_over_and_every_console_prints_each_line_once() {
     first.kill().unwrap();
     first.wait().unwrap();
     let ack = daemon.stream_status("one\ntw", 9);
-    assert_eq!((ack.received, ack.rewind), (Mark::START.after(b"one\ntw"), true));
+    assert_eq!((ack.received, ack.rewind), (Mark::START.after_in(Destination::Stdout, b"one\ntw"), true));
     daemon.print(4, "two\n");
     job.leave_output(0, Destination::Stdout, ORIGIN + 6, b"o\nthree").unwrap();
     say_farewell(&job, 3);
@@ -232,6 +234,23 @@ fn output_that_ends_too_soon_is_no_success() {
     std::fs::write(&job.left_output().unwrap()[1].path, "twp\n").unwrap();
     say_farewell_after(&job, 0, "one\ntwo\nthree\n");
     assert_lacks(&sandbox.run("regrow attach job"), "one\n", 10);
+}
+
+#[test]
+fn left_output_that_joins_in_the_middle_of_a_race_to_print_is_no_success() {
+    for (first, code) in [(&b"two\n"[..], 1), (b"two\none\n", 0)] {
+        let (sandbox, job) = init();
+        job.leave_output(0, Destination::Stdout, ORIGIN, first).unwrap();
+        job.leave_output(0, Destination::Stdout, ORIGIN + 4, b"two\nsix\n").unwrap();
+        say_farewell_after(&job, 0, "one\ntwo\nsix\n");
+        let outcome = sandbox.run("regrow attach job");
+        assert_eq!(outcome.code, Some(code), "{outcome:?}");
+        assert_eq!(
+            outcome.stderr.contains("are missing here, and others repeated"),
+            code == 1,
+            "{outcome:?}"
+        );
+    }
 }
 
 #[test]

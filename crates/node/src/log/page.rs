@@ -5,7 +5,7 @@
 
 use super::spill::Slot;
 use crate::blocking::{Blocking, drop_elsewhere};
-use regrow_protocol::Mark;
+use regrow_protocol::{Destination, Mark};
 use regrow_shm::{Pages, Span};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -241,9 +241,9 @@ impl Extents {
     }
 
     /// The mark at `end`, if all from `start` on is in memory.
-    pub fn digest(&self, start: Mark, end: u64) -> Option<Mark> {
+    pub fn digest(&self, to: Destination, start: Mark, end: u64) -> Option<Mark> {
         let (range, mut mark) = (start.position..end, start);
-        (self.is_in_memory(range.clone()) && self.visit(range, |part| mark = mark.after(part.bytes())))
+        (self.is_in_memory(range.clone()) && self.visit(range, |part| mark = mark.after_in(to, part.bytes())))
             .then_some(mark)
     }
 

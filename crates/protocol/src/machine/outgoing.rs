@@ -79,6 +79,8 @@ pub struct Outgoing {
     /// What an earlier incarnation delivered, and replay has still to match.
     expected: Option<Mark>,
     checked: Mark,
+    /// What the console has of stdout, until that has been compared. See [`ignores_order`](Self::ignores_order).
+    shown: Option<Mark>,
     /// The latest mark from the receiver that is known to be a mark of this incarnation's stream too.
     landmark: Mark,
     /// The limit that the receiver has been told is too low.
@@ -115,6 +117,7 @@ impl Outgoing {
             claimed: base,
             expected: None,
             checked: tail.base,
+            shown: None,
             landmark: tail.base,
             starved_at: 0,
             status_sent: None,
@@ -267,6 +270,7 @@ impl Outgoing {
             (self.limit, self.limit_used) = (ack.limit, cx.now);
         }
         self.expect(ack.received);
+        self.shown = self.ignores_order().then_some(ack.received);
         if ack.covered.position > self.covered.position {
             self.covered = ack.covered;
         }
@@ -450,8 +454,26 @@ impl Outgoing {
         }
     }
 
+    /// Whether the receiver may have got the same lines in another order. Marks that agree then say nothing of earlier
+    /// ones. So each mark of the console's is compared: if it lacked other lines than follow here, it would show some
+    /// twice and others never.
+    fn ignores_order(&self) -> bool {
+        self.to == Destination::Stdout && self.from.incarnation > 0
+    }
+
+    fn compare(&self, start: Mark, mark: Mark, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
+        let own = cx.world.digest(self.from.rank, self.to, start, mark.position).ok_or(Unchecked::OnDisk)?;
+        if own == mark { Ok(()) } else { Err(Unchecked::Diverged) }
+    }
+
     /// Compares what replay has written with what the receiver got, and then frees what is covered.
     fn check_and_trim(&mut self, cx: &mut Context<impl World>) -> Result<(), Unchecked> {
+        if let Some(shown) = self.shown.take_if(|shown| shown.position <= self.written)
+            && let Some(start) =
+                [self.checked, self.base].into_iter().find(|it| it.position <= shown.position)
+        {
+            self.compare(start, shown, cx)?;
+        }
         if let Some(expected) = self.expected {
             let end = expected.position.min(self.written);
             self.checked =
@@ -465,12 +487,10 @@ impl Outgoing {
         }
         let base = if self.covered.position <= self.written { self.covered } else { self.checked };
         // The next checkpoint will start from this digest, which must not hide a difference so far.
-        if self.is_behind()
+        if (self.is_behind() || self.ignores_order())
             && (self.base.position + 1..=self.written).contains(&self.covered.position)
-            && cx.world.digest(self.from.rank, self.to, self.base, base.position).ok_or(Unchecked::OnDisk)?
-                != base
         {
-            return Err(Unchecked::Diverged);
+            self.compare(self.base, base, cx)?;
         }
         if base.position > self.base.position {
             self.base = base;

@@ -63,7 +63,7 @@ fn so_it_does_when_the_rank_goes_on_from_where_the_daemon_has_shipped() {
 
 /// A mark that is made of two others shows.
 fn mark(number: u32) -> Mark {
-    Mark { position: number.into(), digest: number }
+    Mark { position: number.into(), digest: number, line: 0 }
 }
 
 /// The third goes where the first was. Gives the last that succeeded.

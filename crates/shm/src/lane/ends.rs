@@ -111,7 +111,8 @@ impl Inlet {
         let commits = self.commits.load(Acquire) & !CLOSED;
         let [position, digest] = self.marks[commits as usize % 2].each_ref().map(|word| word.load(Relaxed));
         fence(Acquire);
-        let mark = (commits > 0).then_some(Mark { position: position & !CLOSED, digest: digest as u32 });
+        let mark =
+            (commits > 0).then_some(Mark { position: position & !CLOSED, digest: digest as u32, line: 0 });
         let is_whole = mark.is_none_or(|mark| sealed(mark, commits) == digest);
         (is_whole && self.commits.load(Relaxed) & !CLOSED == commits).then_some(mark)
     }

@@ -40,7 +40,9 @@ fn judge(end: Option<&End>, is_beyond_limits: bool, common: &Common) -> Verdict 
         return Ok(());
     };
     if end.halted {
-        let is_excused = is_beyond_limits || common.diverges && end.report.contains("diverged");
+        let is_excused = is_beyond_limits
+            || common.diverges && end.report.contains("diverged")
+            || common.races && end.report.contains("what it printed differs");
         ensure!(is_excused, "the job halted within its limits: {}", end.report);
         ensure!(end.code == HALTED && !end.report.is_empty(), "the job halted without a report: {end:?}");
         return Ok(());

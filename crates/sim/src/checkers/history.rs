@@ -29,6 +29,9 @@ impl History {
                 *answered = sender.incarnation.max(*answered);
             }
             _ if common.diverges => {}
+            Fact::Appended { to: Destination::Stdout, .. }
+            | Fact::Shipped { to: Destination::Stdout, .. }
+                if common.races => {}
             Fact::Appended { incarnation_id, to, at, bytes }
                 if incarnation_id.incarnation > 0 && common.is_current(incarnation_id) =>
             {

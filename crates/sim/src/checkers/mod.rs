@@ -201,6 +201,8 @@ pub enum Fact<'a> {
         number: u64,
         parts: &'a [(CheckpointId, &'a Manifest)],
     },
+    /// The console has gone on from the middle of a piece that was left with the job.
+    JoinedLeftOutput(Rank, Destination),
     /// The console has synced these.
     Printed {
         rank: Rank,
@@ -240,6 +242,8 @@ struct Common {
     is_beyond_limits: bool,
     /// The program depends on something unrecorded, so its incarnations need not agree.
     diverges: bool,
+    /// Its threads print in any order, so a failure amid their lines may halt it.
+    races: bool,
 }
 
 type Verdict = Result<(), String>;
@@ -285,6 +289,7 @@ impl Checkers {
             version: 0,
             is_beyond_limits: false,
             diverges: scenario.workload.contains(|&op| op == crate::workload::Op::Diverge),
+            races: scenario.workload.contains(|op| matches!(op, crate::workload::Op::Race(_))),
         };
         Checkers {
             violation: None,
@@ -368,6 +373,7 @@ impl Checkers {
         let scenario = &common.scenario;
         if common.is_beyond_limits
             || common.diverges
+            || common.races
             || scenario.odd_platform
             || !scenario.protected
             || scenario.origin.is_some()

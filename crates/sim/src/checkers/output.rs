@@ -1,36 +1,47 @@
 //! The console shows what each rank printed exactly once, whichever of the two has died meanwhile.
 //!
 //! Of lines on stderr that differ between incarnations, it shows each of the last one's, and may show the others'.
+//! Lines that threads race to print may come in any order.
 
 use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::roster::End;
-use regrow_protocol::{Destination, Rank};
-use std::collections::BTreeMap;
+use regrow_protocol::{Destination, Mark, Rank};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Output {
     shown: BTreeMap<(Rank, Destination), Vec<u8>>,
     /// By each program's own account, at its exit.
     printed: BTreeMap<(Rank, Destination), Vec<u8>>,
+    joined: BTreeSet<(Rank, Destination)>,
 }
 
 impl Output {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
             Fact::Printed { rank, to, bytes } => self.shown.entry((rank, to)).or_default().extend(bytes),
-            Fact::Exited { incarnation_id, record } => {
+            Fact::JoinedLeftOutput(rank, to) => _ = self.joined.insert((rank, to)),
+            Fact::Exited { incarnation_id, record }
                 if common.is_current(incarnation_id)
-                    || !self.printed.contains_key(&(incarnation_id.rank, Destination::Stdout))
-                {
-                    self.printed.insert((incarnation_id.rank, Destination::Stdout), record.stdout.clone());
-                    self.printed.insert((incarnation_id.rank, Destination::Stderr), record.stderr.clone());
-                }
+                    || !self.printed.contains_key(&(incarnation_id.rank, Destination::Stdout)) =>
+            {
+                self.printed.insert((incarnation_id.rank, Destination::Stdout), record.stdout.clone());
+                self.printed.insert((incarnation_id.rank, Destination::Stderr), record.stderr.clone());
             }
             Fact::Ended(end) => {
                 let has_finished = matches!(end, Some(End { code: 0, .. }));
                 for (&(rank, to), printed) in &self.printed {
                     let shown = self.shown.get(&(rank, to)).map_or(&[][..], |shown| shown);
                     let is_right = match to {
+                        Destination::Stdout if common.races => {
+                            // A real console then ends with code 1.
+                            let is_told = self.joined.contains(&(rank, to))
+                                && Mark::START.after_in(to, shown).digest
+                                    != Mark::START.after_in(to, printed).digest;
+                            !has_finished
+                                || is_told
+                                || shown.len() == printed.len() && has_each_line(shown, printed)
+                        }
                         _ if !has_finished => {
                             common.diverges || without_remarks(printed).starts_with(&without_remarks(shown))
                         }

@@ -73,7 +73,7 @@ pub struct DaemonState {
     roster: Arc<Roster>,
     pub processes: BTreeMap<Rank, Process>,
     pub vault: Vault,
-    /// What receivers have said that they got, for [`Bug::HideDivergence`] to repeat.
+    /// What receivers have said that they got, for [`Bug::HideDivergence`] and [`Bug::TrustJoin`] to repeat.
     overheard: Vec<Mark>,
 }
 
@@ -211,6 +211,9 @@ impl Daemon {
                 self.consider_lane(from, sender, rank, env);
             }
             Message::Ack(ref ack) if env.has(Bug::HideDivergence) => self.here.overheard.push(ack.received),
+            Message::Ack(ref ack) if env.has(Bug::TrustJoin) && ack.by == Destination::Stdout => {
+                self.here.overheard.extend([ack.received, ack.covered]);
+            }
             Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),
             Message::Awaited { .. } if env.has(Bug::SkipFence) => return self.answer_and_forget(packet, env),
             Message::Awaited { first, last, .. } if first.by.rank == last.source && first != last => {

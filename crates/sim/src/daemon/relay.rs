@@ -185,7 +185,8 @@ impl Daemon {
                 let at = stream.announced;
                 stream.announced += len;
                 if to == Destination::Stdout {
-                    let mark = stream.base.after(&stream.bytes[..(stream.announced - stream.start) as usize]);
+                    let mark =
+                        stream.base.after_in(to, &stream.bytes[..(stream.announced - stream.start) as usize]);
                     env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::Printed(mark) });
                 }
                 env.observe(Fact::Appended { incarnation_id, to, at, bytes: stream.read(at..at + len) });

@@ -105,7 +105,9 @@ impl SenderLogs for DaemonIo<'_> {
         }
         let lie = self.here.overheard.iter().rfind(|mark| mark.position == end).copied();
         lie.or_else(|| {
-            Some(start.after(hosted(self.here, rank).link.stream(stream).read(start.position..end)))
+            Some(
+                start.after_in(stream, hosted(self.here, rank).link.stream(stream).read(start.position..end)),
+            )
         })
     }
 
@@ -259,7 +261,7 @@ impl Vaults for DaemonIo<'_> {
         for tail in &mut manifest.tails {
             let mut bytes = link.stream(tail.stream).read(tail.base.position..tail.end).to_vec();
             if self.env.has(Bug::LeaveTailOut) {
-                tail.base = tail.base.after(&std::mem::take(&mut bytes));
+                tail.base = tail.base.after_in(tail.stream, &std::mem::take(&mut bytes));
             }
             tails.push(bytes);
         }

@@ -92,6 +92,8 @@ pub enum Op {
     Print(Destination),
     /// Writes a line to stderr that differs in each incarnation, in its length too.
     Remark,
+    /// Takes this turn of [`RACE`]. Timing decides which thread's line comes in which.
+    Race(u64),
     /// Changes a file, for which it needs a lease.
     Effect,
     Compute(Duration),
@@ -109,6 +111,9 @@ pub enum Op {
     /// A flaw: a segmentation fault, in every incarnation.
     Crash,
 }
+
+/// Three threads print a line each.
+pub const RACE: [Op; 4] = [Op::Race(0), Op::Race(1), Op::Compute(Duration::from_micros(300)), Op::Race(2)];
 
 impl Workload {
     /// A program of the given ops for each rank, followed by printing its answer and an orderly exit.
@@ -163,9 +168,9 @@ impl Workload {
         self.ops[rank as usize] = ops.into();
     }
 
-    /// Puts `op` after each print.
-    pub fn follow_prints_with(&mut self, op: Op) {
-        let followed = |&old: &Op| std::iter::once(old).chain(matches!(old, Op::Print(_)).then_some(op));
+    /// Puts `more` after each print.
+    pub fn follow_prints_with(&mut self, more: &[Op]) {
+        let followed = |&old: &Op| [&[old][..], if let Op::Print(_) = old { more } else { &[] }].concat();
         self.ops.iter_mut().for_each(|ops| *ops = ops.iter().flat_map(followed).collect());
     }
 

@@ -80,6 +80,8 @@ pub struct Program {
     ranks: u32,
     /// Added to the length of the next message, by a program that has diverged.
     padding: usize,
+    /// The thread that came first in the latest race.
+    winner: u64,
 }
 
 impl Program {
@@ -103,6 +105,7 @@ impl Program {
             arrived: 0,
             latest_source: 0,
             padding: 0,
+            winner: 0,
             sent_to: BTreeMap::new(),
         }
     }
@@ -183,6 +186,14 @@ impl Program {
                 self.engine.forecast(system, Forecast { first, outcomes: Outcomes::Named { count: 1 } });
             }
             Op::Print(to) => self.print(system, to),
+            Op::Race(turn) => {
+                if turn == 0 {
+                    self.winner = system.clock() % 3;
+                }
+                let line = |thread: u64| format!("thread {thread} has {:08x}\n", self.record.state as u32);
+                system.print(Destination::Stdout, line((self.winner + turn) % 3).as_bytes());
+                self.record.stdout.extend(line(turn).into_bytes());
+            }
             Op::Remark => {
                 let unrecorded = system.clock();
                 let line = format!("remark {:x}\n", unrecorded >> (unrecorded % 32));

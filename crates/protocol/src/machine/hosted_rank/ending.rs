@@ -69,7 +69,9 @@ impl HostedRank {
                 }
                 self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
                 let is_early = !matches!(exit, Exit::Orderly(_));
-                let finish = Finish { printed: self.log.printed(), is_early, ..Finish::default() };
+                let digest =
+                    (cx.config.protected && incarnation_id.incarnation > 0).then_some(self.printed.digest);
+                let finish = Finish { printed: self.log.printed(), digest, is_early, ..Finish::default() };
                 cx.world.propose(match exit {
                     Exit::Orderly(code) | Exit::Early(code) => {
                         Proposal::Exited { incarnation_id, code, finish }
