@@ -58,6 +58,12 @@ pub struct Mark {
     pub line: u32,
 }
 
+impl Default for Mark {
+    fn default() -> Mark {
+        Mark::START
+    }
+}
+
 impl Mark {
     pub const START: Mark = Mark { position: ORIGIN, digest: 0, line: 0 };
 

@@ -47,9 +47,10 @@ pub enum Receipt {
     /// The rank's script is about to do something that cannot be repeated. The daemon makes this receipt too, and a
     /// successor that inherits it halts the job.
     Fence,
-    /// What the daemon put at this position of the rank's stderr, which replay need not write again.
+    /// What the daemon put in the rank's stderr up to `end`, which replay need not write again. Beyond
+    /// [a limit](crate::machine::Limits::stderr_per_checkpoint) the bytes are left out, and then it must.
     Stderr {
-        at: u64,
+        end: Mark,
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },

@@ -334,6 +334,7 @@ fn draw_limits(dice: &mut Dice, log_size: usize) -> Limits {
         receipts_in_flight: dice.scale(32, 4096) as u64,
         unsaved: dice.scale(64, 8192) as u64,
         receipts_per_checkpoint: dice.scale(64, 8192) as u64,
+        stderr_per_checkpoint: Limits::default().stderr_per_checkpoint,
         short_tails: dice.pick(&[0, 0, 0, 16, 100]),
         busy_receiver: dice.scale(1, log_size) as u64,
         between_rounds: dice.millis(1, 1000),

@@ -381,7 +381,7 @@ impl Outgoing {
     pub fn ship(&mut self, cx: &mut Context<impl World>) -> Option<Stall> {
         let receiver = self.receiver?;
         // A line cannot be taken back, and unlike a rank, a console can wait for the check.
-        if self.to == Destination::Stdout && self.is_behind() {
+        if self.to >= Destination::Stdout && self.is_behind() {
             return None;
         }
         self.sent = self.sent.max(self.base.position);

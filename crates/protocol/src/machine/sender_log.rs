@@ -92,8 +92,8 @@ impl SenderLog {
     }
 
     /// Makes replay print again what an earlier incarnation printed from the log's `end` up to `mark`.
-    pub fn expect_printed(&mut self, end: Mark, mark: Mark) {
-        self.change(Destination::Stdout, |stdout| stdout.expect_after(end, mark));
+    pub fn expect_printed(&mut self, to: Destination, end: Mark, mark: Mark) {
+        self.change(to, |stream| stream.expect_after(end, mark));
     }
 
     pub fn tails(&self) -> Vec<Tail> {
@@ -176,11 +176,13 @@ impl SenderLog {
         self.totals.behind > 0
     }
 
-    /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed if `with_stdout`.
-    pub fn is_level(&self, with_stdout: bool) -> bool {
-        let is_excused =
-            !with_stdout && self.streams.get(&Destination::Stdout).is_some_and(Outgoing::is_behind);
-        self.totals.behind == u64::from(is_excused) && self.totals.unanswered == 0
+    /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed if `with_output`.
+    pub fn is_level(&self, with_output: bool) -> bool {
+        let excused = self
+            .streams
+            .range(Destination::Stdout..)
+            .filter(|(_, stream)| !with_output && stream.is_behind());
+        self.totals.behind == excused.count() as u64 && self.totals.unanswered == 0
     }
 
     /// What the first stream that has not been answered is waiting for.

@@ -4,6 +4,7 @@
 //! the stream holds is in the receipts, and a successor's stream begins with all of it. The successor's own lines come
 //! after that, less one for each equal line that is there already.
 
+use crate::Mark;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
@@ -16,6 +17,8 @@ const LONGEST: usize = 1 << 16;
 /// What predecessors have put in the stream, and this incarnation has not repeated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Unrepeated {
+    /// Where the stream ends.
+    end: Mark,
     /// Each with how often it is there.
     lines: BTreeMap<Vec<u8>, u64>,
     /// The line in the middle of which the stream ends.
@@ -27,8 +30,13 @@ pub struct Unrepeated {
 }
 
 impl Unrepeated {
+    pub fn end(&self) -> Mark {
+        self.end
+    }
+
     /// Notes what a predecessor put next in the stream.
     pub fn inherit(&mut self, mut bytes: &[u8]) {
+        self.end = self.end.after(bytes);
         self.is_passing &= bytes.is_empty();
         while !bytes.is_empty() {
             if extend_line(&mut self.unfinished, &mut bytes) {
@@ -61,7 +69,7 @@ impl Unrepeated {
         if !self.withheld.is_empty() {
             self.pass(&mut new);
         }
-        *self = Unrepeated::default();
+        *self = Unrepeated { end: self.end, ..Unrepeated::default() };
         new
     }
 
@@ -77,6 +85,7 @@ impl Unrepeated {
             size <= MOST_KEPT
         });
         Unrepeated {
+            end: self.end,
             lines: fitting.map(|(line, &count)| (line.clone(), count)).collect(),
             unfinished: self.unfinished.clone(),
             withheld: self.withheld.clone(),
@@ -92,9 +101,11 @@ impl Unrepeated {
 
     /// Completes the stream's unfinished line with what is withheld, or else ends that line first.
     fn pass(&mut self, new: &mut Vec<u8>) {
+        let start = new.len();
         let rest = self.withheld.strip_prefix(&self.unfinished[..]);
         new.extend(rest.is_none().then_some(b'\n'));
         new.extend_from_slice(rest.unwrap_or(&self.withheld));
+        self.end = self.end.after(&new[start..]);
         self.withheld.clear();
         self.unfinished.clear();
     }

@@ -218,6 +218,8 @@ pub struct Limits {
     pub unsaved: u64,
     /// Receipts since the last checkpoint that bring on the next. With twice as many, a rank waits for it.
     pub receipts_per_checkpoint: u64,
+    /// The most stderr since a rank's last capture that its receipts hold. It may print much before it can be captured.
+    pub stderr_per_checkpoint: u64,
     /// Tails that add up to no more than this are not worth waiting for a notice or a commit.
     pub short_tails: u64,
     /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
@@ -236,6 +238,7 @@ impl Default for Limits {
             receipts_in_flight: 2 << 20,
             unsaved: 4 << 20,
             receipts_per_checkpoint: 32 << 20,
+            stderr_per_checkpoint: 64 << 20,
             short_tails: 64 << 10,
             busy_receiver: 16 << 20,
             between_rounds: Duration::from_millis(250),

@@ -118,10 +118,12 @@ impl SenderLogs for DaemonIo<'_> {
         let at = stream.announced;
         stream.announced += bytes.len() as u64;
         stream.bytes.extend(bytes);
+        let end = stream.base.after(&stream.bytes);
         if !link.has_own_stderr {
             self.env.count("stderr inherited");
         } else if self.env.scenario.protected {
-            let receipt = &Receipt::Stderr { at, bytes: bytes.to_vec() };
+            let fits = end.position - link.stderr_captured <= self.env.scenario.limits.stderr_per_checkpoint;
+            let receipt = &Receipt::Stderr { end, bytes: if fits { bytes.to_vec() } else { Vec::new() } };
             self.env.observe(Fact::Receipt { incarnation_id, receipt });
         }
         self.env.observe(Fact::Appended { incarnation_id, to, at, bytes });
@@ -182,8 +184,9 @@ impl RankProcesses for DaemonIo<'_> {
             fetched
         });
         let script = if self.env.has(Bug::IgnoreReceipts) { &[] } else { receipts };
-        let process = Process::start(incarnation_id, self.here.node, from.as_deref(), script, self.env);
+        let mut process = Process::start(incarnation_id, self.here.node, from.as_deref(), script, self.env);
         let manifest = from.as_ref().map(|from| &from.manifest);
+        process.link.stderr_captured = manifest.map_or(ORIGIN, |manifest| manifest.unrepeated.end().position);
         let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
         let taken = (!has_exited).then_some(&process.link.taken);
         self.env.observe(Fact::Started {
@@ -258,6 +261,7 @@ impl Vaults for DaemonIo<'_> {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let Process { link, program, .. } = hosted(self.here, id.rank);
         let (mut manifest, mut tails) = (manifest.clone(), Vec::new());
+        link.stderr_captured = manifest.unrepeated.end().position;
         for tail in &mut manifest.tails {
             let mut bytes = link.stream(tail.stream).read(tail.base.position..tail.end).to_vec();
             if self.env.has(Bug::LeaveTailOut) {

@@ -102,7 +102,7 @@ impl HostedRank {
             match receipt {
                 Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
                 Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
-                Receipt::Stderr { at, bytes } => stderr.push((at, bytes)),
+                Receipt::Stderr { end, bytes } => stderr.push((end, bytes)),
                 _ => {}
             }
         }
@@ -142,11 +142,11 @@ impl HostedRank {
             },
         };
         if printed != Mark::START {
-            hosted_rank.log.expect_printed(hosted_rank.printed, printed);
+            hosted_rank.log.expect_printed(Destination::Stdout, hosted_rank.printed, printed);
         }
         hosted_rank.handle_roster(cx);
         hosted_rank.hold(Held::Deliveries(deliveries));
-        stderr.into_iter().for_each(|(at, bytes)| hosted_rank.inherit_stderr(at, &bytes, cx));
+        hosted_rank.inherit_stderr(&stderr, cx);
         if let Some((id, manifest)) = adopted {
             hosted_rank.checkpoint_replicator.hold(id, manifest);
             hosted_rank.hold(Held::Checkpoint);

@@ -3,7 +3,7 @@
 use super::HostedRank;
 use crate::machine::{Context, World};
 use crate::receipt::Receipt;
-use crate::{Destination, ORIGIN};
+use crate::{Destination, Mark, ORIGIN};
 
 impl HostedRank {
     /// Call for new bytes in the log.
@@ -14,19 +14,26 @@ impl HostedRank {
         self.receipt_replicator.append(&Receipt::Printed(self.printed));
     }
 
-    /// Puts back in the log what a predecessor had put `at` this position, unless the checkpoint has that.
-    pub(super) fn inherit_stderr(&mut self, at: u64, bytes: &[u8], cx: &mut Context<impl World>) {
-        if at == self.end_of_stderr() {
-            self.unrepeated.inherit(bytes);
-            self.log_stderr(bytes, cx);
+    /// Puts back in the log what predecessors had put there since the checkpoint, as far as these receipts have it.
+    pub(super) fn inherit_stderr(&mut self, receipts: &[(Mark, Vec<u8>)], cx: &mut Context<impl World>) {
+        for (end, bytes) in receipts {
+            if end.position == self.unrepeated.end().position + bytes.len() as u64 {
+                self.unrepeated.inherit(bytes);
+                self.log_stderr(bytes, cx);
+            }
         }
+        let furthest = receipts.iter().map(|&(end, _)| end).max_by_key(|end| end.position);
+        furthest.inspect(|&mark| self.log.expect_printed(Destination::Stderr, self.unrepeated.end(), mark));
     }
 
     /// For bytes that are no repeats.
     pub(super) fn add_stderr(&mut self, bytes: Vec<u8>, cx: &mut Context<impl World>) {
         if cx.config.protected && !bytes.is_empty() {
-            let receipt = Receipt::Stderr { at: self.end_of_stderr(), bytes: bytes.clone() };
-            self.receipt_replicator.append(&receipt);
+            let (end, latest) = (self.unrepeated.end(), self.checkpoint_replicator.latest());
+            let captured = latest.map_or(ORIGIN, |(_, manifest)| manifest.unrepeated.end().position);
+            let fits = end.position - captured <= cx.config.limits.stderr_per_checkpoint;
+            let bytes = if fits { bytes.clone() } else { Vec::new() };
+            self.receipt_replicator.append(&Receipt::Stderr { end, bytes });
         }
         self.log_stderr(&bytes, cx);
     }
@@ -36,9 +43,5 @@ impl HostedRank {
             cx.world.append_stderr(self.incarnation_id.rank, bytes);
             self.handle_append(Destination::Stderr, bytes.len() as u64, cx);
         }
-    }
-
-    fn end_of_stderr(&self) -> u64 {
-        ORIGIN + self.log.printed()[1]
     }
 }
