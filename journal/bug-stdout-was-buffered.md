@@ -22,7 +22,7 @@ A second independent tester found jobs that print heavily to a file 2 to 8 times
 
 That tester also found two halts. Replay compares what has been printed, so it halts if threads print their lines in another order, or if a handler had printed a line about the signal that ended the rank.
 Before, such lines were compared only once they had been flushed. A buffer would bring the lost lines back, since a rank that another's abort ends cannot flush it. An honest halt is better than lost output, so the fix stays.
-`output::a_rank_survives_a_failure_after_its_threads_have_raced_to_print` and `output::so_does_one_whose_handler_prints_a_line_about_the_signal_that_ends_it` are expected to fail.
+Both were mended later. See [output that a replay does not repeat](output-that-differs.md).
 
 ## Test
 
