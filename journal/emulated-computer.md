@@ -19,6 +19,7 @@ Packages are unpacked and not installed. A guest serves NFS after 16 to 21 s, of
 
 - **One kernel granted a lock twice.** Unprotected ranks were given the same place by the shared pointer, on NFS 3. Linux keeps all clients' waiting locks in one list, and matches a grant by range, owner number, handle and
   the server's address. Each client now knows the server by another address.
+- The stand-in for ssh became the daemon itself. Killed on a machine with no link, that hung in closing a file of NFS 4, and the launcher waited for it for ever after a stop. It is now a process of its own, as ssh is.
 - A build with debugging information is 140 MB, which each job copied to NFS. Stripped, it is 25.
 - When the host's disk filled, QEMU paused the guest without a word. It now reports the error.
 - Killing a client's status monitor makes a lock wait for a minute. Only without the port mapper too does it fail with `ENOLCK`.
