@@ -233,7 +233,7 @@ def late_stdin(t):
     os.close(writing)
     reach(job, 150)
     kill_rank_or_machine(job, 0, "P37")
-    same_as_mpich(job, "P37 P58", stdin=source.open())
+    same_as_mpich(job, "P37 P58 P66", stdin=source.open())
     job.close()
     job = Job(t, 5, "--machines 5", {"mix": "n", "steps": 100, "finish": None}, stdin=os.pipe()[0])
     job.finish("P58")
