@@ -187,3 +187,12 @@ fn a_job_that_is_resumed_after_a_halt_and_after_a_power_cut_has_got_past_two_fai
         assert!(shown.contains("2 resumed from an archive") && !shown.contains("not recovered"), "{shown}");
     }
 }
+
+#[test]
+fn a_job_without_metrics_has_an_empty_list_of_targets() {
+    let mut job = Job::run("-n 1", &Program::new("other_clocks.c", ""));
+    job.wait_for_line("read");
+    let (code, stderr) = job.command("targets job");
+    assert!(code == 0 && stderr.contains("--metrics-port"), "{code}: {stderr}");
+    assert_eq!(job.stop().regrow("targets job").trim_end(), "[]");
+}

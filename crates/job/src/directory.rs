@@ -78,6 +78,7 @@ impl JobDir {
         struct Envelope {
             format: u32,
             checksum: Option<String>,
+            metrics_port: Option<u16>,
         }
 
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
@@ -94,9 +95,9 @@ impl JobDir {
         };
         let damaged =
             |cause: serde_json::Error| Error::Damaged { path: file.clone(), reason: cause.to_string() };
-        let Envelope { format, checksum } = serde_json::from_slice(&json).map_err(damaged)?;
+        let Envelope { format, checksum, metrics_port } = serde_json::from_slice(&json).map_err(damaged)?;
         if format != FORMAT {
-            return Err(Error::Format { path: file, found: format });
+            return Err(Error::Format { path: file, found: format, metrics_port });
         }
         let mut description: Description = serde_json::from_slice(&json).map_err(damaged)?;
         if let Some(field) = description.impossible_field() {

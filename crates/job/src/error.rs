@@ -19,7 +19,7 @@ pub enum Error {
         "{path} has format {found}, and this Regrow reads {}. Use the Regrow that wrote it.",
         crate::FORMAT
     )]
-    Format { path: PathBuf, found: u32 },
+    Format { path: PathBuf, found: u32, metrics_port: Option<u16> },
     #[error("{path} is damaged ({reason}). Copy it again from where `regrow init` wrote it.")]
     Damaged { path: PathBuf, reason: String },
     #[error(

@@ -90,7 +90,6 @@ impl Command {
             | Command::Events(Question { job, .. })
             | Command::Top { job, .. }
             | Command::Report { job, .. }
-            | Command::Targets { job }
             | Command::Drain(DrainArgs { job, .. })
             | Command::Kill(KillArgs { job, .. }) => Some(job),
             _ => None,
