@@ -35,7 +35,9 @@ fn so_does_one_that_is_always_killed_at_one_point_of_its_program() {
 /// Rank 0 waits in MPI all the while, and ranks 3 and 4 have been computing and sleeping for longer than any is stopped.
 #[test]
 fn ranks_that_are_stopped_are_reported_and_others_that_call_no_mpi_are_not() {
-    let mut cluster = Cluster::run("-n 5 --machines 5", &Program::new("standstill.c", ""));
+    // Its own `vfork` stands for a dead file server, and would otherwise leave a doubt.
+    let mut cluster =
+        Cluster::run("-n 5 --machines 5 --trust standstill.c.out", &Program::new("standstill.c", ""));
     for rank in 0..5 {
         cluster.wait_for_line(&format!("rank {rank} ready"));
     }
