@@ -3,10 +3,11 @@
 use regrow_tests::{Job, Program};
 
 const RANKS: usize = 3;
+const ORDINARY: [&str; 4] = ["numactl", "time", "redirection", "tee"];
 
 /// A machine is lost with rank 0 just after the start, and later another rank dies alone.
-fn assert_survives_behind_each_wrapper(model: &Program) {
-    for how in ["numactl", "time", "redirection", "tee"] {
+fn assert_survives_behind_each_wrapper(model: &Program, ways: &[&str]) {
+    for &how in ways {
         let options =
             format!("-n {RANKS} --machines 3 --spares 1 -k 2 --checkpoint-every 1h --env HOW={how}");
         let mut job = Job::run(&options, &model.through("site.sh"));
@@ -20,11 +21,21 @@ fn assert_survives_behind_each_wrapper(model: &Program) {
         let history = outcome.read("out/history");
         let line = |step| format!("step {step} {}\n", step * RANKS * (RANKS + 1) / 2);
         assert_eq!(history, String::from_iter((1..=history.lines().count()).map(line)), "{how}");
-        assert_eq!(outcome.stdout, if how == "redirection" { "" } else { &history }, "{how}");
-        if matches!(how, "redirection" | "tee") {
-            assert_eq!(outcome.read("out/log"), history, "{how}");
+        // Other ranks may end before rank 0 has printed its last step.
+        let assert_is_whole = |printed: &str| {
+            let lasts = if matches!(how, "time-tee" | "group-tee" | "script-tee") { RANKS } else { 0 };
+            assert_eq!(printed.matches("exit 0\n").count(), lasts, "{how}");
+            assert_eq!(printed.replace("exit 0\n", ""), history, "{how}");
+        };
+        if how == "redirection" {
+            assert_eq!(outcome.stdout, "");
+        } else {
+            assert_is_whole(&outcome.stdout);
         }
-        if how != "numactl" {
+        if !matches!(how, "numactl" | "time") {
+            assert_is_whole(&outcome.read("out/log"));
+        }
+        if !matches!(how, "numactl" | "exec-tee") {
             assert_eq!(outcome.read("out/ends"), "done\n".repeat(RANKS), "{how}");
         }
         assert!(
@@ -37,15 +48,21 @@ fn assert_survives_behind_each_wrapper(model: &Program) {
 
 #[test]
 fn a_model_in_c_survives_failures_behind_an_ordinary_wrapper() {
-    assert_survives_behind_each_wrapper(&Program::new("stepping.c", ""));
+    assert_survives_behind_each_wrapper(&Program::new("stepping.c", ""), &ORDINARY);
 }
 
 #[test]
 fn a_model_in_fortran_survives_failures_behind_an_ordinary_wrapper() {
-    assert_survives_behind_each_wrapper(&Program::new("stepping.f90", ""));
+    assert_survives_behind_each_wrapper(&Program::new("stepping.f90", ""), &ORDINARY);
 }
 
 #[test]
 fn a_model_in_python_survives_failures_behind_an_ordinary_wrapper() {
-    assert_survives_behind_each_wrapper(&Program::script("stepping.py"));
+    assert_survives_behind_each_wrapper(&Program::script("stepping.py"), &ORDINARY);
+}
+
+#[test]
+fn a_model_survives_failures_if_its_wrapper_prints_to_the_same_tee() {
+    let ways = ["time-tee", "group-tee", "script-tee", "exec-tee"];
+    assert_survives_behind_each_wrapper(&Program::new("stepping.c", ""), &ways);
 }

@@ -11,5 +11,9 @@ numactl) exec numactl --localalloc "$@" ;;
 time) time /usr/bin/time numactl --localalloc "$@" ;;
 redirection) /usr/bin/time -a -o out/times "$@" >>out/log 2>&1 ;;
 tee) time numactl --localalloc "$@" 2>&1 | tee -a out/log ;;
+time-tee) /usr/bin/time -f 'exit %x' "$@" 2>&1 | tee -a out/log ;;
+group-tee) { "$@"; /bin/echo exit 0; } | tee -a out/log ;;
+script-tee) exec > >(tee -a out/log); "$@"; echo exit 0 ;;
+exec-tee) exec > >(tee -a out/log); exec "$@" ;;
 esac
 echo done >>out/ends

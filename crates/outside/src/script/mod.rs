@@ -85,6 +85,7 @@ fn board() -> Board<BorrowedFd<'static>> {
 /// A call by a watched process. `place` is where its path is, if it has one.
 pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
     match call.number {
+        _ if let Some(result) = tee::keep_log(call) => Some(result),
         // Python closes every descriptor before it starts a program.
         SYS_close if KEPT.contains(&call.int(0)) => Some(failure(EBADF)),
         SYS_close_range => Some(crate::files::close_range_but(call, KEPT)),

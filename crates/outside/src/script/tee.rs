@@ -2,21 +2,31 @@
 //!
 //! So at `MPI_Init` the rank takes over its work. It lets `tee` see the end of its input, prints where `tee` did,
 //! and from then on also writes what it prints to the same files, as it would to any of its own.
+//! A process above it that has the pipe too, as in `/usr/bin/time program | tee log`, does likewise, and goes first.
 
-use super::family;
+use super::sharing::descriptors;
+use super::{board, family};
 use crate::Session;
 use crate::children::pipes;
 use crate::files::{path_of, replace_descriptor};
+use crate::route::{Routed, route};
+use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
+use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
 use regrow_shm::fd;
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, WaitOptions};
 use std::ffi::CString;
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// How long the shell is given to start `tee`, and `tee` to finish.
 const PATIENCE: (u32, Duration) = (5000, Duration::from_millis(2));
 /// Away from the numbers that the program would be given.
 const ASIDE: RawFd = 900;
+/// Where a process of the script has the log. Its commands inherit that, and a restore finds it like any of its files.
+const LOG: RawFd = fd::RECEIPTS - 1;
 
 struct Tee {
     pid: u32,
@@ -33,23 +43,48 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     })
 }
 
-/// The process that the rank's parent has put at the other end of `pipe`, once it runs its own program.
-fn reader_of(pipe: &[u8]) -> Option<u32> {
-    let parent = *family::ancestors(threads::real_pid() as u32).first()?;
-    if family::link(parent, "fd/1") == pipe {
-        return None;
-    }
+/// The child of the rank or of an ancestor that is at the other end of `pipe`, once it runs its own program.
+fn reader_of(pipe: &[u8], line: &[u32]) -> Option<u32> {
     let is_reading = |pid| family::read(pid, "wchan").ends_with(b"pipe_read");
     eventually(|| {
-        let reader = family::children(parent).into_iter().find(|&pid| family::link(pid, "fd/0") == pipe);
-        let has_settled = |pid| family::link(pid, "exe") != family::link(parent, "exe") || is_reading(pid);
-        reader.map_or(is_reading(parent), has_settled).then_some(reader)
+        let mut children = line.iter().flat_map(|&pid| family::children(pid));
+        let reader = children.find(|&pid| family::link(pid, "fd/0") == pipe);
+        let has_settled = |pid| !family::link(pid, "exe").ends_with(b"sh") || is_reading(pid);
+        reader.map_or_else(|| line.iter().any(|&pid| is_reading(pid)), has_settled).then_some(reader)
     })?
 }
 
+fn holding(pid: u32, pipe: &[u8]) -> Vec<RawFd> {
+    descriptors(pid).filter(|fd| family::link(pid, &format!("fd/{fd}")) == pipe).collect()
+}
+
 impl Tee {
-    fn at_end_of(pipe: &[u8]) -> Option<Tee> {
-        let pid = reader_of(pipe)?;
+    /// The one that this process prints to, with the pipe, once only those between it and the rank also have that.
+    fn to_relieve() -> Option<(Tee, Vec<u8>)> {
+        let [console, errors] = fd::OUTPUTS.map(path_of);
+        let is_scripts = |path: &Vec<u8>| path.starts_with(b"pipe:") && ![&console, &errors].contains(&path);
+        let pipe = [1, 2].map(path_of).into_iter().find(is_scripts)?;
+        let rank = board().rank_process()?;
+        let line = [vec![rank], family::ancestors(rank)].concat();
+        let tee = Tee::at_end_of(&pipe, &line)?;
+        // A script has one log, which gets all that it prints to the console.
+        let is_unfit = |&pid: &u32| {
+            !holding(pid, &pipe).is_empty()
+                && (tee.files.len() != 1 || !holding(pid, &console).is_empty())
+                && family::link(pid, &format!("fd/{LOG}")).is_empty()
+        };
+        if line[1..].iter().any(is_unfit) {
+            return None;
+        }
+        let own = line.iter().position(|&pid| pid == threads::real_pid() as u32)?;
+        let is_in_the_way =
+            |pid: &u32| *pid != tee.pid && !line[..=own].contains(pid) && !holding(*pid, &pipe).is_empty();
+        eventually(|| (!line.iter().chain(&family::beside(true)).any(is_in_the_way)).then_some(()))?;
+        Some((tee, pipe))
+    }
+
+    fn at_end_of(pipe: &[u8], line: &[u32]) -> Option<Tee> {
+        let pid = reader_of(pipe, line)?;
         // This is empty for a moment in `exec`.
         let line = eventually(|| Some(family::read(pid, "cmdline")).filter(|line| line.ends_with(b"\0")))?;
         let mut words = line[..line.len() - 1].split(|&byte| byte == 0);
@@ -79,17 +114,16 @@ impl Tee {
 
 /// Call once the rank has joined, from outside any session.
 pub fn take_over_from_tee() {
-    let pipe = path_of(1);
-    if !threads::is_rank() || !pipe.starts_with(b"pipe:") || pipe == path_of(fd::OUTPUTS[0]) {
-        return;
-    }
-    let Some(tee) = Tee::at_end_of(&pipe) else { return };
+    let Some((tee, pipe)) = threads::is_rank().then(Tee::to_relieve).flatten() else { return };
     // No checkpoint may come between this and the end of `tee`.
     for fd in (0..ASIDE).filter(|&fd| path_of(fd) == pipe) {
         replace_descriptor(fd::OUTPUTS[0], fd);
         pipes::copy_to_logs(fd);
     }
-    eventually(|| family::link(tee.pid, "exe").is_empty().then_some(()));
+    if eventually(|| family::link(tee.pid, "exe").is_empty().then_some(())).is_some() {
+        // After `exec > >(tee log); exec program` it is the rank's child.
+        let _ = rustix::process::waitpid(Pid::from_raw(tee.pid as i32), WaitOptions::empty());
+    }
     for path in tee.files {
         let flags = libc::O_WRONLY | libc::O_CLOEXEC | if tee.appends { libc::O_APPEND } else { 0 };
         // SAFETY: the path is a string, and the descriptor is ours. These go through the C library so as to be recorded.
@@ -102,6 +136,40 @@ pub fn take_over_from_tee() {
         };
         // `tee` too goes on without a file that it cannot open.
         threads::enter(Patience::Endless, |session| session.outside.logs.extend((log >= 0).then_some(log)));
+    }
+}
+
+/// Call in a process that waits for the rank, before it is captured.
+pub(super) fn take_over_in_script() {
+    static HAS_TRIED: AtomicBool = AtomicBool::new(false);
+    let Some((tee, pipe)) = (!HAS_TRIED.swap(true, Relaxed)).then(Tee::to_relieve).flatten() else { return };
+    // `tee` may have yet to make it.
+    let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE;
+    let Ok(log) = rustix::fs::open(&tee.files[0], flags, Mode::from_raw_mode(0o666)) else { return };
+    replace_descriptor(log.as_raw_fd(), LOG);
+    holding(threads::real_pid() as u32, &pipe)
+        .into_iter()
+        .for_each(|fd| replace_descriptor(fd::OUTPUTS[0], fd));
+}
+
+/// A call by a process of the script. If that has a log, the log gets what it prints, and stays open.
+pub(super) fn keep_log(call: Syscall) -> Option<Returned> {
+    let has_log = || rustix::fs::fcntl_getfl(borrow(LOG)).is_ok_and(|flags| flags.contains(OFlags::APPEND));
+    let is_logged = |argument| has_log() && path_of(call.int(argument)) == path_of(fd::OUTPUTS[0]);
+    match call.number {
+        SYS_write | SYS_writev if is_logged(0) => {
+            let copy = call.with(0, LOG as usize);
+            if let Routed::Unwatched = route(copy, 0) {
+                copy.execute();
+            }
+            None
+        }
+        // Their callers then write, or close one descriptor at a time.
+        SYS_sendfile if is_logged(0) => Some(failure(libc::EINVAL)),
+        SYS_splice if is_logged(2) => Some(failure(libc::EINVAL)),
+        SYS_close_range if has_log() => Some(failure(libc::ENOSYS)),
+        SYS_close if call.int(0) == LOG && has_log() => Some(failure(libc::EBADF)),
+        _ => None,
     }
 }
 

@@ -230,6 +230,7 @@ fn leave_image() -> bool {
     let above_rank = place.checked_sub(1).map_or(rank, |below| ancestors[below]);
     CHILD_ABOVE_RANK.store(above_rank as i32, Relaxed);
     die_with_parent();
+    super::tee::take_over_in_script();
     let mut others = family::children(own);
     let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;
     // The capture makes calls of its own.
