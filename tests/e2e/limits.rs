@@ -142,47 +142,6 @@ fn a_socket_is_reported_before_any_checkpoint() {
 }
 
 #[test]
-fn threads_that_write_files_of_their_own_are_replayed() {
-    replay_threads("apart");
-}
-
-/// A replay that waited in vain wherever another thread comes than the first time would take an hour.
-#[test]
-fn a_file_that_any_one_thread_writes_at_a_time_is_replayed() {
-    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("thread_files.c", "single"));
-    job.wait_for_line("round 50").tell("others").kill_rank(0).wait_for_recovery();
-    let outcome = job.stop().with_whole_output();
-    let log = String::from_iter((0..20 * outcome.stdout.lines().count()).map(|line| format!("{line}\n")));
-    assert_eq!(outcome.read("log"), log);
-}
-
-/// A known issue. A call to MPI does not wait for the turns of other threads.
-#[test]
-#[should_panic(expected = "the job ended")]
-fn a_thread_that_writes_beside_calls_to_mpi_is_replayed() {
-    replay_threads("beside");
-}
-
-fn replay_threads(how: &str) {
-    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("thread_files.c", how));
-    job.wait_for_line("round 2").kill_rank(0).wait_for_recovery();
-    job.wait_for_line("round 4").kill_machines(&["m1"]).wait_for_recovery();
-    let outcome = job.stop().with_whole_output();
-    let log = String::from_iter((0..20 * outcome.stdout.lines().count()).map(|line| format!("{line}\n")));
-    for name in (0..8).map(|it| format!("log.{}.{}", it / 4, it % 4)) {
-        assert_eq!(outcome.read(&name), log, "{name}");
-    }
-}
-
-#[test]
-fn threads_that_take_turns_with_a_file_are_reported_and_replayed() {
-    let mut job = doing("thread");
-    job.wait_for_warning("/held from a second thread").kill_machines(&["m1"]).wait_for_recovery();
-    let outcome = job.stop();
-    assert_eq!(fs::read(outcome.file("held")).unwrap(), vec![b't'; outcome.rounds()]);
-}
-
-#[test]
 fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
     let mut job = Job::init(FIVE, &Program::new("limits.c", "read"));
     let provide = |job: &Job, byte: u8| {

@@ -59,6 +59,7 @@ mod starts;
 mod stdin;
 mod stores;
 mod systems;
+mod threads;
 mod timed_waits;
 mod toolchains;
 mod tuning;

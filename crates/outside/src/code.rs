@@ -6,6 +6,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, buffer, failure};
 use crate::threads::{self, Patience};
@@ -106,7 +107,7 @@ fn substitute(path: &[u8]) -> Option<Vec<u8>> {
     let is_rank = threads::is_rank();
     if is_rank
         && threads::is_recorded_thread()
-        && let Some(substitute) = recorded()
+        && let Some(substitute) = turns::enter_for(Step::Call, Patience::Endless, |it| it.load(path))
     {
         return Some(substitute);
     }

@@ -25,6 +25,9 @@ pub trait Recorder {
     /// The current call, and how many sends the rank has begun.
     fn position(&self) -> (Call, u64);
 
+    /// How many sends and receives the program has begun.
+    fn progress(&self) -> u64;
+
     /// The outcomes of the glances that replay has left out since this was last asked.
     fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)>;
 

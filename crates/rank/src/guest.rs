@@ -1,7 +1,7 @@
 //! Lets a thread use files while another waits inside MPI, perhaps for what those files will bring about.
 //!
 //! The waiting thread keeps its lock, and lends the runtime to one *guest* at a time. It does so where it could also
-//! take a checkpoint. Timing decides where that is, so replay is unlikely to agree, and then the job halts.
+//! take a checkpoint. Timing decides where that is, so it has a receipt (`runtime/threads.rs`).
 
 use crate::owner_lock::{NAP, OwnerLock, Taken};
 use crate::runtime::Runtime;
@@ -58,7 +58,7 @@ pub fn visit<'a>(lock: &'a OwnerLock, action: &mut dyn FnMut(&mut Runtime)) -> O
         .ok()
 }
 
-fn pause_until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+pub fn pause_until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     for tries in 0u64.. {
         match attempt() {
             Some(result) => return result,

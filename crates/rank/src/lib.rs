@@ -103,10 +103,17 @@ pub fn seconds(may_be_watchdog: bool) -> f64 {
     if runtime::is_ranks_child() {
         return unrecorded_seconds();
     }
-    let mut recorded = None;
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
-    try_with(patience, |runtime| recorded = Some(runtime.time()));
-    recorded.map_or_else(unrecorded_seconds, |time| time.as_secs_f64())
+    let mut wait = regrow_outside::Wait::default();
+    loop {
+        let mut recorded = None;
+        try_with(patience, |runtime| recorded = Some(runtime.time(&mut wait)));
+        match recorded {
+            None => return unrecorded_seconds(),
+            Some(None) => wait.nap(),
+            Some(Some(time)) => return time.as_secs_f64(),
+        }
+    }
 }
 
 /// The same clock with no receipt, for a thread that may run beside the one that calls in.

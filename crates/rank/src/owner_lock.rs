@@ -14,6 +14,12 @@ unsafe extern "C" {
 pub const EAGER_TRIES: u64 = 1000;
 pub const NAP: Duration = Duration::from_micros(50);
 
+#[inline]
+pub fn has_had_threads() -> bool {
+    // SAFETY: only the one thread that exists ever changes it.
+    unsafe { __libc_single_threaded == 0 }
+}
+
 pub struct OwnerLock(AtomicUsize);
 
 pub struct Taken<'a>(&'a OwnerLock);
@@ -38,8 +44,7 @@ impl OwnerLock {
 
     #[inline]
     pub fn try_take(&self) -> Option<Taken<'_>> {
-        // SAFETY: only the one thread that exists ever changes it.
-        if unsafe { __libc_single_threaded } != 0 && self.0.load(Relaxed) == 0 {
+        if !has_had_threads() && self.0.load(Relaxed) == 0 {
             self.0.store(thread(), Relaxed);
             std::sync::atomic::compiler_fence(Acquire);
             return Some(Taken(self));

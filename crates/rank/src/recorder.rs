@@ -13,18 +13,17 @@ const LEASE_SLACK: Duration = Duration::from_millis(500);
 pub struct Recorder<'a> {
     pub engine: &'a mut Engine<ProgramBuffer>,
     pub link: &'a mut Link,
+    pub progress: u64,
     pub has_joined: bool,
     pub is_provisional: bool,
 }
 
-impl Recorder<'_> {
-    fn finish_recall(&mut self) -> Recalled {
-        loop {
-            match self.engine.poll_recall(self.link) {
-                Ok(recalled) => return recalled,
-                Err(Stall::Pending) => self.link.wait(Duration::MAX, || false),
-                Err(stall) => self.link.halt(stall.reason()),
-            }
+pub fn finish_recall(engine: &mut Engine<ProgramBuffer>, link: &mut Link) -> Recalled {
+    loop {
+        match engine.poll_recall(link) {
+            Ok(recalled) => return recalled,
+            Err(Stall::Pending) => link.wait(Duration::MAX, || false),
+            Err(stall) => link.halt(stall.reason()),
         }
     }
 }
@@ -32,12 +31,12 @@ impl Recorder<'_> {
 impl regrow_outside::Recorder for Recorder<'_> {
     fn recall(&mut self) -> Recalled {
         self.engine.begin();
-        self.finish_recall()
+        finish_recall(self.engine, self.link)
     }
 
     fn glance(&mut self) -> Recalled {
         self.engine.begin_glance();
-        self.finish_recall()
+        finish_recall(self.engine, self.link)
     }
 
     fn peek(&self) -> Option<Option<Outcome>> {
@@ -50,6 +49,10 @@ impl regrow_outside::Recorder for Recorder<'_> {
 
     fn position(&self) -> (Call, u64) {
         self.engine.position()
+    }
+
+    fn progress(&self) -> u64 {
+        self.progress
     }
 
     fn take_skipped_glances(&mut self) -> Vec<(Call, Outcome)> {

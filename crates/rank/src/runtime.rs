@@ -1,12 +1,14 @@
 //! Drives the protocol's engine inside a real process: waits when it is pending, and checkpoints when asked.
 
+mod threads;
+
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
 use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
-use regrow_outside::{Entrance, Outside, Patience, Session};
+use regrow_outside::{Entrance, Outside, Patience, Session, Step, Wait};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
@@ -17,6 +19,7 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
+use threads::Stay;
 
 /// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
 const UNEXPECTED_LIMIT: usize = 8 << 20;
@@ -306,7 +309,7 @@ impl Runtime {
             None => payload,
         };
         let mut sending = self.engine.start_send(address, payload, synchronous);
-        self.drive(|engine, link| engine.poll_send(link, &mut sending, payload));
+        self.drive(Stay::Send, |engine, link| engine.poll_send(link, &mut sending, payload));
         sending.request
     }
 
@@ -350,9 +353,9 @@ impl Runtime {
         answer
     }
 
-    /// `MPI_Wtime`.
-    pub fn time(&mut self) -> Duration {
-        self.look_outside(false, |session| session.job_time())
+    /// `MPI_Wtime`. `None` if another thread's file call has to be replayed first.
+    pub fn time(&mut self, wait: &mut Wait) -> Option<Duration> {
+        self.look_outside(false, |session| session.may_take(Step::Reading, wait).then(|| session.job_time()))
     }
 
     /// A checkpoint can be taken before a session, and never inside one.
@@ -374,9 +377,8 @@ impl Runtime {
     }
 
     pub fn session<T>(&mut self, action: impl FnOnce(&mut Session) -> T) -> T {
-        let (has_joined, is_provisional) = (self.has_joined, self.is_provisional);
-        let mut recorder =
-            Recorder { engine: &mut self.engine, link: &mut self.link, has_joined, is_provisional };
+        let Runtime { ref mut engine, ref mut link, progress, has_joined, is_provisional, .. } = *self;
+        let mut recorder = Recorder { engine, link, progress, has_joined, is_provisional };
         let result = action(&mut Session { outside: &mut self.outside, recorder: &mut recorder });
         self.note_outside_use(false);
         result
@@ -395,9 +397,10 @@ impl Runtime {
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
         self.link.daemon().into_iter().for_each(|daemon| daemon.ship());
+        self.await_turns();
         self.attend_to_files();
         self.engine.begin();
-        let result = self.drive(poll);
+        let result = self.drive(Stay::Call, poll);
         self.check_mappings(true);
         result
     }
@@ -408,17 +411,24 @@ impl Runtime {
 
     fn drive<T>(
         &mut self,
+        stay: Stay,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
         loop {
             self.checkpoint_if_due();
+            if self.replays_threads() && self.repeat_visit(stay) {
+                continue;
+            }
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
                 Err(stall @ (Stall::Diverged(_) | Stall::Damaged(_))) => self.stalled(stall),
                 Err(Stall::Pending) if self.engine.is_holding_out() => self.hold_out(),
-                Err(Stall::Pending) if guest::is_waiting() => self.host_guest(),
+                Err(Stall::Pending) if self.may_host(stay) && guest::is_waiting() => self.host_guest(stay),
                 Err(Stall::Pending) => {
-                    let is_wanted = || guest::is_waiting() || regrow_outside::has_handler_news();
+                    let is_wanted = match self.may_host(stay) {
+                        true => || guest::is_waiting() || regrow_outside::has_handler_news(),
+                        false => regrow_outside::has_handler_news,
+                    };
                     self.link.wait(self.checkpointer.not_before, is_wanted);
                     self.report_handlers();
                 }
@@ -441,14 +451,6 @@ impl Runtime {
         if regrow_outside::has_handler_news() {
             self.session(|session| session.report_handlers());
         }
-    }
-
-    /// The guest's calls take numbers, so the pending call then begins anew, like any that follows a use of files.
-    #[cold]
-    fn host_guest(&mut self) {
-        guest::lend(self);
-        self.attend_to_files();
-        self.engine.begin();
     }
 
     #[inline]
@@ -513,6 +515,7 @@ impl Runtime {
 
     #[inline]
     fn prepare_to_communicate(&mut self) {
+        self.await_turns();
         if self.outside.may_lose_children() {
             self.session(|session| session.look_for_vanished_children());
             self.check_mappings(false);

@@ -7,6 +7,7 @@ use super::printing;
 use crate::Session;
 use crate::files::Intent;
 use crate::files::claims::Key;
+use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::threads::{self, Patience};
 use crate::time::Used;
@@ -31,7 +32,7 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
     // Before `MPI_Init` this may be a script, and the command the real rank.
     let recorded =
         |session: &mut Session| session.recorder.has_joined().then(|| session.run_command(text, run));
-    threads::enter(Patience::Endless, recorded).flatten().unwrap_or_else(run)
+    turns::enter_for(Step::Call, Patience::Endless, recorded).flatten().unwrap_or_else(run)
 }
 
 type Words = *const *const c_char;

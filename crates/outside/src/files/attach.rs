@@ -108,7 +108,7 @@ impl Session<'_> {
         let files = &mut self.outside.files;
         files.claims.forget_machine();
         files.semaphores.identify_again();
-        (files.turns.have_swapped, files.turns.have_stood_in) = (false, false);
+        files.turns.note_restore();
         (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             file.state = State::Detached;

@@ -288,8 +288,8 @@ impl Session<'_> {
     pub(super) fn warn_of_thread(&mut self, path: &str) {
         self.warn_once("thread", || {
             format!(
-                "uses the file {path} from a second thread. That can be replayed unless another thread calls MPI \
-                 meanwhile, or they contend for a lock. Then the job may halt if this rank fails"
+                "uses the file {path} from a second thread. That can be replayed unless threads race for one file, \
+                 lock or list of tasks. Then the job may halt if this rank fails"
             )
         });
     }

@@ -1,7 +1,10 @@
-//! Threads use files in an order that timing decides. So a file call by another thread than the last begins a *turn*,
-//! which is a receipt, and in replay a thread waits until the receipts have come to its turn.
+//! Threads use files in an order that timing decides. So each file call by a second thread begins a *turn*, which is a
+//! receipt. It says how far the main thread had come: its sends and receives, and its readings of clocks.
 //!
-//! While turns are short, each call begins one. So a task may be replayed by another thread than ran it.
+//! In replay a thread waits until the receipts have come to its turn, and the main thread as far. The main thread in turn
+//! goes no further than that, until the turn has been taken.
+//!
+//! While turns are short, the main thread's file calls begin them too. So a task may be replayed by another thread than ran it.
 //!
 //! A thread that waits in vain goes on. Its call is then compared with the receipts like any other.
 
@@ -9,37 +12,69 @@ use super::sleep;
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
+use crate::time::{is_in_region, python};
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use regrow_shm::clock;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// The first and the longest pause between two looks.
 const NAPS: (Duration, Duration) = (Duration::from_micros(20), Duration::from_millis(2));
 /// A thread takes the turn of one that asked the same after this long, or at once if that has been needed before.
 const FOR_NAMESAKE: Duration = Duration::from_secs(1);
-/// How long a thread waits while no receipt is used, if the process is idle and if it computes. It may hold a lock that
+
+/// How long a thread waits while replay stands still, if the process is idle and if it computes. It may hold a lock that
 /// the awaited thread needs.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(300));
+type Limits = (Duration, Duration);
+const FOR_TURN: Limits = (Duration::from_secs(10), Duration::from_secs(300));
+/// A faithful replay may read clocks more or less often, so it gives up that part of the order sooner.
+const FOR_READING: Limits = (Duration::from_secs(1), FOR_TURN.1);
+/// After the last receipt, for a main thread that may be waiting for this one.
+const FOR_NEW_GROUND: Limits = (Duration::from_millis(500), Duration::from_secs(10));
 /// The patience within a long turn, once that has been in vain. Then timing picks the one thread that uses files, as in
 /// OpenMP's `single`.
 const FOR_STAND_IN: Duration = Duration::from_millis(100);
-/// A turn of so many calls shows that the other threads have finished with files.
+/// A turn of so many calls by the main thread shows that the others have finished with files.
 const LONG_TURN: u32 = 1000;
+
+/// How many file calls second threads have begun, and ended.
+static BEGUN: AtomicU64 = AtomicU64::new(0);
+static ENDED: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static HAS_USED_FILES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Such a thread has its random numbers recorded, since they may be for the name of a temporary file.
+pub fn has_thread_used_files() -> bool {
+    HAS_USED_FILES.get()
+}
 
 #[derive(Default)]
 pub struct Turns {
-    /// `None` stands for the thread whose clocks are recorded.
-    thread: Option<usize>,
     /// The latest numbered call, and how many file calls have begun since. One such as `close` has no number.
     since: (Call, u64),
-    /// How many more calls it takes for this turn to be long.
+    /// How many more calls it takes for the main thread's turn to be long.
     left: u32,
-    /// Whether a thread has replayed another's turn. No receipt depends on it.
-    pub have_swapped: bool,
-    /// Whether one has waited in vain within a long turn. No receipt depends on that either.
-    pub have_stood_in: bool,
+    replay: Replay,
+}
+
+/// No receipt depends on this.
+#[derive(Default)]
+struct Replay {
+    /// Whether a thread has replayed another's turn.
+    have_swapped: bool,
+    /// Whether one has waited in vain within a long turn.
+    have_stood_in: bool,
+    /// A numbered call, and the turn that follows it. To look for that means passing every reading in between.
+    next: Option<(Call, Option<Turn>)>,
+    /// After this call the main thread waits for a turn, and so reads no more clocks.
+    halted_at: Call,
+    /// The latest step at which it has waited in vain.
+    gave_up: Option<(Call, Step)>,
 }
 
 impl Turns {
@@ -47,16 +82,32 @@ impl Turns {
     pub fn are_short(&self) -> bool {
         self.left > 0
     }
+
+    pub fn note_restore(&mut self) {
+        self.replay = Replay::default();
+    }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Turn {
     thread: usize,
     /// A digest of its first call.
     asked: u32,
     /// The second half of [`Turns::since`].
     after: u64,
-    is_switch: bool,
+    /// The rank's sends and receives.
+    progress: u64,
+    /// The main thread's readings since the latest numbered call, unless timing decides its share of a parallel region.
+    glances: Option<u16>,
+    is_second_thread: bool,
+}
+
+/// What has to keep its place among the turns, and is none itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// A send, a receive, or any numbered call.
+    Call,
+    Reading,
 }
 
 /// What tells a call from those that other threads are likely to be making.
@@ -64,6 +115,7 @@ struct Turn {
 pub enum Ask<'a> {
     Path(std::os::fd::RawFd, &'a [u8]),
     Descriptor(std::os::fd::RawFd),
+    Randomness,
 }
 
 impl Ask<'_> {
@@ -71,6 +123,7 @@ impl Ask<'_> {
         match self {
             Ask::Path(directory, path) => crc32fast::hash(path) ^ directory as u32,
             Ask::Descriptor(fd) => fd as u32,
+            Ask::Randomness => u32::MAX,
         }
     }
 }
@@ -83,64 +136,191 @@ fn processor_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
+/// One thread's wait in replay.
+#[derive(Default)]
+pub struct Wait {
+    /// Where replay stands and in which process, and the two clocks when this thread first found it there.
+    stand: Option<((Call, u64, i32), Duration, Duration)>,
+    nap: Duration,
+}
+
+impl Wait {
+    fn lasted(&self) -> Duration {
+        self.stand.map_or(Duration::ZERO, |it| clock().saturating_sub(it.1))
+    }
+
+    fn exceeds(&self, (if_idle, if_busy): Limits) -> bool {
+        let waited = self.lasted();
+        let is_idle = || self.stand.is_some_and(|it| processor_time().saturating_sub(it.2) < waited / 4);
+        waited > if_busy || waited > if_idle && is_idle()
+    }
+
+    /// Call outside a session.
+    pub fn nap(&mut self) {
+        self.nap = (2 * self.nap).clamp(NAPS.0, NAPS.1);
+        python::beside_other_threads(|| sleep(self.nap));
+    }
+}
+
 /// [`threads::enter`] for a file call.
 pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    let (mut action, mut nap) = (Some(action), NAPS.0);
-    // Where replay stands, and the two clocks when this thread first found it there.
-    let mut stand: Option<(Call, Duration, Duration)> = None;
+    let enter = || enter_when(Patience::Endless, |session, wait| session.take_turn(asked, wait), action);
+    if threads::is_recorded_thread() {
+        return enter();
+    }
+    HAS_USED_FILES.set(true);
+    BEGUN.fetch_add(1, SeqCst);
+    let result = enter();
+    ENDED.fetch_add(1, SeqCst);
+    result
+}
+
+/// [`threads::enter`] for any other call that has a receipt.
+pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    enter_when(patience, |session, wait| session.may_take(step, wait), action)
+}
+
+#[inline]
+fn enter_when<T>(
+    mut patience: Patience,
+    is_due: impl Fn(&mut Session, &mut Wait) -> bool,
+    action: impl FnOnce(&mut Session) -> T,
+) -> Option<T> {
+    let (mut action, mut wait) = (Some(action), Wait::default());
     loop {
-        let entered = threads::enter(Patience::Endless, |session| {
-            let call = session.recorder.position().0 | GLANCE_BITS;
-            stand = stand.filter(|it| it.0 == call);
-            let waited = stand.map_or(Duration::ZERO, |it| clock() - it.1);
-            let is_idle = || stand.is_some_and(|it| processor_time().saturating_sub(it.2) < waited / 4);
-            let is_in_vain = waited > PATIENCE.1 || waited > PATIENCE.0 && is_idle();
-            if session.take_turn(call, asked, waited, is_in_vain) {
-                return action.take().map(|action| action(session));
+        let ended = ENDED.load(SeqCst);
+        match threads::enter(patience, |it| {
+            action.take_if(|_| is_due(it, &mut wait)).map(|action| action(it))
+        }) {
+            Some(None) => wait.nap(),
+            // A slow file call must not cost the main thread a receipt.
+            None if patience == Patience::Brief && BEGUN.load(SeqCst) != ended => {
+                patience = Patience::Endless
             }
-            stand.get_or_insert_with(|| (call, clock(), processor_time()));
-            None
-        })?;
-        if entered.is_some() {
-            return entered;
+            entered => return entered.flatten(),
         }
-        sleep(nap);
-        nap = NAPS.1.min(2 * nap);
     }
 }
 
 impl Session<'_> {
-    /// False if this thread has to wait.
-    fn take_turn(&mut self, call: Call, asked: Ask, waited: Duration, is_in_vain: bool) -> bool {
-        let (turns, thread) = (&self.outside.files.turns, threads::thread());
-        let is_last = turns.thread.map_or_else(threads::is_recorded_thread, |last| last == thread);
-        let after = if turns.since.0 == call { turns.since.1 } else { 0 };
-        let is_replaying = self.recorder.is_replaying_receipts();
-        let stands_in = is_replaying && turns.have_stood_in && waited > FOR_STAND_IN;
-        let (goes_on, takes_any) = ((is_last || stands_in) && !turns.are_short(), waited > FOR_NAMESAKE);
-        let next = is_replaying.then(|| self.recorder.peek()).flatten();
-        let turn = next.as_ref().and_then(|next| question().decode::<Turn>(next.as_ref()?, &mut []));
-        let is_own = |turn: &Turn| {
-            turn.asked == asked.digest() && (turn.thread == thread || takes_any || turns.have_swapped)
-        };
-        let begins = match turn {
-            Some(turn) if is_own(&turn) && (turn.after <= after || is_in_vain) => true,
-            Some(turn) if goes_on && after < turn.after => false,
-            None if goes_on => false,
-            None if !is_replaying => true,
-            _ if is_in_vain => next.is_none(),
-            _ => return false,
-        };
-        let own = |_: &mut Self| Turn { thread, asked: asked.digest(), after, is_switch: !is_last };
-        let begun = begins.then(|| self.remember(question(), own));
-        let now = self.recorder.position().0 | GLANCE_BITS;
-        let turns = &mut self.outside.files.turns;
-        turns.have_stood_in |= is_in_vain && !turns.are_short();
-        turns.since = (now, if begins { 1 } else { after + 1 });
-        turns.have_swapped |= begun.as_ref().is_some_and(|it| it.thread != thread);
-        turns.left =
-            if begun.is_some_and(|it| it.is_switch) { LONG_TURN } else { turns.left.saturating_sub(1) };
-        turns.thread = Some(thread).filter(|_| !threads::is_recorded_thread());
+    fn latest_call(&self) -> Call {
+        self.recorder.position().0 | GLANCE_BITS
+    }
+
+    fn glances(&self) -> u16 {
+        (self.recorder.position().0 & GLANCE_BITS) as u16
+    }
+
+    fn next_turn(&mut self) -> Option<Turn> {
+        let (call, next) = (self.latest_call(), self.outside.files.turns.replay.next);
+        let peek = || question().decode(&self.recorder.peek()??, &mut []);
+        let turn = next.filter(|it| it.0 == call).map_or_else(peek, |it| it.1);
+        self.outside.files.turns.replay.next = Some((call, turn));
+        turn
+    }
+
+    /// Starts `wait` anew if replay has moved.
+    fn time(&mut self, wait: &mut Wait) {
+        let here = (self.latest_call(), self.recorder.progress(), threads::real_pid());
+        if wait.stand.is_none_or(|it| it.0 != here) {
+            *wait = Wait { stand: Some((here, clock(), processor_time())), ..Wait::default() };
+        } else if wait.lasted() > 3 * FOR_TURN.0 {
+            self.warn_once("turn", || {
+                "waits in replay for its threads to use files in the same order as before. If they have not in five \
+                 minutes, the job may halt"
+                    .into()
+            });
+        }
+    }
+
+    /// False if a turn has to be replayed first.
+    #[inline]
+    pub fn may_take(&mut self, step: Step, wait: &mut Wait) -> bool {
+        !self.recorder.is_replaying_receipts() || !self.awaits_turn(step, wait)
+    }
+
+    fn awaits_turn(&mut self, step: Step, wait: &mut Wait) -> bool {
+        let (call, glances, progress) = (self.latest_call(), self.glances(), self.recorder.progress());
+        let comes_first = self.next_turn().is_some_and(|turn| {
+            turn.progress <= progress && (step == Step::Call || turn.glances.is_some_and(|it| it <= glances))
+        });
+        if !comes_first || self.outside.files.turns.replay.gave_up == Some((call, step)) {
+            return false;
+        }
+        self.time(wait);
+        let replay = &mut self.outside.files.turns.replay;
+        replay.halted_at = call;
+        if wait.exceeds(if step == Step::Call { FOR_TURN } else { FOR_READING }) {
+            replay.gave_up = Some((call, step));
+        }
         true
+    }
+
+    /// False if this thread has to wait.
+    fn take_turn(&mut self, asked: Ask, wait: &mut Wait) -> bool {
+        let (call, turns) = (self.latest_call(), &self.outside.files.turns);
+        let after = if turns.since.0 == call { turns.since.1 } else { 0 };
+        if wait.stand.is_some() {
+            self.time(wait);
+        }
+        let Some(begins) = self.begins_turn(asked, after, wait) else {
+            self.time(wait);
+            if threads::is_recorded_thread() {
+                self.outside.files.turns.replay.halted_at = call;
+            }
+            return false;
+        };
+        let (thread, is_second_thread) = (threads::thread(), !threads::is_recorded_thread());
+        let begun = begins.then(|| {
+            let glances = (is_second_thread && !is_in_region()).then(|| self.glances());
+            let progress = self.recorder.progress();
+            let own = Turn { thread, asked: asked.digest(), after, progress, glances, is_second_thread };
+            self.remember(question(), |_| own)
+        });
+        let now = self.latest_call();
+        let turns = &mut self.outside.files.turns;
+        turns.replay.have_stood_in |= wait.exceeds(FOR_TURN) && !turns.are_short();
+        turns.replay.have_swapped |= begun.is_some_and(|it| it.thread != thread);
+        turns.since = (now, if begins { 1 } else { after + 1 });
+        turns.left = if begun.is_some_and(|it| it.is_second_thread) {
+            LONG_TURN
+        } else {
+            turns.left.saturating_sub(1)
+        };
+        true
+    }
+
+    /// Whether this file call begins a turn. `None` if it has to wait.
+    fn begins_turn(&mut self, asked: Ask, after: u64, wait: &Wait) -> Option<bool> {
+        let (is_main, are_short) = (threads::is_recorded_thread(), self.outside.files.turns.are_short());
+        if !self.recorder.is_replaying_receipts() {
+            // A predecessor's main thread may have sent and written more before this call, with no receipt to show it.
+            let may_trail = self.recorder.is_in_replay() || self.outside.files.run.is_in_doubt;
+            return (is_main || !may_trail || wait.exceeds(FOR_NEW_GROUND)).then_some(!is_main || are_short);
+        }
+        let (turn, replay) = (self.next_turn(), &self.outside.files.turns.replay);
+        let goes_on = !are_short && (is_main || replay.have_stood_in && wait.lasted() > FOR_STAND_IN);
+        let is_own = |turn: &Turn| {
+            turn.asked == asked.digest()
+                && (turn.thread == threads::thread() || replay.have_swapped || wait.lasted() > FOR_NAMESAKE)
+        };
+        let has_read_clocks = |turn: &Turn| {
+            turn.glances <= Some(self.glances())
+                || replay.halted_at == self.latest_call()
+                || wait.exceeds(FOR_READING)
+        };
+        let is_due = |turn: &Turn| {
+            turn.after <= after
+                && turn.progress <= self.recorder.progress()
+                && (is_main || has_read_clocks(turn))
+        };
+        match turn {
+            Some(turn) if is_own(&turn) && (is_due(&turn) || wait.exceeds(FOR_TURN)) => Some(true),
+            Some(turn) if goes_on && after < turn.after => Some(false),
+            None if goes_on => Some(false),
+            // Only deliveries and the like are left, which this call replays.
+            None if is_main && self.recorder.peek().is_none() => Some(true),
+            _ => wait.exceeds(FOR_TURN).then(|| self.recorder.peek().is_none()),
+        }
     }
 }

@@ -8,7 +8,7 @@ mod clock;
 mod count;
 mod deadlines;
 mod places;
-mod python;
+pub mod python;
 mod readings;
 mod teams;
 mod timeline;
@@ -20,10 +20,12 @@ pub use children::Used;
 pub use deadlines::wait;
 pub use places::note_thread;
 pub use readings::Clocks;
+pub use teams::is_in_region;
 pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
 pub use waits::wait_through_checkpoints;
 
+use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, Patience};
@@ -120,7 +122,7 @@ fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     let action = |session: &mut Session| (!session.is_out_of_glances()).then(|| action(session));
     (threads::is_open() && threads::is_recorded_thread())
-        .then(|| threads::enter(Patience::Brief, action)?)
+        .then(|| turns::enter_for(Step::Reading, Patience::Brief, action)?)
         .flatten()
 }
 

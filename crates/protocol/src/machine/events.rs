@@ -77,6 +77,7 @@ pub const DIVERGED: &str = "its replay diverged";
 pub fn diverged(how: &str) -> String {
     format!(
         "its replay diverged: {how}. The program, or a script around it, depends on something that \
-         Regrow does not record, such as a hardware random number or uninitialised memory. docs/limits.md lists these"
+         Regrow does not record, such as threads that race, a hardware random number or uninitialised memory. \
+         docs/limits.md lists these"
     )
 }

@@ -38,30 +38,29 @@ impl ReplayLog {
     /// Deliveries may be replayed in an earlier or later call than the one that made them, since the
     /// program cannot tell. Any other receipt binds its call to replay all that comes before it.
     pub fn next_bound(&mut self, call: Call) -> Option<Receipt> {
-        let found;
-        (self.scout, found) = self.find_bound(call);
-        found
+        let found = self.bounds(call).next();
+        self.scout = found.as_ref().map_or(self.bytes.len(), |it| it.0);
+        found.map(|it| it.1)
     }
 
-    /// The same with its position, for a call that has not begun.
-    pub fn find_bound(&self, call: Call) -> (usize, Option<Receipt>) {
+    /// All such receipts with their positions, for a call that need not have begun.
+    pub fn bounds(&self, call: Call) -> impl Iterator<Item = (usize, Receipt)> {
         let mut scout = self.scout.max(self.head);
-        loop {
-            scout = match self.at(scout) {
-                Some((
-                    Receipt::Delivery { .. }
-                    | Receipt::Sent(_)
-                    | Receipt::Printed(_)
-                    | Receipt::Stderr { .. }
-                    | Receipt::Fence
-                    | Receipt::Forecast(_),
-                    next,
-                )) => next,
-                Some((Receipt::Missed { through }, next)) if through < call => next,
-                Some((Receipt::Decided { call: made, .. }, next)) if made < call && is_glance(made) => next,
-                found => return (scout, found.map(|it| it.0)),
-            }
-        }
+        let all = std::iter::from_fn(move || {
+            let (receipt, next) = self.at(scout)?;
+            Some((std::mem::replace(&mut scout, next), receipt))
+        });
+        all.filter(move |(_, receipt)| match *receipt {
+            Receipt::Missed { through } => through >= call,
+            Receipt::Decided { call: made, .. } => made >= call || !is_glance(made),
+            Receipt::Acknowledged { .. } => true,
+            Receipt::Delivery { .. }
+            | Receipt::Sent(_)
+            | Receipt::Printed(_)
+            | Receipt::Stderr { .. }
+            | Receipt::Fence
+            | Receipt::Forecast(_) => false,
+        })
     }
 
     /// The receipts that may concern the current call or a later one.

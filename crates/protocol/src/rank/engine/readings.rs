@@ -61,9 +61,16 @@ impl<B: Buffer> Engine<B> {
 
     /// The outcome that the next call will find, if it has one. `None` if no later call has a receipt.
     pub fn peek(&self) -> Option<Option<Outcome>> {
-        let next = (self.call | crate::receipt::GLANCE_BITS) + 1;
-        self.replay_log.find_bound(next).1.map(|receipt| match receipt {
-            Receipt::Decided { call, outcome } if call == next => Some(outcome),
+        self.outcome_of((self.call | crate::receipt::GLANCE_BITS) + 1)
+    }
+
+    /// The same for the current call or a later one.
+    pub fn outcome_of(&self, wanted: Call) -> Option<Option<Outcome>> {
+        let mut bounds = self.replay_log.bounds(wanted).map(|(_, receipt)| receipt);
+        let first = bounds.next()?;
+        let is_preamble = |it: &Receipt| matches!(it, Receipt::Acknowledged { call } if *call == wanted);
+        Some(match std::iter::once(first).chain(bounds).find(|it| !is_preamble(it)) {
+            Some(Receipt::Decided { call, outcome }) if call == wanted => Some(outcome),
             _ => None,
         })
     }

@@ -1,0 +1,99 @@
+//! Keeps the calls to MPI in their place among the file calls of other threads, each of which is a receipt that says how far
+//! the program had come. A call that was waiting when a [guest](crate::guest) came gets a receipt of that visit.
+
+use super::Runtime;
+use crate::guest;
+use crate::owner_lock::has_had_threads;
+use crate::recorder::finish_recall;
+use regrow_outside::{Step, Wait};
+use regrow_protocol::rank::Recalled;
+use regrow_protocol::receipt::Outcome;
+
+/// What keeps a thread inside MPI.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stay {
+    /// A numbered call.
+    Call,
+    /// A send, which has no number.
+    Send,
+}
+
+impl Runtime {
+    #[inline]
+    pub(super) fn replays_threads(&self) -> bool {
+        self.engine.is_replaying_receipts() && has_had_threads()
+    }
+
+    /// Returns when the file calls that came before this call have been replayed.
+    #[inline]
+    pub(super) fn await_turns(&mut self) {
+        if self.replays_threads() {
+            self.host_turns();
+        }
+    }
+
+    #[cold]
+    fn host_turns(&mut self) {
+        let mut wait = Wait::default();
+        guest::pause_until(|| {
+            self.checkpoint_if_due();
+            if self.session(|session| session.may_take(Step::Call, &mut wait)) {
+                return Some(());
+            }
+            self.link.daemon().into_iter().for_each(|daemon| daemon.ship());
+            if guest::is_waiting() {
+                guest::lend(self);
+            }
+            None
+        })
+    }
+
+    /// A visit that has no receipt would end replay, and a predecessor may have got beyond this call by its forecasts.
+    /// Nothing says that it found room for a send.
+    pub(super) fn may_host(&self, stay: Stay) -> bool {
+        !self.engine.is_in_replay() || stay == Stay::Send && !self.engine.is_replaying_receipts()
+    }
+
+    #[cold]
+    pub(super) fn host_guest(&mut self, stay: Stay) {
+        self.note_visit(stay);
+        guest::lend(self);
+        self.end_visit();
+    }
+
+    /// Says whether a guest came at this point.
+    #[cold]
+    pub(super) fn repeat_visit(&mut self, stay: Stay) -> bool {
+        let next = match stay {
+            Stay::Call => self.engine.outcome_of(self.engine.position().0),
+            Stay::Send => self.engine.peek(),
+        };
+        let has_come = next.flatten().is_some_and(|outcome| outcome == self.visit(stay));
+        if has_come {
+            self.note_visit(stay);
+            self.end_visit();
+        }
+        has_come
+    }
+
+    fn visit(&self, stay: Stay) -> Outcome {
+        Outcome::Bytes([&b"guest"[..], &[stay as u8], &self.progress.to_le_bytes()].concat())
+    }
+
+    fn note_visit(&mut self, stay: Stay) {
+        if stay == Stay::Send {
+            self.engine.begin();
+        }
+        if finish_recall(&mut self.engine, &mut self.link) == Recalled::Live {
+            let visit = self.visit(stay);
+            self.engine.note(&mut self.link, Some(visit));
+        }
+    }
+
+    /// The guest's calls take numbers, so the pending call then begins anew, like any that follows a use of files.
+    fn end_visit(&mut self) {
+        self.await_turns();
+        self.attend_to_files();
+        self.engine.begin();
+    }
+}
