@@ -39,6 +39,7 @@ The [bugs](#bugs) follow the decisions.
 | [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |
 | [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
+| [Threads that use files beside MPI](threads-beside-mpi.md) | each file call by a second thread says how far the main thread had come, and in replay each waits for the other |
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Scripts are fenced, and not repeated](script-fences.md) | a rank that has a script records nothing before `MPI_Init`, and starts afresh unless it has made a change |
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |

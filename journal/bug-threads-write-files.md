@@ -21,6 +21,8 @@ and `ordered`. It waited 10 s wherever the first run had not changed threads and
 The job can still halt if tasks go to other threads in replay before turns have become short, or if a thread uses files while another calls MPI, since to make those calls wait would slow down every program. So it can if threads contend for one file,
 or for a lock that one holds across a file call, and if the rank fails just as a second thread first uses a file while the first is extending one.
 
+A thread may now [use files while another calls MPI](threads-beside-mpi.md).
+
 ## Cost
 
 Nothing but a few comparisons, until a second thread uses a file. Until one thread has made 1,000 file calls in a row, each is then one more receipt, and each write waits for the loggers,
@@ -28,6 +30,6 @@ also at the end of a file. A replay that cannot succeed may take 10 s or more to
 
 ## Test
 
-`limits::threads_that_write_files_of_their_own_are_replayed` and `a_file_that_any_one_thread_writes_at_a_time_is_replayed`. The test after them is expected to fail. A Fortran program with OpenMP was killed twice in each run. With a static schedule every run came out right. With a dynamic one four of five did, and the fifth halted.
+`threads::threads_that_write_files_of_their_own_are_replayed` and `a_file_that_any_one_thread_writes_at_a_time_is_replayed`. A Fortran program with OpenMP was killed twice in each run. With a static schedule every run came out right. With a dynamic one four of five did, and the fifth halted.
 An independent review killed OpenMP programs twice, with dynamic schedules, with parts of one file, and with files of another rank's. It found no wrong file, but it found that crawl. Lines written under `critical` halted the job.
 A second review killed Fortran programs with OpenMP twice, with units that threads open, keep or share under `single` and `ordered`. Every file was right. Records that threads write at once to one direct-access unit halted the job.
