@@ -645,16 +645,6 @@ fn a_script_that_may_act_beside_its_rank_does_not_run_its_exit_trap_twice() {
     signalled_within("both", Signal::TERM).assert_halts(&["had begun to act on a signal"]);
 }
 
-#[test]
-fn a_rank_is_restored_once_its_script_has_come_back_from_a_trap() {
-    let mut job = signalled_within("noted", Signal::USR1);
-    job.wait_for_file("noted");
-    let mark = job.path("job/claims/fences/trap-0.0");
-    job.wait("the script to wait again", |_| (!mark.exists()).then_some(()));
-    job.kill_rank(0).wait_for_recovery();
-    assert_eq!(job.stop().read("log"), "done\n");
-}
-
 /// Only the daemon is paused, so the process meets what it would on waking: a lease that has run out.
 fn assert_needs_a_lease(mut job: Job) {
     let daemon = job.wait_for_file("waiting").status().machines[0].pid.and_then(Process::find).unwrap();

@@ -4,6 +4,7 @@ mod absent;
 mod archives;
 mod batch;
 mod builds;
+mod busy_scripts;
 mod child_pipes;
 mod children;
 mod clocks;

@@ -6,7 +6,7 @@ const ALONE: &str = "-n 1 --machines 1 --checkpoint-every 1h";
 const FENCED: &str = "it failed before its first checkpoint";
 
 /// The job has been made, and has not started.
-fn with_script(options: &str, script: &str, how: &str) -> Job {
+pub fn with_script(options: &str, script: &str, how: &str) -> Job {
     let job = Job::init(options, &Program::new("starting.c", how).through("starting.sh"));
     std::fs::write(job.path("script"), script).unwrap();
     std::fs::write(job.path("input"), "one\ntwo\n").unwrap();

@@ -12,13 +12,12 @@ trapped) trap 'echo done >>log' EXIT; "$@" ;;
 nested) sh -c '"$@"; exit 0' - "$@"; echo done >>log ;;
 asked) trap 'touch stop' USR1; "$@" & wait; wait; echo done >>log ;;
 both) trap 'touch stop' USR1; trap 'echo done >>log' EXIT; "$@" & wait; wait ;;
-noted) trap ': >noted' USR1; "$@" & wait; wait; echo done >>log ;;
 waiting) echo waiting; await go; "$@" ;;
 relaying) trap 'kill $!' TERM; "$@" & wait; wait; echo done >>log ;;
 warned) trap 'kill $!' USR1 USR2 CONT TSTP PWR ABRT; "$@" & wait; wait; echo done >>log ;;
 warned-failing) trap 'kill $!' USR1; "$@" & wait; wait; exit 99 ;;
 lingering) "$@"; touch ended; await go; echo line >log ;;
-# A shell that exited before it had seen the program die would end the job with its own code. A wait would end the trap's mark.
+# A shell that exited before it had seen the program die would end the job with its own code.
 cleaning) trap 'touch cleaned; kill -KILL $!; for ((SECONDS = 0; SECONDS < 120; )); do :; done; exit 1' TERM; "$@" & wait ;;
 exec-timed) exec timeout 1h "$@" ;;
 # `python3` may be a script, which would take long and start the two at different times.

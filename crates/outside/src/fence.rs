@@ -8,6 +8,7 @@
 //! ```
 //!
 //! Each capture advances the rank's *epoch*. Some fences hold only for a successor whose checkpoint is from no later one.
+//! The script knows no epoch, so [`Fence::Trap`] has the time instead, and holds unless the rank has kept later images.
 
 use crate::Session;
 use crate::files::claims::Log;
@@ -23,6 +24,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 const LONGEST_WORDS: usize = 1500;
 
 static EPOCH: AtomicU64 = AtomicU64::new(1);
+/// When the rank began to collect the images that it has of its script.
+static SCRIPT_KEPT: AtomicU64 = AtomicU64::new(0);
 /// The latest epoch in which this process has raised each fence that a checkpoint ends.
 static RAISED: [AtomicU64; KINDS] = [const { AtomicU64::new(0) }; KINDS];
 const KINDS: usize = regrow_shm::FENCE_KINDS;
@@ -34,7 +37,7 @@ pub enum Fence {
     /// The rank has handled a signal from another process.
     Signal,
     Datagram,
-    /// The script has begun to act on a signal, and does not wait for the program yet.
+    /// A process of the script has gone on from the wait in which it was captured.
     Trap,
     /// The script has changed a file before the program's first checkpoint.
     Start,
@@ -53,6 +56,11 @@ impl Fence {
     /// The others are raised by processes that know no epoch.
     fn ends_with_checkpoint(self) -> bool {
         matches!(self, Fence::Handler | Fence::Signal | Fence::Datagram)
+    }
+
+    /// What a successor's checkpoint holds of the epochs in this fence's file.
+    fn first_unheld(self) -> u64 {
+        if self == Fence::Trap { &SCRIPT_KEPT } else { &EPOCH }.load(SeqCst)
     }
 
     /// Each incarnation has its own, so that one which has been replaced cannot lower its successor's.
@@ -75,8 +83,12 @@ fn in_job_directory<T>(board: &Board<BorrowedFd>, action: impl Fn(&Log) -> Resul
 ///
 /// Wait for the lease after this and not before, so that a successor sees the fence of every change that was made.
 pub fn raise(fence: Fence, words: &str) {
-    let Some(board) = board().filter(|_| !is_raised(fence)) else { return };
-    let epoch = if fence.ends_with_checkpoint() { EPOCH.load(SeqCst) } else { u64::MAX };
+    let Some(board) = board().filter(|_| fence == Fence::Trap || !is_raised(fence)) else { return };
+    let epoch = match fence {
+        Fence::Trap => now(),
+        _ if fence.ends_with_checkpoint() => EPOCH.load(SeqCst),
+        _ => u64::MAX,
+    };
     let words = words[..words.floor_char_boundary(LONGEST_WORDS)].replace('\n', " ");
     in_job_directory(&board, |log| {
         let file = log.open(&fence.name(log.rank, board.incarnation()), OFlags::APPEND | OFlags::SYNC)?;
@@ -120,7 +132,7 @@ fn find(log: &Log, fence: Fence, incarnation: u32) -> Result<Option<String>> {
         let lines = String::from_utf8_lossy(&lines);
         let last = lines.rsplit('\n').next().and_then(|line| line.split_once(' '));
         match last.map(|(epoch, words)| (epoch.parse::<u64>(), words)) {
-            Some((Ok(epoch), _)) if epoch < EPOCH.load(SeqCst) => {}
+            Some((Ok(epoch), _)) if epoch < fence.first_unheld() => {}
             Some((Ok(_), words)) => return Ok(Some(words.to_owned())),
             _ => {
                 return Ok(Some(
@@ -145,6 +157,16 @@ impl Session<'_> {
 /// This process has been restored, and what it had raised was another incarnation's.
 pub fn forget_raised() {
     RAISED.iter().for_each(|epoch| epoch.store(0, SeqCst));
+}
+
+fn now() -> u64 {
+    regrow_shm::clock().as_nanos() as u64
+}
+
+/// The rank is about to collect its script's images. A process withdraws its image before it raises [`Fence::Trap`].
+pub fn begin_keeping_script() {
+    board().inspect(|board| board.set_fence(Fence::Trap as usize, false));
+    SCRIPT_KEPT.store(now(), SeqCst);
 }
 
 /// Call before a capture. Gives whether a handler had raised its fence in the epoch that this ends.

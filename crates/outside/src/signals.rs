@@ -124,6 +124,11 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         _ if !DUMPING.contains(&signal) && !CRASHES.contains(&signal) => mark(signal, sender),
         _ => {}
     }
+    // Those that may be a shutdown's are forgiven with the failure that follows.
+    let is_passing = ENDING.contains(&signal) || [SIGCHLD, SIGWINCH].contains(&signal);
+    if !is_passing && script::outdates_image(signal) {
+        with_room(script::withdraw_image);
+    }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
     if signal == SIGCHLD && children::reap_in_place_of(handler) {
         return;

@@ -102,6 +102,15 @@ impl Session<'_> {
         });
     }
 
+    /// They are about to be noted again. False if one has a lock of the script's own, whose history would be lost.
+    pub(crate) fn forget_script_files(&mut self) -> bool {
+        let files = &mut self.outside.files.script_files;
+        files.iter().all(|file| file.locks.is_empty()) && {
+            files.clear();
+            true
+        }
+    }
+
     /// Makes the records say what the rank and its script hold, and no more. Others may have been left by an earlier
     /// run of the script, or by a Python that was the rank until its child took over.
     pub(crate) fn record_all_locks(&mut self) {

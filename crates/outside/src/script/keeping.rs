@@ -3,9 +3,10 @@
 //! `regrow __finish`, which restores each in turn.
 
 use super::sharing::{Named, argument};
-use super::waiting::{CROWDED, IMAGE, REFUSAL};
+use super::waiting::{CROWDED, IMAGE, OUTDATED, REFUSAL};
 use super::{board, family, nameless};
 use crate::Session;
+use crate::fence::{self, Fence};
 use crate::files::Found;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
@@ -22,6 +23,7 @@ const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
 const FOR_WRITERS: u32 = 200;
 /// The most that the kernel lets a pipe hold by default.
 const PIPE_CAPACITY: usize = 1 << 20;
+const MOVED_ON: &str = "has a script that has acted on a signal or beside the program";
 
 /// Whether the rank has a script that is to go on after it, and whether that has to be restored first. An exit that
 /// gets no session must know.
@@ -88,6 +90,8 @@ pub struct Images {
     lost: Vec<(usize, RawFd)>,
     /// A file of theirs that a capture has found to be gone.
     gone: Option<String>,
+    /// One of them has gone on since, and the latest capture did not find it back in its wait.
+    is_outdated: bool,
 }
 
 impl Script {
@@ -108,6 +112,11 @@ impl Script {
         if let Script::Kept(Ok(images)) | Script::Lost(images) = self { &mut images.named } else { &mut [] }
     }
 
+    /// Why a failure would halt the job, though an archive can be made.
+    pub fn hindrance(&self) -> Option<String> {
+        matches!(self, Script::Kept(Ok(images)) if images.is_outdated).then(|| MOVED_ON.into())
+    }
+
     /// It continues a sentence that starts with the rank's name.
     pub fn flaw(&self) -> Option<String> {
         let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };
@@ -116,23 +125,34 @@ impl Script {
     }
 }
 
+fn has_left(pid: u32, kind: &str) -> bool {
+    family::link(pid, &format!("fd/{}", fd::IMAGE)).starts_with(format!("/memfd:{kind}").as_bytes())
+}
+
 /// The other children that the process had as it was captured are added to `siblings`.
 fn image_of(pid: u32, siblings: &mut Vec<u32>) -> Result<Vec<u8>, String> {
     let path = format!("fd/{}", fd::IMAGE);
     let mut reason = "it does not simply wait for the rank".into();
     for attempt in 0..PATIENCE.0 {
-        let name = family::link(pid, &path);
-        let is = |kind: &str| name.starts_with(format!("/memfd:{kind}").as_bytes());
-        if is(IMAGE) {
-            return Ok(family::read(pid, &path));
+        let is = |kind| has_left(pid, kind);
+        // It may be withdrawn at any moment.
+        let image = || Some(family::read(pid, &path)).filter(|image| !image.is_empty());
+        if is(IMAGE)
+            && let Some(image) = image()
+        {
+            return Ok(image);
         }
         // A child that has just ended may be all that is in the way.
         let is_final = || {
             family::children(pid).into_iter().filter(|&it| !family::link(it, "exe").is_empty()).count() > 1
         };
-        if is(CROWDED) && attempt >= FOR_WRITERS && is_final() {
+        if is(CROWDED)
+            && attempt >= FOR_WRITERS
+            && is_final()
+            && let Some(image) = image()
+        {
             siblings.extend(family::children(pid));
-            return Ok(family::read(pid, &path));
+            return Ok(image);
         } else if is(REFUSAL) {
             reason = String::from_utf8_lossy(&family::read(pid, &path)).into_owned();
             if attempt >= FOR_WRITERS && is_final() {
@@ -149,6 +169,9 @@ impl Session<'_> {
     pub(crate) fn keep_script(&mut self) {
         if matches!(self.outside.script, Script::Running) {
             self.keep_ancestors();
+        }
+        if matches!(self.outside.script, Script::Kept(Ok(_))) && fence::is_raised(Fence::Trap) {
+            self.keep_ancestors_again();
         }
         if let Script::Kept(Ok(images)) = &mut self.outside.script {
             images.named.iter_mut().for_each(Named::keep_if_deleted);
@@ -169,7 +192,23 @@ impl Session<'_> {
         }
     }
 
+    /// One has gone on from its wait. This capture does not wait for it to come back, since it may never do so.
+    fn keep_ancestors_again(&mut self) {
+        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        if ancestors.iter().all(|&pid| has_left(pid, IMAGE)) && self.forget_script_files() {
+            self.keep_ancestors();
+        } else if let Script::Kept(Ok(images)) = &mut self.outside.script {
+            images.is_outdated = true;
+            self.warn_once("outdated script", || {
+                format!(
+                    "{MOVED_ON}. The job will halt if this rank fails before the script simply waits again"
+                )
+            });
+        }
+    }
+
     fn keep_ancestors(&mut self) {
+        fence::begin_keeping_script();
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
         // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
         for fd in self.inherited_descriptors() {
@@ -193,6 +232,7 @@ impl Session<'_> {
                 named: self.find_named(&ancestors)?,
                 lost: nameless::find_shared(&ancestors),
                 gone: None,
+                is_outdated: false,
             })
         });
         if let Err(reason) = &images {
@@ -225,6 +265,17 @@ impl Session<'_> {
             )),
             other => other,
         };
+        if let Script::Lost(images) = &mut self.outside.script
+            && std::mem::take(&mut images.is_outdated)
+        {
+            match self.outside.files.comes_from_archive() {
+                true => crate::doubt::note(
+                    "was resumed with an earlier state of its script, which had since acted on a signal or beside the \
+                     program, and may lose or repeat that",
+                ),
+                false => self.recorder.halt(OUTDATED.into()),
+            }
+        }
         // Every resume would halt again.
         if let Some(name) = self.file_locked_by_script().filter(|_| self.outside.files.comes_from_archive()) {
             crate::files::doubt_lock(&name);

@@ -21,6 +21,9 @@ pub const IMAGE: &str = "regrow-script-image";
 pub const CROWDED: &str = "regrow-script-crowded";
 pub const REFUSAL: &str = "regrow-script-refusal";
 
+pub const OUTDATED: &str = "its script had begun to act on a signal, or beside the program, and no checkpoint holds \
+                            how far it got";
+
 /// A wait looks this often for the rank to have called `MPI_Init`. Most are short, so it starts at the least.
 const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(20));
 
@@ -34,6 +37,10 @@ static LOST_CHILDREN: [AtomicI32; 8] = [const { AtomicI32::new(0) }; 8];
 static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
 /// The thread that has left an image. Whatever it does next will be done again if that is restored.
 static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
+/// The process that has left one, or is about to, and has not gone on since. A copy of it has another id.
+static CAPTURED_PROCESS: AtomicI32 = AtomicI32::new(0);
+/// The thread that waits in that process.
+static WAITING_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// Whether it had other children then. It may rightly act when one of those ends.
 static IS_CROWDED: AtomicBool = AtomicBool::new(false);
 /// How long a machine that shuts down is given to send its signal to every process.
@@ -75,7 +82,10 @@ fn heed_interrupt(signal: i32) {
 /// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
 pub fn forestall(call: Syscall, place: Option<Place>) {
-    if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
+    let is_beside_wait = WAITING_THREAD.load(Relaxed) != crate::threads::thread() && has_image();
+    if is_beside_wait && (has_effect(call, place) || !matches!(crate::files::trail::judge(call), Ok(None))) {
+        return withdraw_image();
+    } else if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
         return;
     }
     CAPTURED_THREAD.store(0, Relaxed);
@@ -83,7 +93,7 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
         return;
     }
     if board().is_script_ending_rank() || IS_CROWDED.load(Relaxed) {
-        return fence_trap();
+        return withdraw_image();
     }
     if has_trap() {
         let _ = rustix::thread::nanosleep(&SHUTDOWN.try_into().expect("it is short"));
@@ -93,7 +103,7 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
             return;
         } else if board().rank_process().is_some_and(is_below) {
             // This may still be the trap for `EXIT`, which a restored script would run again.
-            return fence_trap();
+            return withdraw_image();
         }
     }
     end_incarnation(&board())
@@ -101,8 +111,21 @@ pub fn forestall(call: Syscall, place: Option<Place>) {
 
 /// A trap for one of these signals is meant to act while the program runs, for example to ask it to end.
 fn has_trap() -> bool {
-    let is_trapped = |signal| ![SIG_DFL, SIG_IGN, handler_of(SIGVTALRM)].contains(&handler_of(signal));
     [SIGUSR1, SIGUSR2, SIGALRM, SIGTERM].into_iter().any(is_trapped)
+}
+
+fn is_trapped(signal: i32) -> bool {
+    ![SIG_DFL, SIG_IGN, handler_of(SIGVTALRM)].contains(&handler_of(signal))
+}
+
+/// Whether the handler of this signal is about to leave an image out of date. It may only note the signal, for later.
+pub fn outdates_image(signal: i32) -> bool {
+    has_image() && is_trapped(signal)
+}
+
+fn has_image() -> bool {
+    let process = CAPTURED_PROCESS.load(Relaxed);
+    process != 0 && process == crate::threads::real_pid() && !board().has_rank_left()
 }
 
 /// Whether this `kill` is for a monitor that a restore has left out. The script would take an error for its own failure.
@@ -235,6 +258,8 @@ fn leave_image() -> bool {
     let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;
     // The capture makes calls of its own.
     CAPTURED_THREAD.store(0, Relaxed);
+    WAITING_THREAD.store(crate::threads::thread(), Relaxed);
+    CAPTURED_PROCESS.store(own as i32, Relaxed);
     let ids = [&[rank], &ancestors[..]].concat();
     let published = match is_parent {
         true => capture(above_rank as i32, &others, &ids, ProcessLocks::own(place, descriptors(own))),
@@ -242,8 +267,6 @@ fn leave_image() -> bool {
     };
     IS_CROWDED.store(!others.is_empty(), Relaxed);
     if is_parent && published.is_some() {
-        // With another child, it may be waiting for a command of its trap.
-        others.is_empty().then(|| fence::lower(Fence::Trap));
         CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
     }
     if let Some(file) = published {
@@ -252,6 +275,10 @@ fn leave_image() -> bool {
             args: [file.as_raw_fd() as usize, fd::IMAGE as usize, O_CLOEXEC as usize, 0, 0, 0],
         }
         .execute_for_regrow();
+        // Another thread, or a handler, may have gone on during the capture.
+        if CAPTURED_PROCESS.load(Relaxed) == 0 {
+            withdraw_image();
+        }
     }
     true
 }
@@ -296,10 +323,10 @@ fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Opti
     }
 }
 
-fn fence_trap() {
-    fence::raise(
-        Fence::Trap,
-        "its script had begun to act on a signal, and had not gone back to waiting for the program, so how far it \
-         got cannot be known",
-    );
+/// The image that the rank has would lose or repeat what this process does next. Its next wait leaves another.
+pub fn withdraw_image() {
+    let _lifted = crate::lift_limits();
+    CAPTURED_PROCESS.store(0, Relaxed);
+    crate::syscall::raw(SYS_close, [fd::IMAGE as usize, 0, 0, 0]);
+    fence::raise(Fence::Trap, OUTDATED);
 }

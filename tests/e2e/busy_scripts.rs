@@ -1,0 +1,87 @@
+//! A script that does more than wait while its program runs. The image that the rank has of it is then out of date.
+
+use crate::starts::with_script;
+use regrow_tests::{Job, Process};
+use rustix::process::Signal;
+
+const RARELY: &str = "-n 1 --machines 1 --checkpoint-every 1h";
+const OUTDATED: &str = "its script had begun to act on a signal, or beside the program";
+
+/// Each leaves `asked` in the file `result` if it has had the signal.
+const TRAPS: [&str; 4] = [
+    r#"trap 'wait $!; echo asked >result; exit' USR1; "$@" & wait $!"#,
+    r#"trap 'state=asked' USR1; "$@" & wait $!; wait $!; echo $state >result"#,
+    r#"trap 'echo asked >result' USR1; "$@"; true"#,
+    r#"exec python3 -c 'if True:
+        import signal, subprocess, sys
+        states = []
+        signal.signal(signal.SIGUSR1, lambda *_: states.append("asked"))
+        subprocess.call(sys.argv[1:], close_fds=False)
+        print(*states, file=open("result", "w"))' "$@""#,
+];
+
+const THREAD: &str = r#"exec python3 -c 'if True:
+    import os, subprocess, sys, threading, time
+    def note():
+        while not os.path.exists("act"): time.sleep(0.01)
+        with open("log", "a") as log: log.write("once\n")
+    threading.Thread(target=note).start()
+    subprocess.call(sys.argv[1:], close_fds=False)' "$@""#;
+
+fn joined(options: &str, script: &str) -> Job {
+    let mut job = with_script(options, script, "plain");
+    job.start_nodes(1).attach().tell("go").wait_for_line("joined");
+    job
+}
+
+fn signal_script(job: &mut Job) -> Process {
+    let script = job.process_of(0).parent().and_then(Process::find).unwrap();
+    assert!(script.signal(Signal::USR1));
+    job.wait_for_file("job/claims/fences/trap-0.0");
+    script
+}
+
+fn threaded() -> Job {
+    let mut job = joined(RARELY, THREAD);
+    job.tell("act").wait_for_growth_from("log", 0);
+    job
+}
+
+#[test]
+fn a_failure_between_a_scripts_signal_and_the_next_checkpoint_halts_the_job() {
+    for script in TRAPS {
+        let mut job = joined(RARELY, script);
+        signal_script(&mut job);
+        job.wait_for_growth_from("job/claims/fences/trap-0.0", 0).kill_rank(0);
+        job.assert_halts(&[OUTDATED]);
+    }
+}
+
+#[test]
+fn a_checkpoint_holds_what_a_script_has_made_of_a_signal() {
+    for script in TRAPS {
+        let mut job = joined("-n 1 --machines 1 --checkpoint-every 200ms", script);
+        let script = signal_script(&mut job);
+        // This is where the script leaves its next image.
+        let image = format!("/proc/{}/fd/1008", script.pid);
+        job.wait("the script to wait again", |_| std::fs::read_link(&image).ok());
+        let taken = job.status().ranks[0].checkpoints;
+        job.wait_for_checkpoints(taken + 3).kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().read("result"), "asked\n");
+    }
+}
+
+#[test]
+fn a_failure_does_not_repeat_what_another_thread_of_the_script_has_done() {
+    let mut job = threaded();
+    job.kill_rank(0);
+    assert_eq!(job.assert_halts(&[OUTDATED]).read("log"), "once\n");
+}
+
+#[test]
+fn a_resume_that_may_repeat_what_another_thread_of_the_script_has_done_leaves_a_doubt() {
+    let mut job = threaded();
+    job.stop_with_archive();
+    job.resume("");
+    job.stop_with_doubt("an earlier state of its script");
+}
