@@ -85,3 +85,14 @@ fn a_resume_that_may_repeat_what_another_thread_of_the_script_has_done_leaves_a_
     job.resume("");
     job.stop_with_doubt("an earlier state of its script");
 }
+
+#[test]
+fn the_fence_of_a_signal_holds_on_a_machine_that_has_only_a_copy_of_the_job_directory() {
+    let options = "-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h";
+    let mut job = with_script(options, r#"trap 'touch asked' USR1; "$@" & wait; wait"#, "plain");
+    job.start_node_from_copy("m3").start_nodes(3).attach().tell("go").wait_for_line("joined");
+    job.wait_for_checkpoints(1).wait_until("a spare", |status| status.is_up("m3") && status.can_lose > 0);
+    assert!(job.process_of(2).parent().and_then(Process::find).unwrap().signal(Signal::USR1));
+    job.wait_for_file("asked").kill_machines(&["m2"]).tell("stop");
+    job.assert_halts(&["its script had done something that cannot be repeated"]);
+}

@@ -94,6 +94,10 @@ pub fn raise(fence: Fence, words: &str) {
         let file = log.open(&fence.name(log.rank, board.incarnation()), OFlags::APPEND | OFlags::SYNC)?;
         log.write(&file, format!("\n{epoch} {words}").as_bytes())
     });
+    if Fence::AT_RESTART.contains(&fence) {
+        // The successor may have only a copy of the job directory.
+        board.hand_in_passing_fence();
+    }
     match fence.ends_with_checkpoint() {
         true => RAISED[fence as usize].store(epoch, SeqCst),
         false => board.set_fence(fence as usize, true),

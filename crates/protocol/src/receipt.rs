@@ -44,7 +44,7 @@ pub enum Receipt {
     /// output, so that replay can be checked even while no console is there to ask.
     Printed(Mark),
     Forecast(Forecast),
-    /// The rank's script is about to do something that cannot be repeated. The daemon makes this receipt too, and a
+    /// The rank or its script is about to do something that cannot be repeated. The daemon makes this receipt too, and a
     /// successor that inherits it halts the job.
     Fence,
     /// What the daemon put in the rank's stderr up to `end`, which replay need not write again. Beyond

@@ -29,6 +29,7 @@ struct Layout {
     wanted_fence: u32,
     saved_fence: u32,
     is_fenced: u32,
+    has_passing_fence: u32,
     awaited_ranks: u32,
     has_lock_gaps: u32,
     has_rank_left: u32,
@@ -180,6 +181,23 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_saved_fence(&self, number: u32) {
         self.set_word(at!(saved_fence), number);
+    }
+
+    /// Returns once the daemon has made such a receipt of a fence that the next checkpoint ends. It does not wait for that to
+    /// be saved, since the daemon's answer could be taken for that to a rank which waits for later receipts.
+    pub fn hand_in_passing_fence(&self) {
+        self.set_word(at!(has_passing_fence), 1);
+        while self.word(at!(has_passing_fence)) != 0 && !self.is_dismissed() {
+            let _ = rustix::thread::nanosleep(&rustix::time::Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
+        }
+    }
+
+    pub fn take_passing_fence(&self) -> bool {
+        let is_there = self.word(at!(has_passing_fence)) != 0;
+        if is_there {
+            self.set_word(at!(has_passing_fence), 0);
+        }
+        is_there
     }
 
     /// Whether this incarnation has inherited such a receipt.

@@ -52,6 +52,9 @@ impl RankProcess {
         if is_look_due {
             self.next_look_at_board = now + TICK / 2;
             news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
+            if self.board.take_passing_fence() {
+                news.events.push(RankEvent::Report(Report::Receipt(Receipt::Fence)));
+            }
             let wanted = self.board.wanted_fence();
             if wanted > self.fence {
                 self.fence = wanted;

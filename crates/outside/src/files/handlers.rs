@@ -127,6 +127,10 @@ impl Session<'_> {
         crate::signals::carry_termination();
         fence::forget_raised();
         Fence::AT_RESTART.into_iter().for_each(|fence| self.require_down(fence));
+        // That fence is raised again before the capture, so no receipt takes it to a copy of the job directory.
+        if IS_TABLE_STALE.load(SeqCst) {
+            self.recorder.halt(why_fenced());
+        }
     }
 
     /// Live, before a capture. The epoch advances first, so that a handler which interrupts this fences the new one.

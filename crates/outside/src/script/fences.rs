@@ -83,9 +83,10 @@ fn may_make_code(call: Syscall, place: Option<Place>) -> bool {
 /// Call as an incarnation begins.
 pub fn require_none() {
     if board().is_fenced() {
-        let words = fence::standing(Fence::LastLines).or_else(|| fence::standing(Fence::Start));
+        let words =
+            [Fence::LastLines, Fence::Start].into_iter().chain(Fence::AT_RESTART).find_map(fence::standing);
         halt(words.as_deref().unwrap_or(
-            "its script had done something that cannot be repeated, before the first checkpoint or after the program",
+            "it or its script had done something that cannot be repeated, and this copy of the job directory does not say what",
         ));
     }
 }
