@@ -21,8 +21,10 @@ const TRAPS: [&str; 4] = [
 ];
 
 const THREAD: &str = r#"exec python3 -c 'if True:
-    import os, subprocess, sys, threading, time
+    import os, signal, subprocess, sys, threading, time
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
     def note():
+        signal.sigwait([signal.SIGUSR2])
         while not os.path.exists("act"): time.sleep(0.01)
         with open("log", "a") as log: log.write("once\n")
     threading.Thread(target=note).start()
@@ -41,8 +43,15 @@ fn signal_script(job: &mut Job) -> Process {
     script
 }
 
-fn threaded() -> Job {
+/// The thread begins to look for its file once the script has been captured.
+fn watching() -> Job {
     let mut job = joined(RARELY, THREAD);
+    assert!(job.process_of(0).parent().and_then(Process::find).unwrap().signal(Signal::USR2));
+    job
+}
+
+fn threaded() -> Job {
+    let mut job = watching();
     job.tell("act").wait_for_growth_from("log", 0);
     job
 }
@@ -76,6 +85,13 @@ fn a_failure_does_not_repeat_what_another_thread_of_the_script_has_done() {
     let mut job = threaded();
     job.kill_rank(0);
     assert_eq!(job.assert_halts(&[OUTDATED]).read("log"), "once\n");
+}
+
+#[test]
+fn a_failure_does_not_lose_what_another_thread_of_the_script_has_only_seen() {
+    let mut job = watching();
+    job.wait_for_growth_from("job/claims/fences/trap-0.0", 0).kill_rank(0);
+    job.assert_halts(&[OUTDATED]);
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn heed_interrupt(signal: i32) {
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
 pub fn forestall(call: Syscall, place: Option<Place>) {
     let is_beside_wait = WAITING_THREAD.load(Relaxed) != crate::threads::thread() && has_image();
-    if is_beside_wait && (has_effect(call, place) || !matches!(crate::files::trail::judge(call), Ok(None))) {
+    if is_beside_wait && reaches_outside(call, place) {
         return withdraw_image();
     } else if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
         return;
@@ -157,6 +157,14 @@ pub fn note_signal(call: Syscall) {
     if is_aimed && is_meant && !board().is_terminated() {
         board().note_ending_signal(signal);
     }
+}
+
+/// What another thread has only read is in no image either.
+fn reaches_outside(call: Syscall, place: Option<Place>) -> bool {
+    place.is_some()
+        || crate::route::takes_descriptor(call) && call.number != SYS_mmap
+        || has_effect(call, place)
+        || !matches!(crate::files::trail::judge(call), Ok(None))
 }
 
 fn has_effect(call: Syscall, place: Option<Place>) -> bool {
