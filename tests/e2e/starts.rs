@@ -115,6 +115,14 @@ fn input_that_the_program_has_yet_to_read_from_a_long_pipe_comes_back() {
     assert!(job.stop().stdout.ends_with("heard 100 given nothing\n"));
 }
 
+#[test]
+fn a_long_pipe_comes_back_though_its_writer_begins_during_the_first_capture() {
+    let writer = "until [ -e /proc/$$/fd/1008 ]; do sleep 0.05; done; sleep 0.2; exec seq 100 50000";
+    let mut job = waiting(&format!(r#"{{ {writer}; }} | "$@""#), "late");
+    job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
+    assert!(job.stop().stdout.ends_with("heard 100 given nothing\n"));
+}
+
 /// Replay may halt, as whenever one thread uses files while another calls MPI.
 #[test]
 fn a_thread_that_appends_all_through_mpi_init_repeats_nothing() {

@@ -11,7 +11,7 @@ use crate::files::Found;
 use crate::session::Question;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::fd;
-use rustix::fs::MemfdFlags;
+use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::FdFlags;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -212,7 +212,7 @@ impl Session<'_> {
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
         // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
         for fd in self.inherited_descriptors() {
-            if rustix::io::ioctl_fionread(borrow(fd)).is_ok_and(|held| held > 0) {
+            if rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY)) {
                 let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
             }
         }
