@@ -56,3 +56,23 @@ daemon watches the rank's own process, so no wrapper hides its death.
 
 Where a sandbox forbids `kcmp`, two of a script's descriptors with the same file, flags and offset were taken to be one. Now such a script counts as one that cannot be brought back, unless the rank
 has the descriptor too, which gives a sure test.
+
+## A script that does more than wait
+
+The rank kept its script's images once, at the first checkpoint, and a trap's fence fell when the script waited again. An independent tester ran about 50 wrappers under kills, lost machines,
+drains and stops. These ended with 0 and a wrong file, all because the restored image was out of date:
+
+| The script | After a kill or a resume |
+|---|---|
+| has a trap that waits for the program, and then saves its result | the result was never saved |
+| has a trap that sets a variable, or one that bash holds until the program ends | the trap was forgotten |
+| is a Python with a handler of `SIGUSR1` or `SIGALRM` | likewise |
+| is a Python with a thread that appends to a log | lines were written twice |
+| is a Python with a thread that only watches for a file | it had not seen the file |
+
+A process now withdraws its image and raises a fence before any of those. The next capture collects the images again if all are back in their waits. The script knows no epoch, so that fence holds
+a time, which a successor compares with when its images were collected. A permanent fence would have been shorter, but a batch system's notice is followed by a stop, and each such resume would have had a doubt.
+
+These fences, and those of a rank's signals, handlers and datagrams, were only files. A rank that moved to a copy of the job directory went on as if there were none. To take them all to stand there would
+have halted every move of a Python or a Fortran program, since those always have handlers. So the daemon makes a receipt of each. Nothing waits for that to be saved: the daemon's answer would also
+release a rank that waits for later receipts. With copies, a machine that is lost within that round trip therefore still loses the fence.
