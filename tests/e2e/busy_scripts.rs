@@ -27,7 +27,7 @@ const THREAD: &str = r#"exec python3 -c 'if True:
         signal.sigwait([signal.SIGUSR2])
         while not os.path.exists("act"): time.sleep(0.01)
         with open("log", "a") as log: log.write("once\n")
-    threading.Thread(target=note).start()
+    threading.Thread(target=note, daemon=True).start()
     subprocess.call(sys.argv[1:], close_fds=False)' "$@""#;
 
 fn joined(options: &str, script: &str) -> Job {
