@@ -48,6 +48,8 @@ const PLAIN: &str = r#"exec "$@""#;
 const STAGING: &str = r#"hostname >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
 
 const EVERYWHERE: &str = "for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
+/// For a job that runs on the login host.
+const OWN_STORE: &str = "mount -t tmpfs store /var/tmp";
 /// Rank 0 stays where it was.
 const PART: &str = "stop; launch resume job -k 1 --host-list a,b; finish";
 
@@ -283,6 +285,25 @@ fn a_job_that_is_resumed_elsewhere_does_not_miss_its_files() {
         let steps = format!("0:write:/mnt/part *:wait:go {look}");
         assert_says("-n 4 -k 1 --host-list a,b", PLAIN, &steps, commands, &[LEFT, &["exit 0"]].concat());
     }
+}
+
+/// Such a job has only loopback addresses.
+#[test]
+fn a_job_that_was_started_without_hosts_does_not_miss_its_files_on_another_computer() {
+    let lost = ["has ended without /mnt/f", "exit 1"];
+    let cases = [
+        ("0:write:/mnt/f *:wait:go 1:read:/mnt/f", LEFT),
+        ("0:run:'date >/mnt/f' *:wait:go 1:list:/mnt/*", LEFT),
+        ("0:write:/mnt/f *:wait:go", &lost),
+        ("0:write:f 0:write:/mnt/f 0:unlink:/mnt/f *:wait:go 1:read:f", &["read 0", "exit 0"]),
+    ];
+    for (steps, expected) in cases {
+        for resume in ["launch resume job --host-list a:2", "ssh a regrow resume job & launcher=$!"] {
+            assert_says_after(OWN_STORE, "-n 2", PLAIN, steps, &format!("stop; {resume}; finish"), expected);
+        }
+    }
+    let (steps, commands) = ("0:write:/mnt/f *:wait:go 1:read:/mnt/f", "stop; launch resume job; finish");
+    assert_says_after(OWN_STORE, "-n 2", PLAIN, steps, commands, &["read 0", "exit 0"]);
 }
 
 #[test]

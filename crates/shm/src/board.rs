@@ -58,6 +58,7 @@ struct Layout {
     first_cut: u64,
     leg: u32,
     has_real_address: u32,
+    lists_own_disks: u32,
     is_own_disk_in_use: u32,
     group: u32,
     ranks_here: u64,
@@ -305,6 +306,7 @@ impl<F: AsFd> Board<F> {
     /// whoever has the first process's id by now. No process has this one.
     pub fn dismiss(&self) {
         self.set_real_address(false);
+        self.set_lists_own_disks(false);
         self.set_long_word(at!(lease), u64::MAX);
         self.set_first_process(i32::MAX as u32);
     }
@@ -388,6 +390,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_real_address(&self, has_one: bool) {
         self.set_word(at!(has_real_address), has_one.into());
+    }
+
+    /// Whether the job is protected. Even one that no other computer can join may be resumed on another.
+    pub fn lists_own_disks(&self) -> bool {
+        self.word(at!(lists_own_disks)) != 0
+    }
+
+    pub fn set_lists_own_disks(&self, does: bool) {
+        self.set_word(at!(lists_own_disks), does.into());
     }
 
     /// Whether any process of the job has listed a change to this machine's own disk. The daemon passes that on.

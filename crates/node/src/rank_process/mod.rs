@@ -191,14 +191,15 @@ impl RankProcess {
         board.set_writes_made(spawn_config.writes_made);
         let has_real_address = job.hosts.iter().any(|host| !host.address.ip().is_loopback());
         board.set_real_address(job.protection && has_real_address);
+        board.set_lists_own_disks(job.protection);
         board.set_spans_hosts(job.hosts.len() > 1 && has_real_address);
         board.set_first_cut(job.resumed.iter().flat_map(|it| it.past.kept.last()).map(|it| it.number).sum());
         if Receipt::all(receipts).any(|(receipt, _)| receipt == Receipt::Fence) {
             board.note_fenced();
         }
-        own_disks::note_ranks_here(&board, spawn_config.ranks_here);
         board.set_leg(spawn_config.job.leg());
-        if board.has_real_address() && incarnation_id.incarnation > 0 {
+        own_disks::note_ranks_here(&board, spawn_config.ranks_here);
+        if board.lists_own_disks() && incarnation_id.incarnation > 0 {
             let (job, board) = (spawn_config.job.clone(), Board(board.0.try_clone()?));
             crate::blocking::spawn("arrival", move |blocking| own_disks::arrive(&job, &board, blocking))?;
         }
@@ -210,7 +211,7 @@ impl RankProcess {
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
-                if board.has_real_address() && incarnation_id.incarnation == 0 {
+                if board.lists_own_disks() && incarnation_id.incarnation == 0 {
                     own_disks::arrive(&job, &board, blocking);
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);

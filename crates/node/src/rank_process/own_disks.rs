@@ -21,13 +21,16 @@ pub fn ranks_here(me: MachineId, roster: &Roster) -> u64 {
     if roster.ranks.distinct().all(|placement| placement.incarnation == 0) {
         return 0;
     }
-    let address = |id| roster.machines.get(&id).map(|machine| machine.address.ip());
+    // All loopback addresses are of one computer.
+    let address =
+        |id| roster.machines.get(&id).map(|it| Some(it.address.ip()).filter(|it| !it.is_loopback()));
     let runs = roster.ranks.runs().filter(|(_, placement)| address(placement.machine) == address(me));
     own_disks::digest(runs.flat_map(|(ranks, placement)| ranks.map(|rank| (rank, placement.incarnation))))
 }
 
 pub fn note_ranks_here(board: &Board<File>, digest: u64) {
-    if board.has_real_address() {
+    // Without a real address, only a resume brings a rank to another computer.
+    if board.has_real_address() || board.lists_own_disks() && board.leg() > 0 {
         board.set_ranks_here(digest);
     }
 }

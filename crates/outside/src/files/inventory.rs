@@ -210,7 +210,7 @@ fn why_missed(board: &Board<BorrowedFd>, path: &[u8], how: Use) -> Result<Option
 
 /// Why the job must halt rather than make the call.
 pub(super) fn refusal(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option<String>> {
-    if board.ranks_here() == 0 || !board.has_real_address() {
+    if board.ranks_here() == 0 || !board.lists_own_disks() {
         return Ok(None);
     }
     for (path, how) in uses(call) {
@@ -323,7 +323,7 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
 
 /// Comes before a call that may change a name.
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
-    match crate::route::place_of(call).filter(|_| board.has_real_address()) {
+    match crate::route::place_of(call).filter(|_| board.lists_own_disks()) {
         Some(place) => append(board, cut, changes(call, place, &viewer(board))),
         None => Ok(()),
     }
@@ -333,7 +333,7 @@ pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result
 pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Result<()> {
     /// A digest of what this process has listed last, for each class of descriptors.
     static LISTED: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
-    let Some(status) = named_file(fd).filter(|_| board.has_real_address()) else { return Ok(()) };
+    let Some(status) = named_file(fd).filter(|_| board.lists_own_disks()) else { return Ok(()) };
     let (path, slot) = (path_of(fd), &LISTED[fd as usize % LISTED.len()]);
     let digest = super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here()));
     if slot.load(Relaxed) != digest && counts(&path) && regrow_undo::is_on_own_disk(borrow(fd)) {
@@ -350,7 +350,7 @@ pub(crate) fn rewritten_by(call: Syscall) -> Option<RawFd> {
 
 /// Comes before a call by a child or a script.
 pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
-    if !board.has_real_address() {
+    if !board.lists_own_disks() {
         return;
     }
     let attempt = |_| match (refusal(board, call)?, rewritten_by(call)) {

@@ -118,7 +118,7 @@ impl Files {
 impl Session<'_> {
     /// Live, before one of the rank's own calls.
     pub(super) fn refuse_if_missed(&mut self, call: Syscall) {
-        if self.outside.files.own_disk.may_move
+        if board().ranks_here() != 0
             && let Some(refusal) = self.in_job_directory(|_| inventory::refusal(&board(), call))
         {
             self.recorder.halt(refusal);
@@ -127,16 +127,14 @@ impl Session<'_> {
 
     /// Live, before a change that has been announced.
     pub(crate) fn list_in_inventory(&mut self, call: Syscall) {
-        if self.outside.files.own_disk.may_move {
-            let cut = self.recorder.cut();
-            self.in_job_directory(|_| inventory::list(&board(), cut, call));
-        }
+        let cut = self.recorder.cut();
+        self.in_job_directory(|_| inventory::list(&board(), cut, call));
     }
 
     /// Live, before a change through `fd`.
     pub(crate) fn list_before_change(&mut self, fd: RawFd) {
-        let Files { own_disk, table, .. } = &self.outside.files;
-        if own_disk.may_move && (!table.contains(fd) || table[fd].found.at.host.is_some()) {
+        let table = &self.outside.files.table;
+        if !table.contains(fd) || table[fd].found.at.host.is_some() {
             let cut = self.recorder.cut();
             self.in_job_directory(|_| inventory::list_written(&board(), cut, fd));
         }
@@ -196,7 +194,7 @@ impl Session<'_> {
         let own_disk = &self.outside.files.own_disk;
         let mut left = Vec::from_iter(own_disk.written.clone().into_iter().chain(own_disk.root.clone()));
         left.retain(|&(_, host)| host != this_host());
-        if own_disk.may_move && board().ranks_here() != 0 {
+        if board().ranks_here() != 0 {
             self.in_job_directory(|_| {
                 with_lists(&board(), |lists| {
                     lists.follow()?;
