@@ -533,3 +533,33 @@ fn an_unwatched_program_that_may_see_the_time_of_a_resume_leaves_a_doubt() {
 fn a_program_that_asks_by_its_own_instruction_sees_the_old_time_of_change() {
     assert_sees_the_same_time_of_change("time-own");
 }
+
+#[test]
+fn a_file_and_a_directory_that_two_resumes_have_made_again_keep_their_times_of_birth() {
+    let births = |job: &Job| {
+        succeed(Command::new("stat").args(["-c", "%w", "data", "results"]).current_dir(job.path("")))
+    };
+    let mut job = stopped("-n 1", "command");
+    fs::create_dir(job.path("results")).unwrap();
+    fs::write(job.path("command"), "stat -c %w data results; rm -r data results").unwrap();
+    let first = births(&job);
+    if first.starts_with('-') {
+        return eprintln!("skipped: this file system has no times of birth");
+    }
+    for _ in 0..3 {
+        job.tell("go").resume("").wait_for_line("changed").cut_all_power();
+        assert_eq!(job.stdout(), format!("{first}changed\n"));
+    }
+}
+
+#[test]
+fn a_resume_from_an_archive_that_was_made_beside_background_work_leaves_a_doubt() {
+    let mut job = Job::run(&format!("{ONE} --archive-every 1s"), &Program::new("errands.c", ""));
+    give_errand(&job, 0, "while true; do echo more >>log; sleep 0.05; done >/dev/null 2>&1 &");
+    job.wait_for_warning("a resume will leave a doubt");
+    let number = |status: &regrow_tests::Status| status.archive.as_ref().map_or(0, |it| it.archive);
+    let before = number(&job.status());
+    job.wait_until("a later archive", |status| number(status) > before + 1);
+    job.cut_all_power().resume("").status();
+    job.stop_with_doubt("was resumed without");
+}

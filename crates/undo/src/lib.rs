@@ -46,7 +46,8 @@ pub use identity::is_on_own_disk;
 pub use keeping::apart::is_keepers_thread;
 pub use keeping::{At, Keeper, Length, Move};
 pub use rolling::{OnDoubt, Report};
-pub use times::Changed;
+use times::Changed;
+pub use times::Moment;
 
 use identity::FileId;
 use std::collections::BTreeSet;

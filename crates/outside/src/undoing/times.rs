@@ -1,17 +1,17 @@
-//! Shows a file that a resume has put back with the time of change that it had at the archive.
+//! Shows a file that a resume has put back with the times of change and birth that it had at the archive.
 
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::*;
 use regrow_shm::{Board, fd};
-use regrow_undo::Changed;
+use regrow_undo::Moment;
 use rustix::io::Result;
 use std::os::fd::BorrowedFd;
 
 /// `answer` is what a successful call with this number has filled in.
 pub fn show(board: &Board<BorrowedFd>, number: i64, answer: &mut [u8]) -> Result<()> {
-    let shown = |inode, time: (i64, u32)| match board.rolled_back().contains(&time.0) {
-        true => Changed { inode, time }.shown(&board.undo()),
+    let shown = |moment: Moment, inode, time: (i64, u32)| match board.rolled_back().contains(&time.0) {
+        true => moment.shown(inode, time, &board.undo()),
         false => Ok(time),
     };
     // SAFETY: a successful call of each kind has filled `answer` with the structure that is read.
@@ -20,14 +20,18 @@ pub fn show(board: &Board<BorrowedFd>, number: i64, answer: &mut [u8]) -> Result
             _ if answer.is_empty() => {}
             SYS_stat | SYS_lstat | SYS_fstat | SYS_newfstatat => {
                 let mut it = answer.as_ptr().cast::<stat>().read_unaligned();
-                let (seconds, nanoseconds) = shown(it.st_ino, (it.st_ctime, it.st_ctime_nsec as u32))?;
+                let (seconds, nanoseconds) =
+                    shown(Moment::Change, it.st_ino, (it.st_ctime, it.st_ctime_nsec as u32))?;
                 (it.st_ctime, it.st_ctime_nsec) = (seconds, nanoseconds.into());
                 answer.as_mut_ptr().cast::<stat>().write_unaligned(it);
             }
             SYS_statx => {
                 let mut it = answer.as_ptr().cast::<statx>().read_unaligned();
-                let time = &mut it.stx_ctime;
-                (time.tv_sec, time.tv_nsec) = shown(it.stx_ino, (time.tv_sec, time.tv_nsec))?;
+                for (moment, time) in
+                    [(Moment::Change, &mut it.stx_ctime), (Moment::Birth, &mut it.stx_btime)]
+                {
+                    (time.tv_sec, time.tv_nsec) = shown(moment, it.stx_ino, (time.tv_sec, time.tv_nsec))?;
+                }
                 answer.as_mut_ptr().cast::<statx>().write_unaligned(it);
             }
             _ => {}

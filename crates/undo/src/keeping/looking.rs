@@ -99,7 +99,7 @@ impl Seen {
     /// Asks the file server. `None` if that no longer has it.
     pub fn status(&self) -> Result<Option<Statx>> {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
-        found(fs::statx(&self.file, c"", flags, StatxFlags::BASIC_STATS))
+        found(fs::statx(&self.file, c"", flags, crate::times::Changed::FIELDS))
     }
 
     /// The same for a regular file, with a length that includes what other machines have just appended. It costs a sync.

@@ -211,8 +211,10 @@ impl World {
     /// As the job is shown it.
     fn time_of_change(&self, path: &Path) -> (i64, u32) {
         let found = fs::symlink_metadata(path).unwrap();
-        let changed = crate::Changed { inode: found.ino(), time: (found.ctime(), found.ctime_nsec() as u32) };
-        changed.shown(self.undo().directory().as_os_str().as_bytes()).unwrap()
+        let time = (found.ctime(), found.ctime_nsec() as u32);
+        crate::Moment::Change
+            .shown(found.ino(), time, self.undo().directory().as_os_str().as_bytes())
+            .unwrap()
     }
 
     fn listing(&self) -> Listing {
