@@ -51,7 +51,7 @@ An independent tester failed one single request to the server while a script ran
 The checks before a call took a failed look for "no such file", and let the call through. For the same reason a write could go without the lease, above all when it was tried again as an outage ended.
 
 Those looks now wait out an outage too (`look_before`): at a descriptor that is about to be used, at a name that is about to be opened for writing, made, removed or renamed, and at whether a program can be run.
-It costs nothing while the server answers. `an_outage_during_the_checks_does_not_let_a_script_append_twice` and the two tests after it failed without the fix.
+It costs nothing while the server answers. `an_outage_during_the_checks_does_not_let_a_script_append_twice_or_remove_a_newer_file` and the test after it failed without the fix.
 
 ## A move to the server
 

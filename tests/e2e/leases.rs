@@ -228,7 +228,7 @@ fn a_late_append_halts_the_job() {
 #[test]
 fn a_script_that_freezes_inside_a_call_has_raised_its_fence() {
     let mut job = Job::run(FIVE, &Program::new("loose_ends.c", "frozen").through("wrappers.sh"));
-    let pid = job.wait_for_file("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
+    let pid = job.wait_for_line("waiting").wait_to_see("the script", |it| it.ranks[0].pid.is_some()).ranks[0]
         .pid
         .unwrap();
     let mut freeze = Command::new(Program::new("freeze.c", "").path);
@@ -239,7 +239,7 @@ fn a_script_that_freezes_inside_a_call_has_raised_its_fence() {
     // The halt may have ended the script already.
     freeze.wait().unwrap();
     daemon.signal(Signal::CONT);
-    let outcome = job.assert_halts(&["it failed before its first checkpoint"]);
+    let outcome = job.assert_halts(&["it failed before its first checkpoint", "had changed log"]);
     assert!(!outcome.file("ready").exists(), "a successor has run");
 }
 

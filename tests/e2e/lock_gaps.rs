@@ -66,3 +66,22 @@ fn a_locked_file_that_is_changed_during_a_stop_leaves_a_doubt() {
     job.resume("");
     job.stop_with_doubt("/records, which was free while the job was stopped");
 }
+
+/// One is captured before the others have stopped writing.
+#[test]
+fn ranks_that_write_beside_each_others_locked_ranges_are_resumed_with_no_doubt() {
+    let mut job = Job::run("-n 3 --machines 5", &Program::new("locked_ranges.c", ""));
+    let wait_for_each = |job: &mut Job| {
+        let read = |job: &mut Job| fs::read(job.path("records")).ok().filter(|it| it.len() == 24);
+        let before = job.wait("all ranges", read);
+        let have_changed = |now: &Vec<u8>| now.chunks(8).zip(before.chunks(8)).all(|(now, then)| now != then);
+        job.wait("each rank to write", |job| read(job).filter(have_changed));
+    };
+    for _ in 0..2 {
+        wait_for_each(&mut job);
+        job.stop_with_archive();
+        job.resume("");
+    }
+    wait_for_each(&mut job);
+    job.stop().assert_passed();
+}

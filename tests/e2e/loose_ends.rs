@@ -547,7 +547,6 @@ fn a_file_that_was_open_under_a_name_that_had_gone_is_found_after_a_resume() {
     job.stop();
 }
 
-/// The test stands in for another rank, which writes its own range before its own capture.
 /// Sends a signal to the process that has started the rank.
 fn signalled_within(how: &str, signal: Signal) -> Job {
     let mut job = Job::run(ONE, &program(how).through("wrappers.sh"));

@@ -406,8 +406,8 @@ fn a_lock_that_the_program_has_released_for_its_script_does_not_come_back() {
 fn lines_after_the_program_that_have_lost_a_lock_do_not_run_again() {
     let mut job = locking("lingers");
     job.kill_rank(0).wait_for_recovery();
-    job.tell("stop").wait_for_file("parts").kill_rank(0);
-    job.assert_halts(&["while the lines after the program were running"]);
+    job.tell("stop").wait_for_line("lingering").kill_rank(0);
+    job.assert_halts(&["have lost their lock on", "/lock"]);
 }
 
 #[test]

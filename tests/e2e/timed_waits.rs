@@ -57,7 +57,7 @@ fn one_reading_more_or_fewer_in_replay_leaves_a_doubt_whichever_clock_it_is_of()
     for case in cases.as_flattened() {
         let mut job = killed(&Program::new("miscounted.c", case));
         job.wait_for_recovery();
-        job.stop_with_doubt(DOUBT);
+        job.stop_with_doubt(DOUBT).assert_passed();
     }
 }
 

@@ -7,8 +7,9 @@ heir-flock) exec 9>>lock; flock -s 9; exec "$@" ;;
 private) exec 9>>lock; flock -s 9; "$@" 9>&- ;;
 *) exec 9>>lock; flock -s 9; "$@" ;;
 esac
+# Before any change, which would raise a fence.
+[ "$2" = lingers ] && echo lingering && until [ -e more ]; do sleep 0.1; done
 echo part >>parts
-[ "$2" = lingers ] && until [ -e more ]; do sleep 0.1; done
 [ -e probed ] && exit
 # `flock` gave it the lock at descriptor 3.
 [ "$2" = command ] && exec 9<&3

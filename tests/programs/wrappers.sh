@@ -55,9 +55,9 @@ relinked) for it in true false; do ln -sf "$(type -P $it)" tool; ./tool; echo $?
 # To run `sleep` it would have to ask the daemon, which the test pauses.
 late) touch waiting; until [ -e go ] || [ ! -e "$PWD" ]; do :; done; echo late >>log; exec "$@" ;;
 limited) ulimit -f 0; mkdir made; "$@"; mkdir made/too ;;
-# The system call lets any process trace this one.
+# The system call lets any process trace this one. To empty the log is its first change.
 frozen)
-    exec perl -e 'syscall 157, 0x59616d61, -1; open W, ">waiting"; close W; select undef, undef, undef, 0.01 until -e "go" || !-e "job";
+    exec perl -e 'syscall 157, 0x59616d61, -1; syswrite STDOUT, "waiting\n"; select undef, undef, undef, 0.01 until -e "go" || !-e "job";
         open L, ">log"; close L; exec @ARGV' "$@"
     ;;
 watched)

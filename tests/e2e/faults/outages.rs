@@ -111,24 +111,24 @@ fn and_halts_the_job_if_it_fails_all_the_same() {
     }
 }
 
-/// The script would find one line in `file` if it ran again.
-fn assert_is_checked_despite_an_outage(how: &str) {
-    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("outage.c", how));
-    job.wait_for_line("waiting");
-    std::fs::write(job.path("file"), "line\n").unwrap();
-    job.kill_rank(0).tell("go").wait("the job to end", |job| job.has_ended().then_some(()));
-    assert_eq!(std::fs::read_to_string(job.path("file")).ok().as_deref(), Some("line\n"));
-    job.assert_halts(&["it failed before its first checkpoint"]);
-}
-
+/// The call that meets the outage is the script's first change, so nothing else can have raised the fence.
 #[test]
-fn an_outage_during_the_checks_does_not_let_a_script_append_twice() {
-    assert_is_checked_despite_an_outage("early-append");
-}
-
-#[test]
-fn nor_does_it_let_one_remove_a_newer_file() {
-    assert_is_checked_despite_an_outage("early-remove");
+fn an_outage_during_the_checks_does_not_let_a_script_append_twice_or_remove_a_newer_file() {
+    for how in ["append", "remove"] {
+        let program = Program::new("outage.c", "looking").through("starting.sh");
+        let mut job = Job::init("-n 1 --machines 1 --checkpoint-every 1h", &program);
+        let script = format!(
+            r#""$1" late {how}; echo waiting; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; "$@""#
+        );
+        std::fs::write(job.path("script"), script).unwrap();
+        std::fs::write(job.path("file"), "").unwrap();
+        job.start_nodes(1).attach().wait_for_line("waiting");
+        std::fs::write(job.path("file"), "line\n").unwrap();
+        job.kill_rank(0).tell("go");
+        let outcome =
+            job.assert_halts(&["it failed before its first checkpoint, and `outage.c.out` had changed", "file."]);
+        assert_eq!(outcome.read("file"), "line\n", "{how}");
+    }
 }
 
 /// Until then, nothing shows that it needs the lease.
