@@ -14,7 +14,7 @@ use libc::*;
 use regrow_shm::Board;
 use regrow_undo::own_disks::{Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -52,6 +52,7 @@ pub(super) fn with_lists<T>(
     let slot = kept.as_deref_mut().unwrap_or(&mut fresh);
     slot.take_if(|lists| lists.viewer != viewer);
     action(slot.get_or_insert_with(|| Lists::new(viewer)))
+        .map_err(|errno| crate::undoing::as_outage_if_away(board, errno))
 }
 
 pub(super) fn viewer(board: &Board<BorrowedFd>) -> Viewer {
@@ -358,7 +359,13 @@ pub fn before_call(board: &Board<BorrowedFd>, call: Syscall) {
         (None, None) => list(board, board.cut(), call).map(|()| None),
         (refusal, _) => Ok(refusal),
     };
-    match crate::outage::patiently(attempt) {
+    // A daemon that is asked for a lease tells the user that the job directory is away.
+    let await_directory = |errno: &Errno| {
+        if *errno == Errno::NOTCONN {
+            crate::undoing::others::await_any_lease(board);
+        }
+    };
+    match crate::outage::patiently(|waited| attempt(waited).inspect_err(await_directory)) {
         Ok(None) => {}
         Ok(Some(refusal)) => crate::script::halt_by(board, &refusal),
         Err(errno) => crate::script::halt_by(board, &format!("it cannot use the job directory: {errno}")),

@@ -31,15 +31,13 @@ fn with_keeper(
             .remote(board.has_real_address())
             .checking(crate::files::check_of_directory(board)?),
     };
-    match keep(&mut keeper) {
-        // The file system is being mounted again.
-        Err(Errno::NOENT)
-            if rustix::fs::stat(board.undo().strip_suffix(b"/undo").unwrap_or(b"/")).is_err() =>
-        {
-            Err(Errno::NOTCONN)
-        }
-        kept => kept.map(|()| *slot = Some(keeper)),
-    }
+    keep(&mut keeper).map(|()| *slot = Some(keeper)).map_err(|errno| as_outage_if_away(board, errno))
+}
+
+/// A job directory that is missing has been renamed, or its file system is being mounted again.
+pub(crate) fn as_outage_if_away(board: &Board<BorrowedFd>, errno: Errno) -> Errno {
+    let is_away = || rustix::fs::stat(board.undo().strip_suffix(b"/undo").unwrap_or(b"/")).is_err();
+    if errno == Errno::NOENT && is_away() { Errno::NOTCONN } else { errno }
 }
 
 pub fn complaint(errno: Errno) -> String {
