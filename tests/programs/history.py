@@ -41,7 +41,8 @@ def main() -> None:
     writer.join()
     with h5py.File(f"{WORLD.rank}.h5") as history, open(f"history.{WORLD.rank}", "wb") as both:
         for saved in range(1, step + 1):
-            both.write(history[str(saved)][:].tobytes() + np.load(f"{WORLD.rank}.{saved}.npy").tobytes())
+            both.write(history[str(saved)][:].tobytes())
+            both.write(np.load(f"{WORLD.rank}.{saved}.npy").tobytes())
 
 
 main()
