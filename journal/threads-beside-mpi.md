@@ -21,6 +21,8 @@ Every file call by a second thread is a turn, which says how far the main thread
 A live call to MPI makes no receipt for this, and pays one test of whether it is in replay.
 
 - **A call that was waiting in MPI** when the thread came gets a receipt of that visit (`rank/src/runtime/threads.rs`). Replay ends the call there without polling, since its message is there already, and begins it anew as the first run did.
+- **A send that was waiting for room** has such receipts too. Replay finishes the send first, and lets a thread in only after 10 s. At first it let one in at once, and 2 of 4 jobs with full logs halted, after about a dozen failures each:
+  a visit ended replay in the middle of a message, so the daemon found that less had been sent than before. Only to poll the send once before the visits was not enough. Five such jobs then survived 28 failures each.
 - **After the last receipt** the thread lets the main thread go first. A predecessor may have sent more by its forecasts, and a new receipt would end replay too early. It goes on after 0.5 s of an idle process or 10 s of a busy one, since the main thread may be waiting for it.
 - **The main thread's readings** went unrecorded if another thread had the receipts for 1 ms, as any sync does. Now it waits for a file call.
 - **Random numbers** of a thread that has used files are turns too, because zarr names its drafts by `uuid4`.

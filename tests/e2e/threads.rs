@@ -78,6 +78,16 @@ fn a_thread_that_writes_history_beside_wildcards_and_synchronous_sends_survives_
     }
 }
 
+#[test]
+fn a_thread_that_writes_history_while_sends_wait_for_room_survives_failures() {
+    let options = format!("{} --log-memory 8MiB --log-spill 8MiB", PERIODS[0]);
+    let mut job = Job::run(&options, &Program::new("history.cpp", "3000000"));
+    for failure in 1..=12 {
+        job.wait_for_line(&format!("step {} ", 7 * failure)).kill_rank(failure % 2).wait_for_recovery();
+    }
+    assert_history(&job.stop(), 10_000);
+}
+
 /// NumPy and h5py keep Python's global lock in some file calls, and mpi4py keeps it in `Wtime`.
 #[test]
 fn a_python_thread_that_writes_history_beside_the_time_loop_survives_failures() {

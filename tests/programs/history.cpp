@@ -1,7 +1,9 @@
 // A thread writes each step's history while the time loop goes on, until there is a file `stop`. It needs two ranks.
+// With an argument, each step also sends so many bytes.
 #include <chrono>
 #include <condition_variable>
 #include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <mpi.h>
 #include <mutex>
@@ -41,9 +43,11 @@ int main(int argc, char **argv) {
     MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &level);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     std::thread writer(write_history, rank);
+    std::vector<char> field(argc > 1 ? atoi(argv[1]) : 0), halo(field);
     for (long step = 1; !ends; step++) {
         auto began = std::chrono::steady_clock::now();
         hand_over(step);
+        MPI_Sendrecv(field.data(), field.size(), MPI_CHAR, 1 - rank, 1, halo.data(), halo.size(), MPI_CHAR, 1 - rank, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         for (int exchange = 0; exchange < 10; exchange++) {
             int own = ends || (exchange == 0 && access("stop", F_OK) == 0), is_done = 0;
             MPI_Request requests[2];

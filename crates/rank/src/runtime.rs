@@ -310,6 +310,8 @@ impl Runtime {
         };
         let mut sending = self.engine.start_send(address, payload, synchronous);
         self.drive(Stay::Send, |engine, link| engine.poll_send(link, &mut sending, payload));
+        // Replay may end in a visit, and what follows that must not get ahead of this message.
+        while self.replays_threads() && self.repeat_visit(Stay::Send) {}
         sending.request
     }
 
@@ -414,16 +416,19 @@ impl Runtime {
         stay: Stay,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
+        let mut kept_since = None;
         loop {
             self.checkpoint_if_due();
-            if self.replays_threads() && self.repeat_visit(stay) {
+            if stay == Stay::Call && self.replays_threads() && self.repeat_visit(stay) {
                 continue;
             }
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
                 Err(stall @ (Stall::Diverged(_) | Stall::Damaged(_))) => self.stalled(stall),
                 Err(Stall::Pending) if self.engine.is_holding_out() => self.hold_out(),
-                Err(Stall::Pending) if self.may_host(stay) && guest::is_waiting() => self.host_guest(stay),
+                Err(Stall::Pending) if self.may_host(stay) && guest::is_waiting() => {
+                    self.host_guest(stay, &mut kept_since)
+                }
                 Err(Stall::Pending) => {
                     let is_wanted = match self.may_host(stay) {
                         true => || guest::is_waiting() || regrow_outside::has_handler_news(),

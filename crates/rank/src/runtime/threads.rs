@@ -3,11 +3,16 @@
 
 use super::Runtime;
 use crate::guest;
-use crate::owner_lock::has_had_threads;
+use crate::owner_lock::{NAP, has_had_threads};
 use crate::recorder::finish_recall;
 use regrow_outside::{Step, Wait};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
+use regrow_shm::clock;
+use std::time::Duration;
+
+/// How long a send in replay keeps a guest waiting. Its receiver may be waiting for that guest's file.
+const FOR_ROOM: Duration = Duration::from_secs(10);
 
 /// What keeps a thread inside MPI.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,16 +54,22 @@ impl Runtime {
     }
 
     /// A visit that has no receipt would end replay, and a predecessor may have got beyond this call by its forecasts.
-    /// Nothing says that it found room for a send.
+    /// Nothing says that it found room for a send, so that is given [`FOR_ROOM`].
     pub(super) fn may_host(&self, stay: Stay) -> bool {
-        !self.engine.is_in_replay() || stay == Stay::Send && !self.engine.is_replaying_receipts()
+        !self.engine.is_in_replay() || stay == Stay::Send
     }
 
     #[cold]
-    pub(super) fn host_guest(&mut self, stay: Stay) {
-        self.note_visit(stay);
-        guest::lend(self);
-        self.end_visit();
+    pub(super) fn host_guest(&mut self, stay: Stay, kept_since: &mut Option<Duration>) {
+        let is_due =
+            !self.engine.is_in_replay() || kept_since.get_or_insert_with(clock).abs_diff(clock()) > FOR_ROOM;
+        if is_due && !self.engine.is_replaying_receipts() {
+            self.note_visit(stay);
+            guest::lend(self);
+            self.end_visit();
+        } else if !(is_due && self.repeat_visit(stay)) {
+            let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
+        }
     }
 
     /// Says whether a guest came at this point.
