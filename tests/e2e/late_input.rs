@@ -112,7 +112,7 @@ fn one_that_is_lost_halts_the_rank_that_reads_it_with_protection_off() {
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "itself"));
     job.wait_for_line("started");
     // This is what `regrow init` leaves.
-    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    give_up_stdin(&job, "nothing had come when `regrow init` ended");
     job.assert_halts(&["it reads its stdin, which is lost"]);
     drop(pipe);
 }
@@ -169,8 +169,7 @@ fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
     for how in ["awaits", "selects"] {
         let (mut job, pipe) = Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", how));
         job.wait_for_line("started");
-        std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended")
-            .unwrap();
+        give_up_stdin(&job, "nothing had come when `regrow init` ended");
         job.assert_halts(&["it reads its stdin, which is lost"]);
         drop(pipe);
     }
@@ -181,7 +180,7 @@ fn it_does_not_halt_one_that_polls_it_in_a_second_thread_or_until_an_alarm() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "watching"));
     job.wait_for_line("started");
-    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    give_up_stdin(&job, "nothing had come when `regrow init` ended");
     job.finish();
     drop(pipe);
 }
@@ -191,7 +190,7 @@ fn but_not_one_whose_poll_something_else_will_end() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "passing"));
     job.wait_for_line("started");
-    std::fs::write(job.path("job/stdin.regrow-end"), "nothing had come when `regrow init` ended").unwrap();
+    give_up_stdin(&job, "nothing had come when `regrow init` ended");
     job.finish();
     drop(pipe);
 }
@@ -202,8 +201,14 @@ fn a_rank_that_keeps_polling_a_lost_stdin_is_warned_of() {
     for options in ["-n 2 --protection off", THREE] {
         let (mut job, _pipe) = Job::run_with_pipe(options, &Program::new("late_input.c", "polls"));
         job.wait_for_line("started");
-        std::fs::write(job.path("job/stdin.regrow-end"), "its launcher has gone").unwrap();
+        give_up_stdin(&job, "its launcher has gone");
         let warning = "rank 0 will never get its stdin, because its launcher has gone";
         job.wait("the warning", |job| job.regrow("events job").contains(warning).then_some(()));
     }
+}
+
+/// By a rename, as the launcher does. A daemon that met the mark half written would take it for damaged.
+fn give_up_stdin(job: &Job, reason: &str) {
+    std::fs::write(job.path("mark"), reason).unwrap();
+    std::fs::rename(job.path("mark"), job.path("job/stdin.regrow-end")).unwrap();
 }
