@@ -58,7 +58,12 @@ impl Keeper {
             let mut blocks = blocks_in(&range, len);
             let has_bytes =
                 blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it)));
-            Some(has_bytes && self.add_to_share(id, file, length, !volume.outlasts_marks))
+            let may_cut = matches!(length, Length::Exactly(_));
+            Some(
+                has_bytes
+                    && !may_cut
+                    && self.add_to_share(id, file, range.start, length, !volume.outlasts_marks),
+            )
         };
         match glance(file) {
             Err(Errno::BADF) => Ok(()),

@@ -48,6 +48,8 @@ pub struct Keeper {
     files: BTreeMap<Id, Option<u64>>,
     /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
     shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
+    /// How many truncations it has marked.
+    cuts: usize,
     /// Records whose presence is all that matters.
     present: BTreeSet<Key>,
     /// The names on which each thread has left its mark.

@@ -1,17 +1,18 @@
 //! Tells the job's share of a file's length, or of a new directory, from what somebody else has added.
 //!
 //! ```text
-//! SHELF/marks/FILE.TOKEN.120.0.0.9.false.share one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.TOKEN.120.0.0.9.false.true.share one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.STATE.cut                   a link to how many bytes are cut off the file, which has this [`state`]
 //! SHELF/marks/FILE.120.remade                  a roll-back has made the file again, with 120 bytes
 //! SHELF/marks/FILE.PID.120.loading             the dynamic loader may have written to it, unseen, since it had 120 bytes
 //! SHELF/marks/NAME.made                        the job has made this name, which has no record because its directory is new
 //! SHELF/marks/NAME.brought                     the job has moved a directory here, so any name in it may be the job's
 //! ```
 //!
-//! Each comes before its change, so they may say too much. One that is lost can only cause a refusal.
+//! Each comes before its change, so they may say too much. A lost one leaves a roll-back with a refusal, or a looser count.
 
 use super::Keeper;
-use super::looking::{Reach, Seen, glance};
+use super::looking::{Reach, Seen, found, glance};
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, digest, key_of_name};
 use crate::{At, directory};
@@ -21,10 +22,14 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
 pub const SHARE: &str = "share";
+pub const CUT: &str = "cut";
 pub const REMADE: &str = "remade";
 pub const LOADING: &str = "loading";
 pub const MADE: &str = "made";
 pub const BROUGHT: &str = "brought";
+
+/// Bounds the marks of a process that empties a file in every step. Its own share still counts the rest.
+const MOST_CUTS: usize = 1 << 12;
 
 /// What a change does to a file's length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,19 +65,30 @@ pub struct Share {
     /// The least length that it saw.
     least: u64,
     has_truncated: bool,
+    /// Each write began at the length that it saw. Otherwise that may have been stale, and `grown` misses what was refilled.
+    is_in_order: bool,
     /// The length that its latest change has cut the file to, unless that failed. No mark has this.
     cut_to: Option<u64>,
 }
 
 impl Default for Share {
     fn default() -> Share {
-        Share { appended: 0, grown: 0, reach: 0, least: u64::MAX, has_truncated: false, cut_to: None }
+        Share {
+            appended: 0,
+            grown: 0,
+            reach: 0,
+            least: u64::MAX,
+            has_truncated: false,
+            is_in_order: true,
+            cut_to: None,
+        }
     }
 }
 
 impl Share {
     /// `seen` may come from a cache. The job has accounted for any length that the file has had, so that is enough.
-    fn after(mut self, length: Length, seen: u64) -> Share {
+    fn after(mut self, start: u64, length: Length, seen: u64) -> Share {
+        self.is_in_order &= start == seen || !matches!(length, Length::AtLeast(_));
         self.least = self.least.min(seen);
         // What it had written before its own truncation must leave no room for another's bytes.
         if let Some(end) = self.cut_to.take_if(|_| length != Length::Same).filter(|&end| seen <= end) {
@@ -101,23 +117,27 @@ impl Share {
         self.reach = self.reach.max(other.reach);
         self.least = self.least.min(other.least);
         self.has_truncated |= other.has_truncated;
+        self.is_in_order &= other.is_in_order;
     }
 
     /// The most that the job can have made of a file of `old` bytes, which has `now`. That is unknown once a roll-back has begun.
-    pub fn most(self, old: u64, now: Option<u64>) -> u64 {
+    /// Truncations have taken `cut` bytes off it.
+    pub fn most(self, old: u64, now: Option<u64>, cut: u64) -> u64 {
         // A mark comes before its truncation, which may never have been made.
         let was_cut = self.has_truncated && now.is_some_and(|now| now.min(self.least) < old);
         let kept = if was_cut { 0 } else { old };
-        old.saturating_add(self.grown).min(kept.max(self.reach)).saturating_add(self.appended)
+        let grown = old.saturating_add(self.grown);
+        let net = grown.saturating_add(self.appended).saturating_sub(if self.is_in_order { cut } else { 0 });
+        grown.min(kept.max(self.reach)).saturating_add(self.appended).min(net)
     }
 
     fn name(self, token: Key) -> String {
-        let Share { appended, grown, reach, least, has_truncated, .. } = self;
-        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{SHARE}")
+        let Share { appended, grown, reach, least, has_truncated, is_in_order, .. } = self;
+        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{is_in_order}.{SHARE}")
     }
 
     pub fn parse(fields: &[&str]) -> Option<Share> {
-        let &[appended, grown, reach, least, has_truncated] = fields else { return None };
+        let &[appended, grown, reach, least, has_truncated, is_in_order] = fields else { return None };
         let [appended, grown, reach, least] = [appended, grown, reach, least].map(|it| it.parse().ok());
         let has_truncated = has_truncated.parse().ok()?;
         Some(Share {
@@ -126,6 +146,7 @@ impl Share {
             reach: reach?,
             least: least?,
             has_truncated,
+            is_in_order: is_in_order.parse().ok()?,
             cut_to: None,
         })
     }
@@ -134,6 +155,11 @@ impl Share {
 /// It leaves out the file system, which a roll-back does not know of a new file.
 pub fn key_of_share(file: FileId) -> Key {
     digest(&file)
+}
+
+/// Processes that see one state make one mark, so each cut counts once. A file that still has it has not been cut.
+pub fn state(status: &fs::Statx) -> Key {
+    digest(&(status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
 }
 
 /// The mark of this process for a regular file as it is now.
@@ -167,6 +193,7 @@ impl Keeper {
         &mut self,
         id: Id,
         file: BorrowedFd,
+        start: u64,
         length: Length,
         may_rename: bool,
     ) -> bool {
@@ -174,7 +201,7 @@ impl Keeper {
             Some(&Some(share)) => share,
             known => return known.is_some() || length == Length::Same,
         };
-        let Ok(now) = cached_len(file).map(|seen| before.after(length, seen)) else { return false };
+        let Ok(now) = cached_len(file).map(|seen| before.after(start, length, seen)) else { return false };
         let path = |share: Share| self.path_of_mark(key_of_share(id.file), &share.name(token));
         let is_counted = now == before || may_rename && fs::rename(path(before), path(now)).is_ok();
         is_counted && self.shares.insert(id, Some((token, now))).is_some()
@@ -182,18 +209,35 @@ impl Keeper {
 
     /// Keeps `range`, and counts what becomes of the length.
     pub(super) fn keep_with_share(&mut self, seen: &Seen, range: Range<u64>, length: Length) -> Result<()> {
+        let start = range.start;
         let (old, volume) = (self.keep_range(seen, range)?, self.volume(seen)?);
         let id = old.map_or_else(|| volume.identify(seen.file.as_fd()), Ok)?;
         if old.is_none() && volume.reach != Reach::Within {
             self.shares.insert(id, None);
         }
-        if !self.add_to_share(id, seen.file.as_fd(), length, true) {
-            let share = Share::default().after(length, cached_len(seen.file.as_fd())?);
+        if !matches!(self.shares.get(&id), Some(None)) {
+            self.mark_cut(seen, id, length)?;
+        }
+        if !self.add_to_share(id, seen.file.as_fd(), start, length, true) {
+            let share = Share::default().after(start, length, cached_len(seen.file.as_fd())?);
             let token = crate::shelf::random_key()?;
             self.mark(key_of_share(id.file), &share.name(token), b"-")?;
             self.shares.insert(id, Some((token, share)));
         }
         if volume.outlasts_marks { directory::sync(&self.shelf.marks()) } else { Ok(()) }
+    }
+
+    /// Any other change to the same state shows that a truncation has not been made.
+    fn mark_cut(&mut self, seen: &Seen, id: Id, length: Length) -> Result<()> {
+        let Some(status) = seen.status()?.filter(|it| it.stx_size > 0) else { return Ok(()) };
+        let (key, kind) = (key_of_share(id.file), format!("{:032x}.{CUT}", state(&status)));
+        match length {
+            Length::Exactly(end) if end < status.stx_size && self.cuts < MOST_CUTS => {
+                self.cuts += 1;
+                self.mark(key, &kind, (status.stx_size - end).to_string().as_bytes()).map(drop)
+            }
+            _ => found(fs::unlink(self.path_of_mark(key, &kind))).map(drop),
+        }
     }
 
     pub(super) fn mark_name(&self, path: &[u8], kind: &str) -> Result<()> {

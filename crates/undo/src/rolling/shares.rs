@@ -2,9 +2,10 @@
 
 use super::past::{Past, identify};
 use crate::identity::FileId;
-use crate::keeping::shares::{BROUGHT, LOADING, MADE, REMADE, SHARE, Share, key_of_share};
+use crate::keeping::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state};
 use crate::record::{Key, Was, key_of_name};
 use crate::{Error, as_path, directory};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::fd::AsFd;
@@ -26,6 +27,8 @@ const LOADERS_WORDS: [&str; 6] = [
 #[derive(Default)]
 pub struct Shares {
     lengths: BTreeMap<Key, Share>,
+    /// How much was to be cut off each state of the file.
+    cuts: BTreeMap<Key, BTreeMap<Key, u64>>,
     remade: BTreeMap<Key, u64>,
     /// The file's path, and where the dynamic loader may have begun to write.
     loading: BTreeMap<Key, (PathBuf, BTreeSet<u64>)>,
@@ -47,6 +50,10 @@ impl Shares {
         let key = Key::from_str_radix(parts[0], 16).ok()?;
         match parts[1..] {
             [_, ref fields @ .., SHARE] => self.lengths.entry(key).or_default().add(Share::parse(fields)?),
+            [state, CUT] => {
+                let len = fs::read_link(marks.join(as_path(name))).ok()?.to_str()?.parse().ok()?;
+                self.cuts.entry(key).or_default().insert(Key::from_str_radix(state, 16).ok()?, len);
+            }
             [len, REMADE] => _ = self.remade.insert(key, len.parse().ok()?),
             [_, len, LOADING] => {
                 let path = fs::read_link(marks.join(as_path(name))).ok()?;
@@ -61,9 +68,14 @@ impl Shares {
 
     /// Whether the file at `path`, which began with `old` bytes, is longer than the job can have made it.
     fn has_more(&self, id: FileId, path: &[u8], old: u64) -> bool {
-        let Ok(len) = as_path(path).symlink_metadata().map(|it| it.len()) else { return false };
+        let Ok(status) = statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS) else {
+            return false;
+        };
+        let (len, cuts) = (status.stx_size, self.cuts.get(&key_of_share(id)).into_iter().flatten());
+        let made = cuts.filter(|&(&before, _)| before != state(&status) && !self.is_interrupted);
         let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
-        let most = share.most(old, Some(len).filter(|_| !self.is_interrupted));
+        let most =
+            share.most(old, Some(len).filter(|_| !self.is_interrupted), made.map(|(_, len)| len).sum());
         len > most && len - most > self.written_by_loader(id, path)
     }
 

@@ -217,6 +217,34 @@ fn another_jobs_lines_in_a_file_that_this_one_has_changed_in_any_way_are_refused
     }
 }
 
+#[test]
+fn another_jobs_line_in_a_file_that_one_process_has_filled_and_another_emptied_is_refused() {
+    let processes: [&[&[Change]]; 4] = [
+        &[&[Append("a", 500)], &[Resize("a", 0), Append("a", 10)]],
+        &[&[Write("a", 100, 500)], &[Resize("a", 0)], &[Write("a", 0, 10)]],
+        &[&[Resize("a", 0), Write("a", 0, 500)], &[Resize("a", 0), Write("a", 0, 400)], &[Resize("a", 0)]],
+        &[&[Append("a", 500)], &[Resize("a", 50)]],
+    ];
+    for changes in processes {
+        let (mut world, _) = model(false);
+        changes.iter().for_each(|changes| world.run(changes));
+        world.undo().check(1, OnDoubt::Refuse).unwrap();
+        append_as_another_job(&world, "a");
+        assert_refused(&mut world, "seems to have appended to");
+    }
+}
+
+#[test]
+fn a_truncation_counts_once_if_several_processes_set_out_to_make_it_and_not_if_none_does() {
+    let (mut world, listing) = model(false);
+    world.run(&[Append("a", 500)]);
+    world.keeper().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
+    world.undo().check(1, OnDoubt::Refuse).unwrap();
+    world.run(&[Resize("a", 0), Append("a", 10)]);
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), listing);
+}
+
 /// This is how Fortran appends.
 #[test]
 fn another_jobs_lines_between_writes_at_the_end_of_a_file_are_refused() {
@@ -577,15 +605,4 @@ fn a_symbolic_link_that_gains_or_loses_a_hard_link_gets_its_time_of_change_back(
         world.roll_back(2).unwrap();
         assert_eq!(world.listing(), listing);
     }
-}
-
-/// Guarantees assume that only the job changes its files. Marks have no order, so the truncation may have come first.
-#[test]
-#[should_panic(expected = "the other job's line was not noticed")]
-fn known_issue_another_jobs_line_hides_in_a_file_that_one_process_has_filled_and_another_emptied() {
-    let (mut world, _) = model(false);
-    world.run(&[Append("a", 500)]);
-    world.run(&[Resize("a", 0), Append("a", 10)]);
-    append_as_another_job(&world, "a");
-    assert!(world.undo().check(1, OnDoubt::Refuse).is_err(), "the other job's line was not noticed");
 }
