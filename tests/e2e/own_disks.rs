@@ -391,6 +391,25 @@ fn a_rank_that_has_joined_others_does_not_read_their_file_on_the_disk_of_the_job
     assert_says_after(serve, "-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, FOREIGN);
 }
 
+/// On a, `scratch` is beside the job directory. Every other computer has its own.
+const SERVER: &str = "mkdir scratch; for it in b c d; do ssh $it mount -t tmpfs disk scratch; done";
+
+#[test]
+fn ranks_that_meet_on_the_server_of_the_job_directory_do_not_take_each_others_unshared_files() {
+    let cases = [
+        "0:write:scratch/f *:wait:go 1:read:scratch/f",
+        "0:write:scratch/f *:wait:go 1:write:scratch/f 0:read:scratch/f",
+        "*:wait:go 1:write:scratch/f 0:read:scratch/f",
+        "*:wait:go 1:write:scratch/f 0:list:scratch/*",
+    ];
+    for steps in cases {
+        let expected = ["have a file of their own at", "exit 70"];
+        assert_says_after(SERVER, "-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, &expected);
+    }
+    let steps = "0:write:scratch/0 0:write:f *:wait:go 1:write:scratch/1 1:write:f 0:read:scratch/0 1:read:scratch/1 0:read:f";
+    assert_says_after(SERVER, "-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, &["read 1", "exit 0"]);
+}
+
 #[test]
 fn a_rank_that_appends_to_or_deletes_the_file_of_those_that_it_has_joined_leaves_a_doubt() {
     for verb in ["append", "unlink"] {

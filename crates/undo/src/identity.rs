@@ -25,6 +25,10 @@ const OWN_DISKS: [i64; 7] = [
     ZFS,
 ];
 
+/// The same, as a table of mounts calls them.
+pub const OWN_DISK_NAMES: [&str; 9] =
+    ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "overlay", "zfs"];
+
 /// Those whose file handles come from the server. A FUSE client makes up its own, and BeeGFS puts the directory in.
 const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH];
 

@@ -4,6 +4,7 @@
 //! JOB/disks/list-HOST         each name that is about to change on that computer, and each rank that arrives or ends there
 //! JOB/disks/rank-7            a symbolic link to the rank's *group*: the computer on which it began
 //! JOB/disks/group-GROUP/HOST  a rank of that group has arrived on that computer
+//! JOB/disks/mounts-HOST       which directories near the job's that computer has to itself
 //! ```
 //!
 //! The ranks of a group expect one disk. A name is *lost* to them if they last changed it on another computer, or another
@@ -12,9 +13,10 @@
 //! This runs inside ranks too, so it makes its own system calls.
 
 use crate::frames::{frame, frames};
-use crate::identity::{is_own_disk, refresh};
+use crate::identity::{OWN_DISK_NAMES, is_own_disk, refresh};
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
@@ -93,6 +95,9 @@ struct Name {
 
 type Names = BTreeMap<Vec<u8>, Name>;
 
+/// Whether each mount in the job's first directory, and the rest of that directory, is one computer's own.
+type Mounts = BTreeMap<Vec<u8>, bool>;
+
 /// Where a rank of the group last arrived.
 #[derive(Clone, Copy, Default)]
 struct Stay {
@@ -128,6 +133,8 @@ pub struct Lists {
     /// For each computer: how much of its list has been read, and the group's latest stamp there.
     read: BTreeMap<u32, (u64, u64)>,
     computers: BTreeMap<u32, u32>,
+    /// Of the group's computers, and of those on which the groups that it has met there began.
+    mounts: BTreeMap<u32, Mounts>,
     first_cuts: BTreeMap<u32, u64>,
     stays: BTreeMap<u32, Stay>,
     own: Names,
@@ -162,6 +169,30 @@ fn unless(harmless: Errno, result: Result<()>) -> Result<()> {
     result.or_else(|errno| if errno == harmless { Ok(()) } else { Err(errno) })
 }
 
+/// Its mount, and its first directory.
+fn place(path: &[u8]) -> Option<(u64, Vec<u8>)> {
+    let opened = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let mount = fs::statx(&opened, c"", flags, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
+    let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&opened));
+    Some((mount, upwards(fs::readlink(link, Vec::new()).ok()?.as_bytes()).last()?.to_vec()))
+}
+
+/// It goes by the kernel's table, since a look at a mount could wait for its server. Only the daemon calls this.
+fn mounts_near(job: &[u8]) -> Option<Mounts> {
+    let ((job_mount, first), table) = (place(job)?, std::fs::read("/proc/self/mountinfo").ok()?);
+    let mount = |line: &str| {
+        let (fields, kind) = (Vec::from_iter(line.split(' ')), line.split_once(" - ")?.1.split(' ').next()?);
+        let point =
+            if *fields.get(4)? == "/" { first.clone() } else { fields[4].replace(r"\040", " ").into() };
+        let is_own = OWN_DISK_NAMES.contains(&kind) && fields[0].parse() != Ok(job_mount);
+        (upwards(&point).last()? == first).then_some((fields[4] != "/", point, is_own))
+    };
+    let mut mounts = Vec::from_iter(String::from_utf8_lossy(&table).lines().filter_map(mount));
+    mounts.sort_by_key(|&(is_below_root, ..)| is_below_root);
+    Some(mounts.into_iter().map(|(_, point, is_own)| (point, is_own)).collect())
+}
+
 impl Viewer {
     fn path(&self, name: &str) -> Vec<u8> {
         [&self.job[..], b"/disks/", name.as_bytes()].concat()
@@ -171,26 +202,23 @@ impl Viewer {
         self.path(&format!("list-{host:x}"))
     }
 
+    fn mounts(&self, host: u32) -> Vec<u8> {
+        self.path(&format!("mounts-{host:x}"))
+    }
+
     fn arrivals(&self) -> Vec<u8> {
         self.path(&format!("group-{:x}", self.group))
     }
 
     /// The disk that has `path`, or would have it. `None` unless that is an own disk.
     ///
-    /// A computer that serves the job directory sees it on an own disk. Nothing says how much of that the others share, so
-    /// it is taken to be all that has the same mount and the same first directory.
+    /// A computer that serves the job directory sees it on an own disk. The others may share all that has the same mount and
+    /// the same first directory. Their [`Mounts`] say what they do not.
     pub fn disk_of(&self, path: &[u8]) -> Option<u32> {
         let mut above = upwards(path).skip(1).chain([&b"/"[..]]).map(|it| (it, fs::statfs(it)));
         let (directory, system) =
             above.find(|(_, it)| !matches!(it, Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS)))?;
         is_own_disk(system.ok()?.f_type).then_some(())?;
-        let place = |path: &[u8]| {
-            let opened = fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-            let mount = fs::statx(&opened, c"", flags, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
-            let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&opened));
-            Some((mount, upwards(fs::readlink(link, Vec::new()).ok()?.as_bytes()).last()?.to_vec()))
-        };
         let is_beside_job = place(directory).is_some_and(|it| Some(it) == place(&self.job));
         Some(if is_beside_job { BESIDE_JOB } else { self.host })
     }
@@ -211,6 +239,10 @@ impl Lists {
         let viewer = &mut self.viewer;
         let (link, host) = (viewer.path(&format!("rank-{rank}")), format!("{:x}", viewer.host));
         unless(Errno::EXIST, fs::mkdir(viewer.path(""), Mode::RWXU))?;
+        let (flags, mode) = (OFlags::CREATE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+        // Each arrival on a computer writes the same bytes.
+        let mounts = [frame(&mounts_near(&viewer.job).unwrap_or_default()), vec![0]].concat();
+        rustix::io::write(fs::open(viewer.mounts(viewer.host), flags, mode)?, &mounts)?;
         unless(Errno::EXIST, fs::symlink(&host, &link[..]))?;
         let group = fs::readlink(link, Vec::new())?;
         viewer.group = u32::from_str_radix(&group.to_string_lossy(), 16).map_err(|_| Errno::BADMSG)?;
@@ -264,11 +296,17 @@ impl Lists {
         let (mut read, mut news) = (self.read.clone(), Vec::new());
         for host in numbers_in(&self.viewer.arrivals(), "")? {
             let (at, stamp) = read.entry(host).or_default();
-            for entry in entries(&self.viewer.list(host), at)? {
+            for entry in entries::<Entry>(&self.viewer.list(host), at)? {
                 // Another group's stamps are of another clock.
                 *stamp = if entry.group == self.viewer.group { entry.stamp.max(*stamp) } else { *stamp };
                 if let Event::Arrived { first_cut, .. } = entry.event {
                     self.first_cuts.insert(entry.leg, first_cut);
+                }
+                for host in [host, entry.group] {
+                    if !self.mounts.contains_key(&host) {
+                        let read = crate::keeping::found(entries(&self.viewer.mounts(host), &mut 0))?;
+                        self.mounts.insert(host, read.into_iter().flatten().next().unwrap_or_default());
+                    }
                 }
                 news.push(((entry.leg, *stamp), host, entry));
             }
@@ -297,6 +335,10 @@ impl Lists {
             Event::Changed { cut, .. }
                 if self.first_cuts.range(leg + 1..).any(|(_, &first)| cut >= first) => {}
             Event::Changed { path, change, disk, seconds, .. } => {
+                let is_unshared =
+                    |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
+                let disk =
+                    if disk == BESIDE_JOB && self.mounts.values().any(is_unshared) { host } else { disk };
                 let name = Name { kind: Kind::File, disk, is_new: false, order, seconds };
                 let (other, is_here) =
                     (if is_own { &mut self.foreign } else { &mut self.own }, host == self.viewer.host);
@@ -429,7 +471,7 @@ fn numbers_in(directory: &[u8], prefix: &str) -> Result<Vec<u32>> {
 }
 
 /// Those that are whole after `at`, which moves on.
-fn entries(list: &[u8], at: &mut u64) -> Result<Vec<Entry>> {
+fn entries<T: DeserializeOwned>(list: &[u8], at: &mut u64) -> Result<Vec<T>> {
     let list = fs::open(list, OFlags::CLOEXEC, Mode::empty())?;
     let mut bytes = vec![0; refresh(&list)?.saturating_sub(*at) as usize];
     let len = rustix::io::pread(&list, &mut bytes[..], *at)?;
