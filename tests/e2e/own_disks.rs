@@ -306,6 +306,57 @@ fn a_job_that_was_started_without_hosts_does_not_miss_its_files_on_another_compu
     assert_says_after(OWN_STORE, "-n 2", PLAIN, steps, commands, &["read 0", "exit 0"]);
 }
 
+const APPEND_TWICE: &str = "0:append:/mnt/f *:wait:go 0:append:/mnt/f";
+const WITHOUT_F: &[&str] = &["has ended without /mnt/f", "exit 1"];
+
+#[test]
+fn a_file_that_was_cleared_from_its_disk_during_a_stop_is_lost() {
+    let (options, clear) =
+        ("-n 2 -k 1 --host-list a,b", "stop; ssh a 'rm -r /mnt/*'; launch resume job; finish");
+    assert_says(options, PLAIN, APPEND_TWICE, clear, WITHOUT_F);
+    assert_says(options, PLAIN, "0:write:/mnt/f *:wait:go 0:read:/mnt/f", clear, LEFT);
+    let steps = "0:mkdir:/mnt/d 0:write:/mnt/d/f *:wait:go 0:write:/mnt/d/f 0:read:/mnt/d/f";
+    assert_says(options, PLAIN, steps, clear, &["read 0", "exit 0"]);
+}
+
+#[test]
+fn a_job_that_had_hosts_and_is_resumed_on_loopback_does_not_miss_its_files() {
+    let (options, commands) =
+        ("-n 2 -k 1 --host-list a,b", "stop; launch resume job --machines 2 -k 1; finish");
+    assert_says_after(OWN_STORE, options, PLAIN, APPEND_TWICE, commands, WITHOUT_F);
+    assert_says_after(
+        OWN_STORE,
+        options,
+        PLAIN,
+        "0:run:'date >/mnt/f' *:wait:go 0:read:/mnt/f",
+        commands,
+        LEFT,
+    );
+}
+
+#[test]
+fn a_job_on_loopback_finds_its_files_after_a_reboot_and_its_finished_output_may_be_taken_away() {
+    let steps = "0:write:/mnt/1 0:write:/mnt/f *:wait:go 0:read:/mnt/f 0:list:/mnt/*";
+    for reboot in [":", "mount --bind a.id /proc/sys/kernel/random/boot_id"] {
+        let commands = format!("stop; rm /mnt/1; {reboot}; launch resume job; finish");
+        assert_says_after(OWN_STORE, "-n 2", PLAIN, steps, &commands, &["read 0", "listed", "exit 0"]);
+    }
+}
+
+#[test]
+fn a_job_that_began_on_the_server_of_its_directory_does_not_miss_an_unshared_file_there() {
+    let steps = "1:write:scratch/f *:wait:go 1:read:scratch/f";
+    assert_says_after(SERVER, "-n 2 --host-list a:2", PLAIN, steps, PART, LEFT);
+}
+
+#[test]
+fn a_directory_does_not_pass_for_empty_because_its_files_are_lost() {
+    let first = "2:mkdir:/mnt/d 2:write:/mnt/d/f *:wait:go";
+    assert_says(SPARE, PLAIN, &format!("{first} 2:run:'rmdir /mnt/d; true'"), "lose b; finish", LEFT);
+    let steps = format!("{first} 2:unlink:/mnt/d/f 2:run:'rmdir /mnt/d'");
+    assert_says(SPARE, PLAIN, &steps, "lose b; finish", &["exit 0"]);
+}
+
 #[test]
 fn a_job_that_is_resumed_after_a_reboot_finds_its_files() {
     let (steps, commands) = (
@@ -495,6 +546,12 @@ fn a_rank_that_stays_does_not_miss_the_new_file_of_a_neighbour_that_was_drained(
 fn a_staged_directory_that_mv_has_put_into_another_is_not_missed() {
     let wrapper = r#"mkdir -p /mnt/$$/d /mnt/e; echo 7 >/mnt/$$/d/f; mv /mnt/$$/d /mnt/e; "$@""#;
     assert_says(SPARE, wrapper, "*:wait:go 2:read:/mnt/e/d/f", "lose b; finish", LEFT);
+}
+
+#[test]
+fn a_file_whose_directory_could_not_be_renamed_is_not_missed() {
+    let steps = "2:run:'cd /mnt; mkdir d e; touch d/x e/f; mv -T e d; rm -r d' *:wait:go 2:read:/mnt/e/f";
+    assert_says(SPARE, PLAIN, steps, "lose b; finish", LEFT);
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub enum Change {
     },
     Removed,
     RenamedFrom(Vec<u8>),
+    /// An earlier leg had left it here, and this one has not found it.
+    Gone,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -235,7 +237,9 @@ impl Lists {
     }
 
     /// Lists that a rank starts on this computer. The viewer gets its group.
-    pub fn arrive(&mut self, rank: u32, incarnation: u32, first_cut: u64) -> Result<()> {
+    ///
+    /// A computer `is_users` if the job runs only on loopback. Its disks then hold the output, which may be taken away.
+    pub fn arrive(&mut self, rank: u32, incarnation: u32, first_cut: u64, is_users: bool) -> Result<()> {
         let viewer = &mut self.viewer;
         let (link, host) = (viewer.path(&format!("rank-{rank}")), format!("{:x}", viewer.host));
         unless(Errno::EXIST, fs::mkdir(viewer.path(""), Mode::RWXU))?;
@@ -252,11 +256,23 @@ impl Lists {
         }
         let computer = xxhash_rust::xxh3::xxh3_64(rustix::system::uname().nodename().to_bytes()) as u32;
         self.append(Event::Arrived { rank, incarnation, computer, first_cut })?;
-        if self.viewer.leg > 0 { self.keep_through_reboot(computer, first_cut) } else { Ok(()) }
+        if self.viewer.leg == 0 {
+            return Ok(());
+        }
+        self.keep_through_reboot(computer, first_cut, is_users)?;
+        if is_users { Ok(()) } else { self.list_what_is_gone(first_cut) }
+    }
+
+    /// A batch system may clear a computer's disks between allocations.
+    fn list_what_is_gone(&self, cut: u64) -> Result<()> {
+        let Viewer { leg, host, .. } = self.viewer;
+        let left =
+            self.own.iter().filter(|(_, it)| it.disk == host && it.order.0 < leg && it.kind != Kind::Removed);
+        left.filter(|(path, _)| !exists(path)).try_for_each(|(path, _)| self.list(path, Change::Gone, cut))
     }
 
     /// An archive has synced what is on this computer from an earlier boot. But a tmpfs may have been filled anew.
-    fn keep_through_reboot(&mut self, computer: u32, cut: u64) -> Result<()> {
+    fn keep_through_reboot(&mut self, computer: u32, cut: u64, is_users: bool) -> Result<()> {
         self.follow()?;
         let is_kept = |(path, name): &(&Vec<u8>, &Name)| {
             let status = fs::statx(CWD, &path[..], AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BTIME);
@@ -264,7 +280,7 @@ impl Lists {
                 && name.disk != self.viewer.host
                 && name.order.0 < self.viewer.leg
                 && self.computers.get(&name.disk) == Some(&computer)
-                && status.is_ok_and(|it| it.stx_btime.tv_sec <= name.seconds + SLACK)
+                && (is_users || status.is_ok_and(|it| it.stx_btime.tv_sec <= name.seconds + SLACK))
         };
         let kept = Vec::from_iter(self.own.iter().filter(is_kept).map(|(path, _)| path.clone()));
         // It holds whichever archive a later leg goes on from.
@@ -334,6 +350,15 @@ impl Lists {
             // A resume has gone back to before it.
             Event::Changed { cut, .. }
                 if self.first_cuts.range(leg + 1..).any(|(_, &first)| cut >= first) => {}
+            // A neighbour that arrived earlier may have changed it since the look.
+            Event::Changed { path, change: Change::Gone, .. } => {
+                let names = if is_own { &mut self.own } else { &mut self.foreign };
+                names
+                    .get_mut(&path)
+                    .filter(|it| it.order.0 < leg)
+                    .into_iter()
+                    .for_each(|it| it.disk = NOWHERE);
+            }
             Event::Changed { path, change, disk, seconds, .. } => {
                 let is_unshared =
                     |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
@@ -496,6 +521,7 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
         Change::Directory { mode, is_new: is_absent } => {
             Name { kind: Kind::Directory { mode }, is_new: is_new(is_absent), ..now }
         }
+        Change::Gone => return,
         Change::Written if old.is_some_and(|old| old.disk != now.disk) => Name { disk: NOWHERE, ..now },
         Change::Written => Name { is_new: is_new(false), ..now },
         Change::Removed => {

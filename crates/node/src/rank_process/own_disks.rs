@@ -46,7 +46,14 @@ fn lists(job: &Job, board: &Board<File>, blocking: &Blocking) -> io::Result<List
 /// Lists the rank's arrival, and tells it its group. Only a first start waits for this, since it decides the group.
 pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
     let arrived = lists(job, board, blocking).and_then(|mut lists| {
-        outlast(|| Ok(lists.arrive(board.rank(), board.incarnation(), board.first_cut())?))?;
+        outlast(|| {
+            Ok(lists.arrive(
+                board.rank(),
+                board.incarnation(),
+                board.first_cut(),
+                !board.has_real_address(),
+            )?)
+        })?;
         Ok(lists.viewer.group)
     });
     // No such group has a list, so whoever needs one halts the job.

@@ -34,6 +34,8 @@ enum Use {
     Write,
     Replace,
     Delete,
+    /// Of a directory, which the call would spare if it held the group's files.
+    DeleteIfEmpty,
 }
 
 /// Runs `action` with what this process has read of the lists.
@@ -136,6 +138,7 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
         (_, Some(flags)) if flags & O_ACCMODE == O_WRONLY => Use::Write,
         (_, Some(flags)) if flags & (O_PATH | O_DIRECTORY) == 0 => Use::Read,
         (SYS_truncate, _) => Use::Write,
+        _ if removes_directory(call) && !is_command(&["rm"]) => Use::DeleteIfEmpty,
         (SYS_unlink | SYS_unlinkat | SYS_rmdir, _) => Use::Delete,
         _ if is_rename(call) => Use::List(usize::MAX),
         _ if makes_name(call) => Use::Find,
@@ -162,9 +165,12 @@ fn uses(call: Syscall) -> Vec<(Vec<u8>, Use)> {
 
 /// Why the job must halt rather than use `path` so. If it may go on, what the call needs has been put in place.
 fn why_missed(board: &Board<BorrowedFd>, path: &[u8], how: Use) -> Result<Option<String>> {
-    let depth = if let Use::List(depth) = how { depth } else { 0 };
+    let depth = if let Use::List(depth) = how { depth } else { (how == Use::DeleteIfEmpty).into() };
     let find = |lists: &Lists| {
-        let is_seen = |(below, _): &(&[u8], Loss)| depth > 1 || parent(below) == path;
+        let is_seen = |&(below, loss): &(&[u8], Loss)| {
+            (depth > 1 || parent(below) == path)
+                && (how != Use::DeleteIfEmpty || loss == Loss::Elsewhere(Kind::File))
+        };
         let below = || (depth > 0).then(|| lists.lost_within(path).find(is_seen)).flatten();
         lists.lost_at(path).or_else(below).map(|(name, loss)| (name.to_vec(), loss))
     };
@@ -229,15 +235,14 @@ pub(super) fn refusal(board: &Board<BorrowedFd>, call: Syscall) -> Result<Option
     Ok(None)
 }
 
-/// Whether a call that is to remove `path` will fail, because that is of the other kind or is not empty.
-fn is_vain_removal(call: Syscall, path: &[u8]) -> bool {
+/// Whether a call that is to remove or replace `path` will fail, because that is of the other kind or is not empty.
+fn is_vain_removal(is_for_directory: bool, path: &[u8]) -> bool {
     let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     match rustix::fs::open(path, flags, Mode::empty()).and_then(rustix::fs::Dir::new) {
         Ok(names) => {
-            !removes_directory(call)
-                || names.flatten().any(|it| !matches!(it.file_name().to_bytes(), b"." | b".."))
+            !is_for_directory || names.flatten().any(|it| !matches!(it.file_name().to_bytes(), b"." | b".."))
         }
-        Err(errno) => removes_directory(call) && errno == rustix::io::Errno::NOTDIR,
+        Err(errno) => is_for_directory && errno == rustix::io::Errno::NOTDIR,
     }
 }
 
@@ -284,7 +289,9 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
         }
         (None, None) if makes_name(call) => Change::Made { is_new: true },
         // A socket or a pipe holds nothing.
-        (None, Some(S_IFREG | S_IFDIR | S_IFLNK)) if is_removal && !is_vain_removal(call, &path) => {
+        (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
+            if is_removal && !is_vain_removal(removes_directory(call), &path) =>
+        {
             Change::Removed
         }
         (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
@@ -297,6 +304,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
                 // `mv` tries this before it moves into a directory.
                 RENAME_NOREPLACE if status(&to).is_some() => Vec::new(),
                 RENAME_EXCHANGE => [path, to].map(|path| (path, Change::Made { is_new: false })).into(),
+                _ if is_vain_removal(kind == Some(S_IFDIR), &to) => Vec::new(),
                 _ => vec![(to, Change::RenamedFrom(path))],
             };
         }
@@ -306,9 +314,9 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
 }
 
 fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) -> Result<()> {
-    // With one computer, the job directory is no copy, and any that joins has it from this one.
+    // On loopback, all that is beside the job directory is taken to go wherever that goes.
     for (path, change) in
-        changes.into_iter().filter(|(path, _)| board.spans_hosts() || viewer(board).is_private(path))
+        changes.into_iter().filter(|(path, _)| board.has_real_address() || viewer(board).is_private(path))
     {
         super::require_own_directory()?;
         board.note_own_disk_in_use();
