@@ -30,7 +30,8 @@ No process remembers anything that the lists do not have, so ranks, commands, sc
 
 - **The computer that serves the job directory** sees the shared file system as an own disk, and nothing tells how much of it is
   exported. Taking the whole device for shared let a newcomer read `/tmp` there. Now a name counts as shared only if it has the job
-  directory's mount and first directory.
+  directory's mount and first directory. That still let ranks which met there take each other's `/home/scratch/f`. So each
+  computer writes down its mounts in that directory, and a name that is on an own disk of either group's home is not shared.
 - **A copy of the job directory** lacks other computers' lists. So a rank still remembers one file that a move would leave behind,
   and those that it has written since its checkpoint, and halts if it arrives where their list is missing.
 - **`rm`, `mv` and `cp` examine a name before they delete or replace it.** They are shown an empty file in its place, which stays
@@ -40,6 +41,16 @@ No process remembers anything that the lists do not have, so ranks, commands, sc
 
 The first version crashed every command of a restarted rank. It asked for the boot id at each call, and closing that file is a call
 too, which came before the answer was stored.
+
+An independent tester then got a missing file and code 0 in five more ways:
+
+| How | Now |
+|---|---|
+| The disk was cleared between a stop and a resume on the same computer | An arriving rank looks for what earlier legs left there. Not on loopback, where users take finished output from such disks |
+| A job began or went on with loopback addresses, which kept or read no lists | Every protected job keeps them, and every resumed one reads them |
+| A job began on the server of its directory alone, and listed nothing beside that | It does, unless it is on loopback |
+| `rmdir` removed a directory whose files were lost, and they counted as deleted | It halts |
+| A directory's rename was listed, and failed because the target was not empty | It is not listed |
 
 The aim was 450 lines in place of 1,239. The code in the rank's library is about 600, and the lists and the daemon's part add as many.
 

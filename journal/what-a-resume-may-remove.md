@@ -22,7 +22,10 @@ The price is one rename for each write that lengthens a file, once the job has a
 14.1, 14.9 and 13.5 µs a write before, and 32.1, 24.0 and 27.0 after. On a file server it is a round trip, which was not measured. Reserving ahead is the thing to try if that hurts.
 
 A mark comes before its truncation, so the old length is dropped only once the file has been seen shorter. The first version went by the mark alone, and random histories found a needless refusal after 900 cases.
-A process forgets what it had written before its own truncation. It cannot know of another's, so a file that one process has filled and another has emptied still has room for a stranger's lines.
+A process forgets what it had written before its own truncation. It cannot know of another's, which left room for a stranger's lines in a file that one process had filled and another emptied.
+So a truncation now marks how much it cuts, under the file's length and time, and a resume subtracts that. Processes that race see one state, and count once.
+The first version also subtracted a truncation that was never made. The next process to change the same state now removes that mark.
+Nothing is subtracted unless each write began at the length that it saw, because of the stale length in the table above. Other files keep that room.
 
 `cp` asks `copy_file_range` for all that there could be, so its count comes from the source. The model in `others_may_act_between_any_look_and_its_call` wrote without telling the keeper, and was rightly refused.
 
