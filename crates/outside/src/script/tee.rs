@@ -13,7 +13,7 @@ use crate::route::{Routed, route};
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
 use libc::{SYS_close, SYS_close_range, SYS_sendfile, SYS_splice, SYS_write, SYS_writev};
-use regrow_shm::fd;
+use regrow_shm::{clock, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, WaitOptions};
 use std::ffi::CString;
@@ -22,7 +22,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// How long the shell is given to start `tee`, and `tee` to finish.
-const PATIENCE: (u32, Duration) = (5000, Duration::from_millis(2));
+const PATIENCE: Duration = Duration::from_secs(10);
+const NAP: Duration = Duration::from_millis(2);
 /// Away from the numbers that the program would be given.
 const ASIDE: RawFd = 900;
 /// Where a process of the script has the log. Its commands inherit that, and a restore finds it like any of its files.
@@ -35,9 +36,10 @@ struct Tee {
 }
 
 fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
-    (0..PATIENCE.0).find_map(|_| {
+    let deadline = clock() + PATIENCE;
+    (0..).take_while(|&count| count < 2 || clock() < deadline).find_map(|_| {
         attempt().or_else(|| {
-            let _ = rustix::thread::nanosleep(&PATIENCE.1.try_into().expect("it is short"));
+            let _ = rustix::thread::nanosleep(&NAP.try_into().expect("it is short"));
             None
         })
     })
