@@ -694,3 +694,13 @@ fn a_program_that_cannot_be_watched_leaves_a_doubt_after_a_move() {
         assert_says(options, PLAIN, steps, commands, &["cannot be watched", "exit 1"]);
     }
 }
+
+/// A rank gives that warning only once.
+#[test]
+fn semaphores_and_the_marks_of_openmp_do_not_use_up_the_warning_of_an_own_disk() {
+    let semaphore = format!("/dev/shm/sem.regrow-{}", std::process::id());
+    let steps = format!(
+        "2:write:/mnt/__KMP_REGISTERED_LIB_1 2:write:{semaphore} 2:unlink:{semaphore} 2:write:/mnt/f *:wait:go"
+    );
+    assert_says(SPARE, PLAIN, &steps, "finish", &["writes /mnt/f on its machine's own disk", "exit 0"]);
+}

@@ -179,7 +179,9 @@ impl Session<'_> {
     }
 
     fn warn_of_own_disk(&mut self, path: &[u8]) {
-        if self.outside.files.own_disk.spans_hosts {
+        // A semaphore that keeps its name has a warning of its own.
+        let is_result = inventory::counts(path) && !path.starts_with(super::semaphores::PREFIX);
+        if self.outside.files.own_disk.spans_hosts && is_result {
             self.warn_once("own disk", || {
                 format!(
                     "writes {} on its machine's own disk. If that machine is lost, so is the file. {SHARE}",

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub type Contents = [u8; size_of::<sem_t>()];
 
-const PREFIX: &[u8] = b"/dev/shm/sem.";
+pub(super) const PREFIX: &[u8] = b"/dev/shm/sem.";
 
 /// Whether replay has a page that must not be touched.
 static IS_TRAPPING: AtomicBool = AtomicBool::new(false);
