@@ -36,9 +36,21 @@ fn is_executable(path: &Path) -> bool {
 /// A script passes, and so does a program that names no MPI: either may load one later.
 pub fn check(path: &Path) -> Result<()> {
     let shown = path.display();
+    if ["mpiexec", "mpirun", "srun"].iter().any(|launcher| path.ends_with(launcher)) {
+        return Err(refusal!(
+            "{shown} is a launcher, and Regrow starts the ranks itself. Name only the program."
+        ));
+    }
     let bytes =
         fs::read(path).map_err(|cause| refusal!("cannot read {shown}: {cause}. Check its permissions."))?;
     if bytes.starts_with(b"#!") {
+        if bytes
+            .split(|&byte| byte == b'\n')
+            .next()
+            .is_some_and(|line| line.ends_with(b"\r") && !line.contains(&b' '))
+        {
+            return Err(refusal!("{shown} has the line ends of Windows. Try: dos2unix {shown}"));
+        }
         return Ok(());
     }
     let elf = Elf::parse(&bytes).map_err(|_| {

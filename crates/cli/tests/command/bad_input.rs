@@ -21,6 +21,9 @@ fn a_program_that_cannot_be_run() {
     assert_refused(&sandbox, "regrow run -- ./notes", "not executable");
     assert_refused(&sandbox, "regrow run -- ./marked", "neither a Linux executable");
     assert_refused(&sandbox, "regrow run -- ./lib", "not a file");
+    sandbox.shell(r"printf '#!/bin/sh\r\n' | tee windows >srun; chmod +x windows srun");
+    assert_refused(&sandbox, "regrow run -- ./windows", "line ends of Windows");
+    assert_refused(&sandbox, "regrow run -- ./srun true", "is a launcher");
 }
 
 #[test]
