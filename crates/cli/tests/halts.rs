@@ -24,9 +24,10 @@ const COMPOSERS: [&str; 11] = [
     "why_missed",
 ];
 /// Functions that only hand on a message that is found elsewhere.
-const RELAYS: &str = "await_lease_keeping before_call begin_epoch check_absentee end end_gap finish_recall flush grant halt \
-    halt_by handle handle_rank is_open judge load read refuse_if_missed replace require_down require_no_handler_news \
-    require_no_intruder_unless restart_alone stalled unless_repeating wait_out";
+const RELAYS: &str = "await_lease_keeping before_call begin_epoch check_absentee end end_gap finish_recall flush grant \
+    halt halt_by handle handle_rank is_open judge load lose_script read refuse_if_missed replace require_down \
+    require_no_fence require_no_handler_news require_no_intruder_unless restart_alone stalled unless_repeating \
+    wait_out withdraw_image";
 const NOT_SHIPPED: [&str; 3] = ["sim", "model", "garbage"];
 
 #[derive(Default)]
