@@ -32,7 +32,11 @@ fn assert_survives_behind_each_wrapper(model: &Program, ways: &[&str]) {
         } else {
             assert_is_whole(&outcome.stdout);
         }
-        if !matches!(how, "numactl" | "time") {
+        if how == "time-tee" {
+            assert_is_whole(&String::from_iter(
+                (0..RANKS).map(|rank| outcome.read(&format!("out/log.{rank}"))),
+            ));
+        } else if !matches!(how, "numactl" | "time") {
             assert_is_whole(&outcome.read("out/log"));
         }
         if !matches!(how, "numactl" | "exec-tee") {

@@ -11,7 +11,8 @@ numactl) exec numactl --localalloc "$@" ;;
 time) time /usr/bin/time numactl --localalloc "$@" ;;
 redirection) /usr/bin/time -a -o out/times "$@" >>out/log 2>&1 ;;
 tee) time numactl --localalloc "$@" 2>&1 | tee -a out/log ;;
-time-tee) /usr/bin/time -f 'exit %x' "$@" 2>&1 | tee -a out/log ;;
+# `time` writes a byte at a time, so two ranks' lines could mix in one log.
+time-tee) /usr/bin/time -f 'exit %x' "$@" 2>&1 | tee -a "out/log.$REGROW_RANK" ;;
 group-tee) { "$@"; /bin/echo exit 0; } | tee -a out/log ;;
 script-tee) exec > >(tee -a out/log); "$@"; echo exit 0 ;;
 exec-tee) exec > >(tee -a out/log); exec "$@" ;;
