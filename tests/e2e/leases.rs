@@ -11,6 +11,9 @@ use std::time::Duration;
 /// Longer than any lease.
 const PAUSE: Duration = Duration::from_millis(2500);
 
+const EXT4: i64 = 0xef53;
+const TMPFS: i64 = 0x0102_1994;
+
 const FIVE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
 
 /// The process that will make the change, and the command that lets it get as far as `point`.
@@ -102,8 +105,21 @@ fn a_late_write_of_the_bytes_that_are_there_does_no_harm() {
 }
 
 #[test]
-fn a_late_write_over_newer_bytes_halts_the_job() {
-    assert_halts_for_a_late_call(land_late("overwrite", |_| (), |_| ()));
+fn a_late_write_over_newer_bytes_is_undone() {
+    let job = land_late("overwrite", |_| (), |_| ());
+    let probe = job.path("probe");
+    std::fs::write(&probe, "x").unwrap();
+    let last_read = || std::fs::metadata(&probe).unwrap().accessed().unwrap();
+    let before = last_read();
+    sleep(Duration::from_millis(20));
+    read_to_string(&probe).unwrap();
+    let kind = rustix::fs::statfs(&probe).unwrap().f_type;
+    if last_read() == before || ![EXT4, TMPFS].contains(&kind) {
+        // This file system does not say whether a file has been read or copied.
+        assert_halts_for_a_late_call(job);
+    } else {
+        assert_eq!(job.finish_with(0).read("log"), "lane\n");
+    }
 }
 
 /// A job that has not halted must have left `expected` in its log.

@@ -8,31 +8,38 @@
 //! ```
 //!
 //! Nearly always such a call was only slow, or the pause came after it. A rank's matters only if it is in both lists.
-//! The successor then goes on if nobody has written those bytes since, and otherwise halts the job.
+//! The successor then goes on if it can prove that no harm is left, and otherwise halts the job.
 //!
 //! Either list may lack the call. So a successor also looks whether bytes that it has written over have come back.
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
-use super::location::{Location, refresh, reopen};
-use super::{flags_of, join, parent, path_of, show};
+use super::location::{Location, THOROUGH, refresh, reopen};
+use super::write::Written;
+use super::{flags_of, join, parent, path_of, show, sleep};
 use crate::Session;
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow};
-use libc::{O_CREAT, O_TRUNC};
+use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
 use regrow_protocol::machine::MAY_BE_WRONG;
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::identity::FileId;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, Timespec};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
+/// The most bytes that are kept to mend one file.
+const MOST_KEPT: usize = 1 << 20;
 /// How many of a run's latest writes to one file are looked for, and how much of each.
 const MOST_DOUBTED: (usize, usize) = (256, 4096);
 /// How long to search for such a file when it has moved.
 const BRIEF: Duration = Duration::from_millis(200);
+/// Longer than a tick of the clock by which the kernel stamps files.
+const JIFFY: Duration = Duration::from_millis(20);
+/// There once a process of the job has asked to read without moving the time of last access.
+const UNSEEN_READS: &[u8] = b"unseen-reads";
 
 #[derive(Default)]
 pub struct Remade {
@@ -118,8 +125,11 @@ struct Watched {
     at: Location,
     span: Range<u64>,
     since: Tick,
-    /// Covers the rank's own later writes there.
-    overwritten: Option<Range<u64>>,
+    cut: u64,
+    /// The rank's own later writes there.
+    later: Written,
+    /// The time of last access, if any read will move that.
+    read: Option<Timespec>,
 }
 
 fn list_name(rank: u32) -> Vec<u8> {
@@ -137,6 +147,11 @@ fn read_list(log: &mut Log) -> rustix::io::Result<Vec<u8>> {
 fn name_in(call: Syscall) -> Vec<u8> {
     crate::route::place_of(call)
         .map_or_else(|| path_of(call.int(0)), |place| call.path(place.argument).into())
+}
+
+fn last_read(file: RawFd) -> Option<Timespec> {
+    let status = rustix::fs::fstat(borrow(file)).ok()?;
+    Some(Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as i64 })
 }
 
 /// It outlasts a leg, since a failure beside a child halts the job, and the call then lands in the next one.
@@ -162,6 +177,19 @@ pub fn note_late_call(board: &Board<BorrowedFd>, call: Syscall) {
     let _ = patiently(|_| log.write(log.open(&name, OFlags::TRUNC)?, &name_in(call)));
     crate::undoing::others::await_any_lease(board);
     let _ = patiently(|_| rustix::fs::unlink(log.path(&name)));
+}
+
+/// Comes before each call by any process of the job.
+pub fn note_unseen_reads(call: Syscall) {
+    let flags = match crate::route::place_of(call) {
+        Some(place) => flags_of(call, place),
+        None => (call.number == SYS_fcntl && call.int(1) == F_SETFL).then_some(call.int(2)),
+    };
+    if flags.is_some_and(|flags| flags & O_NOATIME != 0)
+        && let Some(board) = Board::lent().or_else(Board::inherited)
+    {
+        let _ = patiently(|_| Log::of_rank(&board).open(UNSEEN_READS, OFlags::empty()));
+    }
 }
 
 impl Session<'_> {
@@ -190,13 +218,14 @@ impl Session<'_> {
     pub(super) fn follow_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
         let files = &mut self.outside.files;
         let id = files.table[fd].found.at.id;
-        for it in files.remade.watched.iter_mut().filter(|it| it.at.id == id) {
+        files.remade.watched.retain_mut(|it| {
             let (first, end) = (start.max(it.span.start), it.span.end.min(start + bytes.len() as u64));
-            if first < end {
-                let before = it.overwritten.take().unwrap_or(first..end);
-                it.overwritten = Some(before.start.min(first)..before.end.max(end));
+            if it.at.id != id || first >= end {
+                return true;
             }
-        }
+            it.later.hold_back(0, first, &bytes[(first - start) as usize..(end - start) as usize]);
+            it.later.held().map(|(_, bytes)| bytes.len().max(1024)).sum::<usize>() <= MOST_KEPT
+        });
     }
 
     /// Call before the change is made again. This incarnation may fail too before any checkpoint remembers that.
@@ -213,8 +242,17 @@ impl Session<'_> {
 
     /// The writes of a run that began at `since` have just been made again. All of them lie within `span`.
     pub(super) fn watch_remade(&mut self, fd: RawFd, span: Range<u64>, since: Tick) {
-        let at = self.outside.files.table[fd].found.at.clone();
-        self.outside.files.remade.watched.push(Watched { at, span, since, overwritten: None });
+        let file = &self.outside.files.table[fd];
+        // The clients of a file server need not report their reads, and a mapping reports only that it was made.
+        // Nor does a file system that can share blocks between files count such a copy as a read.
+        let cannot_share = |kind| [libc::EXT4_SUPER_MAGIC, libc::TMPFS_MAGIC].contains(&kind);
+        let shows_reads = file.found.at.host.is_some()
+            && rustix::fs::fstatfs(borrow(fd)).is_ok_and(|it| cannot_share(it.f_type))
+            && !super::scratch::is_mapped_anywhere(file.inode);
+        let (at, read) = (file.found.at.clone(), last_read(fd).filter(|it| shows_reads && it.tv_nsec != 0));
+        read.inspect(|_| sleep(JIFFY));
+        let watched = Watched { at, span, since, cut: self.recorder.cut(), later: Written::default(), read };
+        self.outside.files.remade.watched.push(watched);
     }
 
     /// Replay has ended within a run that began at `since`, and still holds back its writes.
@@ -259,7 +297,9 @@ impl Session<'_> {
         (!is_in_replay && !self.has_process_lock(at)).then_some(())?;
         // The writes to a copy that a resume has made are not followed.
         let found = at.follow(BRIEF).filter(|it| FileId::of(it.as_fd()).is_ok_and(|id| id == at.id))?;
-        reopen(found.as_raw_fd(), OFlags::RDONLY).ok().filter(|file| refresh(file).is_ok())
+        // A move of the time of last access would keep `mend` from its proof.
+        let open = |flags| reopen(found.as_raw_fd(), flags);
+        open(OFlags::NOATIME).or_else(|_| open(OFlags::RDONLY)).ok().filter(|file| refresh(file).is_ok())
     }
 
     /// Call as a later incarnation begins.
@@ -315,7 +355,7 @@ impl Session<'_> {
         }
         for (by, late, name) in &suspects {
             // Only the very next incarnation is sure to have written the same bytes.
-            if by + 1 != self.outside.files.remade.own.incarnation || !self.is_harmless(late) {
+            if by + 1 != self.outside.files.remade.own.incarnation || self.undo_harm(late).is_none() {
                 self.halt_for_late_call(name);
             }
         }
@@ -339,19 +379,62 @@ impl Session<'_> {
         }
     }
 
-    /// A late write has put there what the file held once this incarnation had made that again. It has done no harm if
-    /// nobody has written those bytes since.
-    fn is_harmless(&mut self, late: &Claim) -> bool {
-        let is_apart = |it: &Range<u64>| it.end <= late.range.start || late.range.end <= it.start;
+    /// A late write has put there what the file held once this incarnation had made that again. If only this rank has
+    /// written those bytes since, and nobody has read the file, it is enough to write its latest ones once more.
+    fn undo_harm(&mut self, late: &Claim) -> Option<()> {
         let covers = |it: &Watched| {
             it.at.key() == late.key && it.span.start <= late.range.start && late.range.end <= it.span.end
         };
-        let watched = &self.outside.files.remade.watched;
-        let Some(index) = watched.iter().position(covers) else { return false };
-        let (since, is_intact) =
-            (watched[index].since, watched[index].overwritten.as_ref().is_none_or(is_apart));
-        self.outside.files.remade.watched[index].since = self.read_tick();
-        is_intact && self.is_left_alone(std::slice::from_ref(late), since)
+        let index = self.outside.files.remade.watched.iter().position(covers)?;
+        let watched = &self.outside.files.remade.watched[index];
+        let Watched { since, cut, read, .. } = *watched;
+        let (at, range) = (watched.at.clone(), &late.range);
+        let lost = watched
+            .later
+            .held()
+            .filter(|(start, it)| *start < range.end && range.start < start + it.len() as u64);
+        let lost = Vec::from_iter(lost.map(|(start, bytes)| {
+            let (first, end) = (start.max(range.start), range.end.min(start + bytes.len() as u64));
+            (first, bytes[(first - start) as usize..(end - start) as usize].to_vec())
+        }));
+        let (now, mut concerned) = (self.read_tick(), vec![late.clone()]);
+        if !lost.is_empty() {
+            concerned.push(Claim::whole(key(&(at.id, TIMES)), Action::Write));
+            // The records of a later archive may have kept the wrong bytes.
+            self.recorder.await_lease();
+            (self.recorder.cut() == cut && self.is_left_alone(&concerned, since)).then_some(())?;
+            let file = reopen(at.find(THOROUGH)?.as_raw_fd(), OFlags::RDWR).ok()?;
+            self.outside.files.remade.watched[index].read = Some(self.mend(&file, late, &lost, read?)?);
+            drop(file);
+            self.locked_files().into_iter().for_each(|fd| self.renew_locks(fd));
+        }
+        self.is_left_alone(&concerned, since).then_some(())?;
+        self.outside.files.remade.watched[index].since = now;
+        Some(())
+    }
+
+    /// Gives the time of last access afterwards, if it is proved that nobody has read the file since that was `read`.
+    fn mend(
+        &mut self,
+        file: &OwnedFd,
+        late: &Claim,
+        lost: &[(u64, Vec<u8>)],
+        read: Timespec,
+    ) -> Option<Timespec> {
+        let fd = file.as_raw_fd();
+        for (start, bytes) in lost {
+            let args = [fd as usize, bytes.as_ptr() as usize, bytes.len(), *start as usize, 0, 0];
+            let result =
+                self.execute_write(Syscall { number: SYS_pwrite64, args }, std::slice::from_ref(late));
+            (result == bytes.len() as i64).then_some(())?;
+        }
+        rustix::fs::fsync(file).ok()?;
+        let is_unread =
+            last_read(fd) == Some(read) && self.in_job_directory(|log| log.read(UNSEEN_READS, 0)).is_none();
+        // This shows that the file system does move it.
+        rustix::io::pread(file, &mut [0][..], late.range.start).ok()?;
+        sleep(JIFFY);
+        last_read(fd).filter(|&now| is_unread && now != read)
     }
 
     fn halt_for_late_call(&mut self, name: &[u8]) -> ! {

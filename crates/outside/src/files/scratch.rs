@@ -404,6 +404,11 @@ fn has_mapped(process: &std::path::Path, inode: Inode) -> bool {
     super::show(&maps).lines().any(|it| it.split_whitespace().nth(4) == Some(&number))
 }
 
+/// By any process that this user may inspect.
+pub(super) fn is_mapped_anywhere(inode: Inode) -> bool {
+    list("/proc".as_ref()).any(|process| has_mapped(&process, inode))
+}
+
 /// Looks at the descriptors of every process that this user may inspect.
 fn is_open_elsewhere(inode: Inode) -> bool {
     let own = crate::threads::real_pid().to_string();
