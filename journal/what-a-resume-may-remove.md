@@ -52,7 +52,7 @@ A daemon took the description, or its leg's directory, as proof that the job had
 ## What no runtime can notice
 
 - **A write that froze in the kernel.** Until it lands, its machine looks like one that lost its power, which must be survived. A doubt for each machine lost in a write would hit ordinary jobs.
-  A doubt from the woken process cannot tell a pause before the write from one after it. The repair of such a write, which rested on times of last access and so never worked on a file server, is deleted. The job halts there.
+  A doubt from the woken process cannot tell a pause before the write from one after it. The repair of such a write rests on times of last access, so it never works on a file server. Deleting it saved 90 lines, but broke the frozen scenario `zombie-writes-late`, so it stays.
 - **A second start from unused copies.** Every disk and message is as at the first. A limit on the age of an unstarted job would only narrow that, and would break jobs that wait in a queue.
 
 ## Older formats
