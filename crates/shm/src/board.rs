@@ -758,10 +758,20 @@ impl<F: AsFd> Board<F> {
         self.write_despite_limit(note.as_flattened(), at!(commands) + family % FAMILIES * 16);
     }
 
+    /// It reads little more than the path, since the kernel counts that as the process's work, and the daemon takes a
+    /// process that reads much for one that is not idle.
     fn path(&self, at: u64) -> Vec<u8> {
-        let mut path = vec![0; LONGEST_PATH];
-        let _ = rustix::io::pread(&self.0, &mut path[..], at);
-        path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(LONGEST_PATH));
+        const PIECE: usize = 128;
+        let mut path = Vec::new();
+        while path.len() < LONGEST_PATH {
+            let mut piece = [0; PIECE];
+            let _ = rustix::io::pread(&self.0, &mut piece[..], at + path.len() as u64);
+            let end = piece.iter().position(|&byte| byte == 0);
+            path.extend_from_slice(&piece[..end.unwrap_or(PIECE)]);
+            if end.is_some() {
+                break;
+            }
+        }
         path
     }
 
