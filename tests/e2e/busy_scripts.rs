@@ -45,14 +45,19 @@ fn signal_script(job: &mut Job) -> Process {
 
 /// The thread begins to look for its file once the script has been captured.
 fn watching() -> Job {
-    let mut job = joined(RARELY, THREAD);
+    woken(THREAD)
+}
+
+fn woken(script: &str) -> Job {
+    let mut job = joined(RARELY, script);
     assert!(job.process_of(0).parent().and_then(Process::find).unwrap().signal(Signal::USR2));
     job
 }
 
+/// The thread appends with no look before, which would raise the fence by itself.
 fn threaded() -> Job {
-    let mut job = watching();
-    job.tell("act").wait_for_growth_from("log", 0);
+    let mut job = woken(&THREAD.replace(r#"not os.path.exists("act")"#, "False"));
+    job.wait_for_growth_from("log", 0);
     job
 }
 

@@ -373,7 +373,6 @@ impl Checkers {
         let scenario = &common.scenario;
         if common.is_beyond_limits
             || common.diverges
-            || common.races
             || scenario.odd_platform
             || !scenario.protected
             || scenario.origin.is_some()
