@@ -1,6 +1,6 @@
 # Checks of the frozen promises
 
-Each run of [`audit/frozen/check`](../audit/frozen/README.md) against the [59 promises](../audit/frozen/PROMISES.md) is entered here, newest last, by someone who
+Each run of [`audit/frozen/check`](../audit/frozen/README.md) against the [promises](../audit/frozen/PROMISES.md) is entered here, newest last, by someone who
 wrote none of the fixes. Each run takes a new seed. A promise that is broken is a bug, even if it is a known issue.
 
 ## 7481b8d, when the list was frozen
@@ -406,3 +406,36 @@ This was one more pass over all 81 scenarios, with `--minutes 0 --jobs 4`. No ru
 | f6776b80 | 293000 | 1 | 113 | 890 | 16,033,024 | P2, P7 |
 
 On this commit the demonstration gave the same bits, and `tests/chaos --endure 84` the right answer. The whole of `audit/run`, and the long run of random programs, were last made on 8e0675e8.
+
+## 480fad1c and 43898a87, with fences and doubts
+
+The checker wrote none of Regrow's code. **No run gave a wrong answer or hung, and none was undecided or overloaded.** No message was lost, repeated, reordered or changed, and all 15 forgeries were caught in both full passes.
+The first two checks had four and eight cores of a computer whose load was up to 209. The last had eight, beside the whole test suite.
+
+    audit/frozen/check build --seed 301000 --minutes 0 --jobs 3
+    audit/frozen/check build --seed 302000 --minutes 12 --jobs 5 doubt-outlives-everything unwatched-helper ranks-keep-their-variables fenced-starts \
+        clocks-across-resumes stores-fill-up scripts shutdowns-under-a-script files-and-archives files-and-zombies locks shared-files children \
+        late-stdin first-moments last-moments consoles stop-and-resume crash-and-resume storm-everything time-limit
+    audit/frozen/check build --seed 303000 --minutes 0 --jobs 5
+
+| Commit | Seed | Runs | Bad | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|--:|---|
+| 480fad1c | 301000 | 82 | 2 | 114 | 820 | 9,927,082 | P2, P6, P7 |
+| 8a6cf82e, those 21 scenarios | from 302000 | 154 | 0 | 279 | 1,095 | 15,968,261 | |
+| **43898a87, after the last fix** | 303000 | 88 | 2 | 126 | 799 | 13,284,405 | P2, P7 |
+
+Each bad run was a halt after one failure:
+
+| Scenario | At | Why |
+|---|---|---|
+| `lost-with-a-mapping` | both passes | a known issue, as before |
+| `zombie-writes-late` | 480fad1c | a0955dbc had deleted the repair of a frozen machine's late write. The scenario was left as it was, d550c07a put the repair back, and it held at 43898a87 |
+| `lost-after-the-program` | 43898a87 | last lines that have made a directory no longer run again. The last release survived that. It is given up on purpose, and still breaks P2 and P7. At 480fad1c it halted too, but the scenario had been changed to accept the halt, which a review undid |
+
+At 43898a87, P30, P57, P58, P66 and P68 held in part. P55, P59, P67 and P69 to P75 were not checked, and the other 58 held.
+Three scenarios count as `ok` a halt or a doubt that the design now demands: `fenced-starts`, `unwatched-helper` and `doubt-outlives-everything`.
+Those cases [fall short of P2 and P7](../audit/frozen/PROMISES.md#given-up-since-the-list-was-frozen) too, and so do several that have no scenario.
+
+**P60 to P75 were added after the first pass,** with six scenarios for doubts, fences, a rank's variables, clocks across a resume, and full stores. Their first trial had seed 300000, at 480fad1c.
+Five held. `clocks-across-resumes` was wrong: after a resume on three machines it waited for the eight of the first leg. It now forgets those, and held with the same seed. Nobody else has reviewed that line.
+At 6e84a789 three of the six are bad, and the other three stop at a field that `status` lacks. So those three have not been shown to catch a fault.
