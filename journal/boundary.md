@@ -42,3 +42,22 @@ just like one that found nothing new, which had no outcome.
 Two test programs took a random number of idle readings on purpose, and now ended with 1. Nothing tells those from a reading that matters, so that is given up.
 Python's wait for its global lock would look like a difference too, since it is a timed wait between two recorded readings. Waits that follow an unrecorded reading are exempt.
 Clocks now run through added readings. That ended a hang, and replaced the code that showed such a wait its deadline.
+
+## What the rule cost
+
+`crates/outside` went from 25,142 lines to about 23,500, against an aim of 22,000. It was at 21,834 once the emulation of scripts, commands, own calls, own disks and stdin had gone.
+Locks on NFS, inputs, threads that write, and what independent tests then found brought the rest back.
+
+The halo benchmark did not change measurably. By turns, with `bench/same-cores build named --seconds 30 --turns 1 --touch-memory`, 6e84a789 took 3.21, 3.01 and 3.04 times
+Open MPI's time, and 43898a87 took 3.07, 3.21 and 3.17. The same command had given these on another day, before and after clocks became exact:
+
+| Turn | Commit | Peer, s | Regrow, s | Ratio | Time that the cores waited for the host, s |
+|--:|---|--:|--:|--:|--:|
+| 1 | 7481b8d | 32.37 | 28.96 | 0.89 | 5.6 |
+| 1 | d473c8b0 | 31.79 | 105.86 | 3.33 | 8.2 |
+| 2 | 7481b8d | 29.67 | 29.72 | 1.00 | 0.3 |
+| 2 | d473c8b0 | 30.55 | 101.83 | 3.33 | 0.7 |
+| 3 | 7481b8d | 30.83 | 28.76 | 0.93 | 0.3 |
+| 3 | d473c8b0 | 29.44 | 99.27 | 3.37 | 0.4 |
+
+Each rank sent 10,100 to 10,800 messages a second, where it had sent 37,100 to 38,200. An earlier set of runs, of 6bbe6e69, gave 3.05 in its one turn on a quiet host, and 4.62 and 3.68 on an overloaded one.
