@@ -11,14 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const ZFS: i64 = 0x2fc1_2fc1;
 const LUSTRE: i64 = 0x0bd0_0bd0;
-const RAMFS: i64 = 0x8584_58f6;
 const BCACHEFS: i64 = 0xca45_1a4e;
 const JFS: i64 = 0x3153_464a;
 const GPFS: i64 = 0x4750_4653;
 const CEPH: i64 = 0x00c3_6400;
 
 /// The file systems that only one computer has.
-const OWN_DISKS: [i64; 11] = [
+const OWN_DISKS: [i64; 10] = [
     libc::EXT4_SUPER_MAGIC,
     libc::XFS_SUPER_MAGIC,
     libc::BTRFS_SUPER_MAGIC,
@@ -26,17 +25,14 @@ const OWN_DISKS: [i64; 11] = [
     libc::TMPFS_MAGIC,
     libc::OVERLAYFS_SUPER_MAGIC,
     ZFS,
-    RAMFS,
     BCACHEFS,
     JFS,
     libc::NILFS_SUPER_MAGIC,
 ];
 
 /// The same, as a table of mounts calls them.
-pub const OWN_DISK_NAMES: [&str; 14] = [
-    "ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "overlay", "zfs", "ramfs", "rootfs", "bcachefs",
-    "jfs", "nilfs2",
-];
+pub const OWN_DISK_NAMES: [&str; 12] =
+    ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "overlay", "zfs", "bcachefs", "jfs", "nilfs2"];
 
 /// Those whose file handles come from the server. A FUSE client makes up its own, and BeeGFS puts the directory in.
 const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH];
