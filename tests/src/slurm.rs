@@ -15,11 +15,16 @@ pub struct Slurm {
 impl Slurm {
     /// Nodes `n1`, `n2` and so on, of two CPUs each, and two to a rack.
     pub fn start(nodes: usize) -> Slurm {
+        Slurm::start_with(nodes, &[])
+    }
+
+    /// Each of `settings` replaces a line of its configuration.
+    pub fn start_with(nodes: usize, settings: &[&str]) -> Slurm {
         let user = User::with_regrow();
         user.copy(&repository().join("scripts/private-slurm"));
         user.copy(&staged_build().join("include"));
         let slurm = Slurm { directory: user.home().join("slurm"), user };
-        succeed(slurm.manage("start").arg(nodes.to_string()));
+        succeed(slurm.manage("start").arg(nodes.to_string()).args(settings));
         slurm
     }
 

@@ -54,10 +54,8 @@ fn without_its_batch_host_a_job_that_loses_its_quorum_gives_its_nodes_back_too()
 
 /// The example, in a Slurm that takes the usual five minutes to notice a dead node.
 fn patient(return_to_service: u32) -> (Slurm, Job) {
-    let edit = format!(
-        "s/^SlurmdTimeout=.*/SlurmdTimeout=300/; s/^ReturnToService=.*/ReturnToService={return_to_service}/"
-    );
-    example(6, &format!("sed -i '{edit}' $SLURM_CONF && scontrol reconfigure &&"))
+    let settings = ["SlurmdTimeout=300", &format!("ReturnToService={return_to_service}")];
+    super::example_in(Slurm::start_with(6, &settings), "")
 }
 
 fn wait_for_return(job: &mut Job, node: &str, reboot: impl FnOnce(&mut Job)) {

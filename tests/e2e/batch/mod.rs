@@ -15,7 +15,10 @@ const MODEL: &str = "--cells 64 --until stop";
 
 /// Slurm job 1 is the example on `n1` to `n6`, with a rank each on the first four. `n1` is the batch host.
 fn example(nodes: usize, before: &str) -> (Slurm, Job) {
-    let slurm = Slurm::start(nodes);
+    example_in(Slurm::start(nodes), before)
+}
+
+fn example_in(slurm: Slurm, before: &str) -> (Slurm, Job) {
     let mut job = slurm.prepare(4);
     Program::coast("").copy_to(&job.path("coast"));
     slurm.submit(&mut job, &format!("{before} sbatch --nodes=6 --ntasks-per-node=1 coast.sbatch {MODEL}"));
