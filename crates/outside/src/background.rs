@@ -33,7 +33,8 @@ fn worst(pids: &[u32]) -> Process {
         let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
         Process { name, is_trusted }
     };
-    let tops = pids.iter().filter(|&&pid| parent_of(pid).is_none_or(|parent| !pids.contains(&parent)));
+    // One without a parent has ended since it was listed, as a monitor's commands do all the time.
+    let tops = pids.iter().filter(|&&pid| parent_of(pid).is_some_and(|parent| !pids.contains(&parent)));
     let unknown = Process { name: "a process".into(), is_trusted: false };
     tops.map(examine).min_by_key(|it| it.is_trusted).unwrap_or(unknown)
 }
