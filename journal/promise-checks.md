@@ -439,3 +439,5 @@ Those cases [fall short of P2 and P7](../audit/frozen/PROMISES.md#given-up-since
 **P60 to P75 were added after the first pass,** with six scenarios for doubts, fences, a rank's variables, clocks across a resume, and full stores. Their first trial had seed 300000, at 480fad1c.
 Five held. `clocks-across-resumes` was wrong: after a resume on three machines it waited for the eight of the first leg. It now forgets those, and held with the same seed. An independent review found that line sound.
 At 6e84a789 three of the six are bad, and the other three stop at a field that `status` lacks. So those three have not been shown to catch a fault.
+
+After two more small fixes, `audit/frozen/check build --seed 304000 --minutes 0 --jobs 6` at 24a9b3ef gave the same verdict: 88 runs, the same two halts, none undecided, 908 faults and 10,667,679 messages.
