@@ -80,6 +80,8 @@ impl JobDir {
                 return Err(io::Error::other(format!("one is from {}, which is missing", lost.display())));
             }
             let is_ours = name.leg == self.leg() || self.inherited_archives().contains(&name);
+            // NFS remembers that a name was missing until it asks about the directory, which opening that makes it do.
+            let _ = is_ours.then(|| fs::File::open(archive.path()));
             // Unlike a look at its name, opening a file makes NFS ask its server.
             match is_ours.then(|| fs::File::open(archive.path().join(INDEX))) {
                 Some(Ok(_)) => archives.push(archive),
