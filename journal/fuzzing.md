@@ -1,7 +1,7 @@
 # Fuzzing
 
 **Problem.** No input may panic a daemon, least of all from a rank: one wild pointer would cost a whole machine, and
-replay would repeat it on the next. `crates/garbage` has one function for each decoder. Its test gives each 5,000
+replay would repeat it on the next. `tests/fuzz-targets` has one function for each decoder. Its test gives each 5,000
 random or mangled inputs, and `scripts/fuzz` runs the same functions under libFuzzer, on stable Rust and without a sanitizer.
 
 Older property tests remain beside their code: frames, the handshake and datagrams in `wire`, messages and damaged

@@ -108,7 +108,7 @@ What a commit costs each daemon is in [the roster's size](roster-size.md).
 ## How it was checked
 
 Seeds 0 to 200,000 of [the simulator](simulator.md) broke no promise, nor did 4,000 with `--real-control --marathon`. Seven seeds in eight have a
-provisional checkpoint, and faults are aimed at notices, commits and falling back. `crates/sim/tests/rounds.rs` tells the stories.
+provisional checkpoint, and faults are aimed at notices, commits and falling back. `tests/sim/tests/rounds.rs` tells the stories.
 
 Four deliberate bugs are caught by both the simulator and [the model](model-checking.md). Seven safeguards were also taken out, one at a time:
 

@@ -54,7 +54,7 @@ A receiver's sources share 8 MiB of windows. The count of those that shared it n
 | and a throttled source keeps its share | Bounded, but in a gather all are throttled, and the one that is awaited crawls |
 | **and the rank says where the message that it waits for ends** | That much goes straight into the program's buffer, so it needs no share |
 
-`crates/sim/tests/windows.rs` has a story for each row, which fails without that row's rule. With 1 MiB from each of 1,023 ranks on
+`tests/sim/tests/windows.rs` has a story for each row, which fails without that row's rule. With 1 MiB from each of 1,023 ranks on
 32 machines, to a rank 0 that starts a second late (`-d 1000 named:1048576 any:1048576`), in three alternating runs:
 
 | | named, s | any source, s | rank 0 | its daemon |

@@ -1,10 +1,10 @@
 # Model checking
 
 **Problem.** Sealing, trimming and recovery go wrong only when several rare things meet. The simulator samples
-long runs, so it cannot say that no such meeting exists. `crates/model` visits every state of short ones.
+long runs, so it cannot say that no such meeting exists. `tests/model-check` visits every state of short ones.
 
-    cargo test -p regrow-model                              # the small scenarios, and the deliberate bugs
-    cargo run --release -p regrow-model LARGE_RECEIPTS      # any scenario of src/catalogue.rs
+    cargo test -p regrow-model-check                              # the small scenarios, and the deliberate bugs
+    cargo run --release -p regrow-model-check LARGE_RECEIPTS      # any scenario of src/catalogue.rs
 
 ## What is checked
 

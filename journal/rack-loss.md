@@ -8,7 +8,7 @@ and whatever grows with the job had to be counted.
 
 That is one job, with the real engines, daemons' logic, Raft and gossip, and every checker. The first takes 3 minutes and 3 GiB on
 one shared core, and the second 7 minutes and 7 GiB. The checkers had kept a number for each pair of ranks, and now keep only the
-pairs that talk. `crates/sim/tests/scale.rs` runs it on 8 to 64 machines.
+pairs that talk. `tests/sim/tests/scale.rs` runs it on 8 to 64 machines.
 
 **Every figure here is simulated,** with one seed, at commit 6ef26b0. Each machine has 8 ranks of a 2-D halo, with a step of 0.5 s.
 Checkpoints are 16 MiB every 10 s, over links of 100 MiB/s. Nothing takes CPU time, and capturing and restoring are free. Sizes

@@ -1,6 +1,6 @@
 # The simulator
 
-A three-week run meets interleavings that no test with real processes will. `crates/sim` runs whole jobs in one thread,
+A three-week run meets interleavings that no test with real processes will. `tests/sim` runs whole jobs in one thread,
 on simulated time, with the real `Engine`, `Machine` and `Ledger`. A seed decides everything, so a failure repeats exactly.
 
     cargo test -p regrow-sim                                   # 4,000 seeds, the deliberate bugs, the stories
@@ -55,7 +55,7 @@ small stand-ins, written to the same contracts.
 
 ## Bugs that it found
 
-The first six have a test in `crates/sim/tests/regressions.rs` or `crates/control/tests/rules`, except the fifth, which
+The first six have a test in `tests/sim/tests/regressions.rs` or `crates/control/tests/rules`, except the fifth, which
 `--real-control --marathon` looks for.
 
 1. **Replay did not end at a repeated miss.** The rank and its daemon may both record one missed poll. The second receipt stayed at
@@ -133,7 +133,7 @@ No run made an orphan. These went wrong, and each has a test:
     next batch. This is older than forecasts, which only made receipts large enough to show it.
 18. **Receipts that overtook each other raised a storm** (1 of 200 with `--real-control --marathon`). Each batch behind a gap made the writer
     send its whole window again, which made more gaps. It now rewinds once for each gap. This too is older than forecasts.
-19. **Two sums could overflow,** found by `crates/garbage`: a rank that reported 2^64 foreseen deliveries panicked its daemon at the next
+19. **Two sums could overflow,** found by `tests/fuzz-targets`: a rank that reported 2^64 foreseen deliveries panicked its daemon at the next
     restart, and an absurd reading among the receipts panicked the rank.
 20. **After a restart, a wildcard could get another message than the one just probed** (1 run in 300,000). The probe's receipt was saved and
     the delivery's correction was not, so the rank followed a forecast that no predecessor could have. MPI allows that, but a program that sizes

@@ -28,7 +28,6 @@ const RELAYS: &str = "await_lease_keeping before_call begin_epoch check_absentee
     halt halt_by handle handle_rank is_open judge load lose_script read refuse_if_missed replace require_down \
     require_no_fence require_no_handler_news require_no_intruder_unless restart_alone stalled unless_repeating \
     wait_out withdraw_image";
-const NOT_SHIPPED: [&str; 3] = ["sim", "model", "garbage"];
 
 #[derive(Default)]
 struct Found {
@@ -91,10 +90,7 @@ fn sources(directory: &Path) -> Vec<PathBuf> {
 #[test]
 fn the_page_and_the_source_agree() {
     let (crates, mut found) = (Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), Found::default());
-    let shipped = fs::read_dir(crates)
-        .unwrap()
-        .flatten()
-        .filter(|it| !NOT_SHIPPED.iter().any(|name| it.file_name() == *name));
+    let shipped = fs::read_dir(crates).unwrap().flatten();
     for path in shipped.flat_map(|entry| sources(&entry.path().join("src"))) {
         let source = fs::read_to_string(path).unwrap();
         let source = source.split("#[cfg(test)]\nmod tests {").next().unwrap();

@@ -1,4 +1,4 @@
-//! Feeds arbitrary bytes to the decoders of the control plane. See `regrow-garbage`.
+//! Feeds arbitrary bytes to the decoders of the control plane. See `regrow-fuzz-targets`.
 
 use crate::consensus::RaftMessage;
 use crate::message::{decode, encode};

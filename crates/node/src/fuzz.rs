@@ -1,4 +1,4 @@
-//! Feeds arbitrary bytes to the checkpoint reader and the sender log. See `regrow-garbage`.
+//! Feeds arbitrary bytes to the checkpoint reader and the sender log. See `regrow-fuzz-targets`.
 
 use crate::blocking::{Blocking, Workers};
 use crate::checkpoint::Fetched;

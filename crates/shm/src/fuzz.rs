@@ -1,4 +1,4 @@
-//! Overwrites a link as a rank with a wild pointer might. See `regrow-garbage`.
+//! Overwrites a link as a rank with a wild pointer might. See `regrow-fuzz-targets`.
 
 use crate::layout::{Header, OUTBOX_START};
 use crate::ring::Positions;

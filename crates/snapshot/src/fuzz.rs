@@ -1,4 +1,4 @@
-//! Feeds arbitrary bytes to the reader of process images. See `regrow-garbage`.
+//! Feeds arbitrary bytes to the reader of process images. See `regrow-fuzz-targets`.
 
 use crate::image::sample::{self, CONTENTS_END};
 use crate::image::{Image, Pages, Region};

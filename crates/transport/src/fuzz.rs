@@ -1,4 +1,4 @@
-//! Feeds arbitrary bytes to the decoders that a stranger can reach. See `regrow-garbage`.
+//! Feeds arbitrary bytes to the decoders that a stranger can reach. See `regrow-fuzz-targets`.
 
 use crate::frame::{Inbox, Outbox, Protection};
 use crate::handshake::{Answerer, Arriving, Dialler, blank};

@@ -1,4 +1,4 @@
-//! Feeds arbitrary bytes to the decoders of what vaults say and store. See `regrow-garbage`.
+//! Feeds arbitrary bytes to the decoders of what vaults say and store. See `regrow-fuzz-targets`.
 
 use crate::message::decode;
 use regrow_compress::Codec;

@@ -1,4 +1,4 @@
-//! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-garbage`.
+//! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-fuzz-targets`.
 
 use super::frame::{Frame, HEADER};
 use super::{FURTHEST, LaneMemory, MOST_STREAMS, Outlet, Stream};

@@ -1,6 +1,6 @@
-//! Checks the scenarios that are named, such as `cargo run --release -p regrow-model ZOMBIE`.
+//! Checks the scenarios that are named, such as `cargo run --release -p regrow-model-check ZOMBIE`.
 
-use regrow_model::catalogue::ALL;
+use regrow_model_check::catalogue::ALL;
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -9,7 +9,7 @@ fn main() -> ExitCode {
     let find = |name: &String| ALL.iter().find(|(known, _)| known == name);
     let Some(chosen) = names.iter().map(find).collect::<Option<Vec<_>>>().filter(|chosen| !chosen.is_empty())
     else {
-        eprintln!("usage: regrow-model SCENARIO...\nThe scenarios are:");
+        eprintln!("usage: regrow-model-check SCENARIO...\nThe scenarios are:");
         ALL.iter().for_each(|(name, _)| eprintln!("  {name}"));
         return ExitCode::from(2);
     };

@@ -1,4 +1,4 @@
-//! The scenarios. The small ones run with the tests, and `regrow-model` runs any of them.
+//! The scenarios. The small ones run with the tests, and `regrow-model-check` runs any of them.
 
 use crate::Fault::*;
 use crate::Scenario;

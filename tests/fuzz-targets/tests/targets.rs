@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::{Config, TestRunner};
-use regrow_garbage::TARGETS;
+use regrow_fuzz_targets::TARGETS;
 
 /// Small bytes are tags and lengths that lead somewhere, and 0xff makes numbers huge.
 fn byte() -> impl Strategy<Value = u8> {

@@ -1,7 +1,7 @@
 //! Every property holds in each small scenario, and each deliberate bug breaks the one that it should.
 
-use regrow_model::catalogue::*;
-use regrow_model::{Bug, Property};
+use regrow_model_check::catalogue::*;
+use regrow_model_check::{Bug, Property};
 
 macro_rules! holds {
     ($($test:ident: $scenario:expr;)*) => {$(

@@ -1,7 +1,7 @@
-//! Gives libFuzzer the target of `regrow-garbage` that `REGROW_TARGET` names. Without one, lists them.
+//! Gives libFuzzer the target of `regrow-fuzz-targets` that `REGROW_TARGET` names. Without one, lists them.
 #![no_main]
 
-use regrow_garbage::{TARGETS, Target};
+use regrow_fuzz_targets::{TARGETS, Target};
 use std::sync::LazyLock;
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
