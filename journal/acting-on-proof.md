@@ -1,6 +1,6 @@
 # A successor acts on files only on proof
 
-The code is `crates/outside/src/files`, and [docs/limits.md](../docs/limits.md#the-rule-for-files) states the rule. This entry replaces what
+The code is `crates/interpose/src/files`, and [docs/limits.md](../docs/limits.md#the-rule-for-files) states the rule. This entry replaces what
 [Files](files.md) says of finding files again, of claims and of locks.
 
 ## The problem
@@ -89,7 +89,7 @@ descriptors lost its stdout to a child's board, and that calls which failed with
 | rename | 59-66 | 102-104 |
 
 One rank wrote no claims before. On GlusterFS over a 2 ms round trip, the audit's program that does little but change files was 2.8 times slower (one short run, at ad750e6).
-The aim of less code was missed: `crates/outside` grew from 5,957 lines to about 9,300, with the calls that used to be refused, locks, mappings and kept code.
+The aim of less code was missed: `crates/interpose` grew from 5,957 lines to about 9,300, with the calls that used to be refused, locks, mappings and kept code.
 
 ## What the tests and reviews found
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 6e84a789 the README listed 35 ways to a wrong answer with code 0. Twelve hours of mending them one by one had taken `crates/outside` from 14,000 lines
+At 6e84a789 the README listed 35 ways to a wrong answer with code 0. Twelve hours of mending them one by one had taken `crates/interpose` from 14,000 lines
 to 25,142, and most fixes brought new cases. Of 14 ocean and climate codes whose sources were read, none did most of what that code emulated.
 
 ## The choice
@@ -45,7 +45,7 @@ Clocks now run through added readings. That ended a hang, and replaced the code 
 
 ## What the rule cost
 
-`crates/outside` went from 25,142 lines to about 23,500, against an aim of 22,000. It was at 21,834 once the emulation of scripts, commands, own calls, own disks and stdin had gone.
+`crates/interpose` went from 25,142 lines to about 23,500, against an aim of 22,000. It was at 21,834 once the emulation of scripts, commands, own calls, own disks and stdin had gone.
 Locks on NFS, inputs, threads that write, and what independent tests then found brought the rest back.
 
 The halo benchmark did not change measurably. By turns, with `bench/same-cores build named --seconds 30 --turns 1 --touch-memory`, 6e84a789 took 3.21, 3.01 and 3.04 times

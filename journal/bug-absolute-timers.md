@@ -10,7 +10,7 @@ It was found by reading. Who found it was not recorded. After a rank had moved t
 
 ## Fix
 
-The timer's clock is looked up in `/proc`, and the kernel is given the time that is left on the job's clock (`outside/src/time/deadlines.rs`). In replay that counts from the
+The timer's clock is looked up in `/proc`, and the kernel is given the time that is left on the job's clock (`interpose/src/time/deadlines.rs`). In replay that counts from the
 latest reading. A deadline that has passed stays absolute, so that a periodic timer keeps its phase. The clocks of particular threads are not translated.
 
 ## Cost

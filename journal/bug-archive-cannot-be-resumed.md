@@ -22,7 +22,7 @@ That alone refused every later archive of a model that never closes its namelist
 file that is open for reading, has at most 64 MiB, and has not changed since it was opened. After a resume each rank reads a copy of its own.
 
 That still refused the archives of a job whose log had been deleted. So a capture keeps a lost file that the rank writes too, unless another rank or a script may read it, and after a resume that is a scratch file.
-Each rank that has a lost file open or mapped says in `JOB/deleted` whether it may read or write, before its capture (`outside/src/files/deleted.rs`). A deleted input of the script's is kept likewise, through `/proc`.
+Each rank that has a lost file open or mapped says in `JOB/deleted` whether it may read or write, before its capture (`interpose/src/files/deleted.rs`). A deleted input of the script's is kept likewise, through `/proc`.
 Any change to a copy that another rank may read halts the job: by a write, a new length, a mapping or a child.
 
 ## Cost

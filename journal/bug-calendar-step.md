@@ -9,7 +9,7 @@ would have made the wait too long.
 ## Cause
 
 A program's calendar is the job's time, which follows the machine's monotonic clock. Its deadline was turned into one on the machine's
-calendar (`outside/src/time/deadlines.rs`), and the kernel moves such a wait with every step.
+calendar (`interpose/src/time/deadlines.rs`), and the kernel moves such a wait with every step.
 
 ## Fix
 
@@ -26,6 +26,6 @@ None.
 
 ## Test
 
-`a_step_of_the_calendar_neither_shortens_a_wait_nor_prolongs_it`, in `crates/outside`. Its thread misreads the calendar by an hour,
+`a_step_of_the_calendar_neither_shortens_a_wait_nor_prolongs_it`, in `crates/interpose`. Its thread misreads the calendar by an hour,
 which is the same as a step between the reading and the wait. No clock is set.
 An independent review read the fix, and ran timed waits under load.

@@ -14,7 +14,7 @@ Nor can the job halt for each silent machine with an open claim, since one that 
 ## Fix
 
 A rank whose call returns after the end of its lease adds the call's claims to `late-RANK` among the claims. A successor writes down in `remade-RANK` the changes that it
-found missing and makes again, so that its own successors know them too. It compares the two at each capture and as it exits (`outside/src/files/late.rs`).
+found missing and makes again, so that its own successors know them too. It compares the two at each capture and as it exits (`interpose/src/files/late.rs`).
 
 - A late write whose bytes no rank or child has changed since has done no harm, and the job goes on. That is the usual case, in which output only grows.
   The same must hold for every other write that the successor found missing, since on a file server those wait in the frozen machine's cache, and land with it.

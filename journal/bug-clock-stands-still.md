@@ -26,7 +26,7 @@ When readings become frequent again the permit has to grow, by a few more receip
 
 ## Test
 
-`the_permit_shrinks_soon_after_readings_have_become_rare` in `crates/outside`, and
+`the_permit_shrinks_soon_after_readings_have_become_rare` in `crates/interpose`, and
 `a_rank_that_is_resumed_is_on_new_ground_unless_it_was_behind_a_predecessor_at_the_cut` in `crates/protocol/tests/engine`.
 An independent review added `a_clock_goes_on_in_a_successor_whose_predecessor_died_just_as_readings_became_rare`, which was expected to fail.
 It also stopped and resumed jobs with wildcards, polls and sent readings just after kills, and they ended with the right answer.

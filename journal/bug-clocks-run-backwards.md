@@ -12,7 +12,7 @@ Those readings were the kernel's. The last kind is exact, and the next came from
 
 ## Fix
 
-`outside/src/time/unrecorded.rs` adds the processor time that was used before a restore, for the process and for each thread. After the main
+`interpose/src/time/unrecorded.rs` adds the processor time that was used before a restore, for the process and for each thread. After the main
 thread has had an exact reading in that way, its next recorded one shows the true time, with a receipt. In replay that one is the predecessor's, so there it
 can still be the earlier of the two.
 

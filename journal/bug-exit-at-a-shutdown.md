@@ -17,7 +17,7 @@ The daemon looked at its own signal only between ticks, and reported the exit fi
 
 ## Fix
 
-- In a rank or its script, a handler of SIGTERM waits for 2 s before it runs, unless the signal came from its own process group (`outside/src/signals.rs`).
+- In a rank or its script, a handler of SIGTERM waits for 2 s before it runs, unless the signal came from its own process group (`interpose/src/signals.rs`).
   A daemon that is signalled meanwhile kills it first. The rest is for a program that takes the signal in another way, as by `sigwait`.
 - No capture is taken in the first 10 s of such a handler, and none holds a pending SIGTERM. An archive that did would end the job again at every resume.
 - A daemon that has been signalled takes no more notice of its ranks, unless the job has ended already.

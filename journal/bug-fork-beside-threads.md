@@ -11,7 +11,7 @@ Another thread had the lock of Regrow's heap at the instant of the fork. The chi
 
 ## Fix
 
-Regrow now makes each call that copies the process itself (`crates/outside/src/fork.rs`), with signals blocked, which covers `_Fork` and the bare system calls too. If the child finds the heap locked by
+Regrow now makes each call that copies the process itself (`crates/interpose/src/fork.rs`), with signals blocked, which covers `_Fork` and the bare system calls too. If the child finds the heap locked by
 another thread, it begins a new heap and never frees what it has inherited. The feeder of a late stdin is started in the same way. `pthread_atfork` could not hold the lock instead, since the fork
 itself is recorded after those handlers have run, and that allocates.
 

@@ -13,7 +13,7 @@ by `sigwait` or `signalfd` had 0.1 s. Apart from that, `sigaction` reported `SA_
 ## Fix
 
 The margin stays, since it lets the job survive, but the answer no longer depends on it. A handler, `sigwait` and its kin, a `read` of a `signalfd`, and `sigpending`
-all come to one rule (`outside/src/signals.rs`), which asks who has sent the signal.
+all come to one rule (`interpose/src/signals.rs`), which asks who has sent the signal.
 
 | The sender | What follows |
 |---|---|

@@ -14,7 +14,7 @@ The daemon took every error for the absence of the copy.
 
 The job starts with an empty copy, and the launcher fills it when the pipe has been closed, and then publishes its length
 (`shm/src/late_input.rs`). A call that depends on its contents waits for that, in the rank, its script or a child
-(`outside/src/files/late_input.rs`). The rank waits outside its receipts, and takes checkpoints meanwhile. `fstat` shows a pipe, so that
+(`interpose/src/files/late_input.rs`). The rank waits outside its receipts, and takes checkpoints meanwhile. `fstat` shows a pipe, so that
 nobody believes its size. With protection off the daemon feeds a real pipe.
 
 If the launcher ends first it says so, and if it dies it stops renewing a file's time. A read then halts the job, in the second case after five minutes.

@@ -11,7 +11,7 @@ The restored rank went on from its offset in the directory. On tmpfs, as on most
 
 ## Fix
 
-A rank reads a directory to its end when the program begins to list it, and hands the entries out from its own memory, which checkpoints hold (`outside/src/files/listing.rs`).
+A rank reads a directory to its end when the program begins to list it, and hands the entries out from its own memory, which checkpoints hold (`interpose/src/files/listing.rs`).
 POSIX leaves open whether a listing shows what is made or removed after it began. A seek, or a read by another thread or a child, starts afresh from the kernel's offset.
 After a resume, a `seekdir` to a place in the listing that the archive has is served from memory too. A place that was noted before an earlier seek is still left to the kernel.
 

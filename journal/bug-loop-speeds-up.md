@@ -22,4 +22,4 @@ Such a site makes some 300 more receipts, once (calculated).
 
 ## Test
 
-`so_have_the_kernels_of_a_loop_that_crawls_until_its_last_second` in `crates/outside`, which was off by 14.6% and is now off by 2%.
+`so_have_the_kernels_of_a_loop_that_crawls_until_its_last_second` in `crates/interpose`, which was off by 14.6% and is now off by 2%.

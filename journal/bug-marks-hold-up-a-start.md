@@ -12,7 +12,7 @@ Before it started such a rank, the daemon looked in `JOB/claims/begun` for the m
 ## Fix
 
 For a successor a thread of its own does that, and the start does not wait. Until the answer comes, the board says that the directory may be a copy.
-A script that would halt for that reason waits for the answer first (`is_blind` in `outside/src/script/history.rs`).
+A script that would halt for that reason waits for the answer first (`is_blind` in `interpose/src/script/history.rs`).
 
 A second restart could overtake the first one's thread, miss its mark, and halt. So a daemon remembers the marks that it still owes, and a later incarnation's thread makes those first. It also waits out an outage.
 

@@ -10,7 +10,7 @@ Such a lock is a named semaphore that is unlinked at once. The C library maps it
 
 ## Fix
 
-A semaphore becomes the rank's own memory once three things are proved (`outside/src/files/semaphores.rs`).
+A semaphore becomes the rank's own memory once three things are proved (`interpose/src/files/semaphores.rs`).
 
 | What | Proof |
 |---|---|

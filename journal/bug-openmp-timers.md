@@ -14,7 +14,7 @@ another's receipt. After 65,535 readings the count overflowed into the number of
 ## Fix
 
 In a program with GNU's OpenMP runtime, readings outside a parallel region take numbers that are far apart, and those inside take the numbers between
-(`outside/src/time/teams.rs`). The first reading after a region that had any has a receipt. Readings inside a region that would come near
+(`interpose/src/time/teams.rs`). The first reading after a region that had any has a receipt. Readings inside a region that would come near
 the overflow are not recorded, like other threads'. All others still are, since a master thread may send its own.
 
 The reading after a region is right if the main thread takes fewer than 1,024 in it, or 128 after the 32nd reading outside one since the last wait. With more, both runs must

@@ -21,4 +21,4 @@ A rank that has once had over 65,536 files on its machine's own disk does not su
 
 ## Test
 
-`a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted` in `crates/outside` and `limits::thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job`.
+`a_file_that_is_written_among_very_many_still_counts_when_those_have_been_deleted` in `crates/interpose` and `limits::thousands_of_files_that_a_command_has_deleted_do_not_halt_the_job`.

@@ -11,10 +11,10 @@ Only the C library's instructions were diverted.
 
 ## Fix
 
-A rank diverts the file calls of its program, of its libraries and of those that `dlopen` loads (`outside/src/patch/own.rs`). Code may hold data, so an instruction is changed only
+A rank diverts the file calls of its program, of its libraries and of those that `dlopen` loads (`interpose/src/patch/own.rs`). Code may hold data, so an instruction is changed only
 if it lies in a function with unwinding rules, on a path of direct jumps from its start, and has room beside it. Any other call, such as libgomp's futexes, goes on where it was.
 
-A call on a descriptor that the C library has opened is recorded like any other. The rest are not, but are watched (`outside/src/files/own_calls.rs`), as are the C library's calls on the descriptors that they open.
+A call on a descriptor that the C library has opened is recorded like any other. The rest are not, but are watched (`interpose/src/files/own_calls.rs`), as are the C library's calls on the descriptors that they open.
 A restarted or resumed rank halts the job before it appends to a file that may be *ahead* of its checkpoint, removes or renames that, or writes over it after reading it.
 It also halts before it writes over one that the claims show a recorded call to have changed, since replay does not make that change again.
 
@@ -45,7 +45,7 @@ A file that an own call had made, and the program had then removed or renamed th
 
 Replay still wrote over what a user, or another rank's own call, had put in such a file since. To halt for every file that is ahead would also halt a program that only shows its progress there, as the promise check's does.
 
-So before an own write, the rank notes its number, and the length and checksum of the file before and after that write, in the extended attribute `user.regrow.written` (`outside/src/files/own_contents.rs`).
+So before an own write, the rank notes its number, and the length and checksum of the file before and after that write, in the extended attribute `user.regrow.written` (`interpose/src/files/own_contents.rs`).
 A successor reads a file that is ahead before it first writes over it, and halts unless it holds one of the two. Neither a lost machine nor an outage of the job directory comes between the file and that note.
 The checksum is a weighted sum of the file's words, so a write or a truncation reads only the bytes that it is about to replace or remove. A change that somebody else has made meanwhile leaves it wrong, which halts a successor.
 
@@ -58,7 +58,7 @@ Two other rules were considered. To drop such writes in replay would lose those 
 
 A file that has been removed cannot be its own witness, so replay made it again, whether a user or the program had removed it. An independent tester found the second. A mode was set again in the same way.
 
-Now each own call that makes a name, or opens one with `O_CREAT`, leaves a mark in the directory of claims, at most once between two captures (`outside/src/files/own_marks.rs`). An own removal takes the mark away.
+Now each own call that makes a name, or opens one with `O_CREAT`, leaves a mark in the directory of claims, at most once between two captures (`interpose/src/files/own_marks.rs`). An own removal takes the mark away.
 The mark holds the number of captures so far, which the rank also remembers. A successor that finds a higher number there than it remembers, and no such name, halts the job before it makes that.
 So a tracer may still make a new file in each incarnation, and a rank may make a name again that had gone before its checkpoint, or that its own call has removed. This holds for files, directories, links and the targets of renames.
 Changes of a mode are counted in the same way, and a successor halts before it repeats one, unless the file has that mode already.
@@ -89,7 +89,7 @@ The marks take about ten more calls for each own call that may make or remove a 
 
 ## Test
 
-`own_calls::`, of which twelve are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. `an_own_call_does_not_make_a_file_again_that_a_user_has_removed`, the three after it, `an_own_call_does_not_change_a_mode_again` and `so_does_a_write_to_a_copy_of_an_own_descriptor` failed without the marks and the watch on copies. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/outside`.
+`own_calls::`, of which twelve are expected to fail. They show each case that is still open, except the loss of a call that was not synced, some of the needless halts, and a file system without extended attributes. `nor_does_it_undo_one_that_is_not_recorded` failed without the attribute, and `so_is_one_that_they_have_emptied_and_appended_to_or_changed_in_place` and the test after it failed with the CRC. `an_own_call_does_not_make_a_file_again_that_a_user_has_removed`, the three after it, `an_own_call_does_not_change_a_mode_again` and `so_does_a_write_to_a_copy_of_an_own_descriptor` failed without the marks and the watch on copies. There is also `only_a_call_that_is_proved_to_be_code_is_diverted_in_a_program` in `crates/interpose`.
 Test programs that stand for the kernel with such an instruction now keep it out of every function (`UNSEEN`).
 
 An independent tester killed a rank twice under six ways of writing a trace by its own instructions, and got the same file each time; a byte that a user had changed halted the job in all six.

@@ -12,7 +12,7 @@ A process looked at its lease, and made its call some instructions later. A rank
 
 ## Fix
 
-Ranks, scripts, children and handlers make each change through `crates/outside/src/lease.rs`. It sets a timer for the end of the lease, and then
+Ranks, scripts, children and handlers make each change through `crates/interpose/src/lease.rs`. It sets a timer for the end of the lease, and then
 reads the clock and enters the kernel within one short stretch of code. The timer's handler turns back a thread that is still in that stretch, which
 then waits for another lease. A call that is merely slow is not disturbed. If the file system gives it up for the signal, as FUSE may, it is made
 again without a timer.

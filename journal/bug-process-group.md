@@ -11,7 +11,7 @@ Only the process id and the parent's were kept. `getpgrp`, `getpgid` and `getsid
 
 ## Fix
 
-The rank keeps the ids of its first group and session, as it keeps its own (`outside/src/identity.rs`). They are translated where it gives them to `kill` or `setpgid`. A `read` of the whole of `/proc/self/stat` shows those three ids and the first time of start.
+The rank keeps the ids of its first group and session, as it keeps its own (`interpose/src/identity.rs`). They are translated where it gives them to `kill` or `setpgid`. A `read` of the whole of `/proc/self/stat` shows those three ids and the first time of start.
 Other files in `/proc` show the new process, and a child is told the real ids.
 
 An independent tester then found that a restarted rank was told the real group of its child, which was not its own. So a program that compares the two before `killpg` killed itself, and a wait for any child in its group found none.

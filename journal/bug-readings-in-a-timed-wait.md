@@ -16,7 +16,7 @@ as they once were [after a parallel region](bug-readings-in-a-region.md).
 
 ## Fix
 
-Once a rank has made a thread, a receipt says from which place a reading was taken, by the caller's address and its stack pointer, and whether a timed wait came just before (`outside/src/time/places.rs`). The two `now` functions of libstdc++ are replaced so that their callers are known.
+Once a rank has made a thread, a receipt says from which place a reading was taken, by the caller's address and its stack pointer, and whether a timed wait came just before (`interpose/src/time/places.rs`). The two `now` functions of libstdc++ are replaced so that their callers are known.
 Where replay is at another place than the record, it passes over readings that lie next to a wait, or it keeps the recorded reading for its own place. If no wait explains the difference, readings are given out in their order as before.
 If the record ends in a wait that replay does not need, the next reading is live. The first version lacked that, and repeated kills showed it.
 An added wait that runs out twice in a row is shown its deadline, since it would otherwise wait for ever for a clock that stands still.

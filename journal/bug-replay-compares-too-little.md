@@ -19,7 +19,7 @@ put their words in a receipt. The result of `connect` on a stream socket is a re
 and ports of name services are left out.
 
 What a child of `fork` or `vfork` runs is decided in that child, which replay does not have. So the child notes the address and the digest of each word on the board. The words that
-the rank finds in its own memory when it waits become a receipt, and replay must have the same there (`outside/src/children/words.rs`). The caller's frames are compared as they were at the fork.
+the rank finds in its own memory when it waits become a receipt, and replay must have the same there (`interpose/src/children/words.rs`). The caller's frames are compared as they were at the fork.
 After `vfork` that is [done at once](bug-vfork-stores.md), and a word may have moved.
 
 After `fork`, a word that the child puts together itself is nowhere in the rank, and the heap of Python or of a rank with threads need not be the same in replay, so it is left out.
@@ -27,7 +27,7 @@ A conservative rule was built and tried: if a word is not found, replay must hav
 That happened in 4 runs of 4 from the start, where the stack differs. From a checkpoint it happened in 3 of 3 with an OpenMP loop, and in 3 of 3 with a receive pending, whose buffer fills when timing decides. Only without either did such a replay pass.
 Each `fork` would also have waited about half a second for each gigabyte. So it was taken out.
 
-Instead, replay now lets a copy of the rank go as far as its first `exec`, and compares the digest of all its arguments with the first child's (`outside/src/children/rehearsal.rs`). A filter in the kernel lets the copy change only its own descriptors, signals and memory.
+Instead, replay now lets a copy of the rank go as far as its first `exec`, and compares the digest of all its arguments with the first child's (`interpose/src/children/rehearsal.rs`). A filter in the kernel lets the copy change only its own descriptors, signals and memory.
 `chdir`, `setpgid`, `setsid` and the opening of a file for output seem to succeed. Any other call ends it, and so do a look at the processor's counter and a second of work. Each replayed `fork` therefore costs a real one, and up to that second.
 
 An independent tester found no way for the copy to change anything or to hang, but found sound replays that it halted, where the command depended on what a call had returned.
@@ -36,7 +36,7 @@ A command with a number from `std::random_device` survives. One with a number fr
 
 Still open: nothing more is compared if the copy was ended, or if the system allows no such filter. That is so for a child that first asks for its id, the time or a file, as Python's does. A child's calls are not recorded, so its copy cannot be given the same answers.
 
-A datagram for a server is announced, sent under a lease, and its result is a receipt (`outside/src/datagrams.rs`). Replay compares its digest and does not send it. One that
+A datagram for a server is announced, sent under a lease, and its result is a receipt (`interpose/src/datagrams.rs`). Replay compares its digest and does not send it. One that
 is in doubt is lost, as any datagram may be. Answers are not recorded, so replay shuts that socket for reading, which ends any wait, and the job halts if the program then
 receives on it, or has bound any datagram socket. The datagrams of one second thread are counted. One from a third thread or a signal handler leaves a mark, and a failure before the next checkpoint halts the job.
 

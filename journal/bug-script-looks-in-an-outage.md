@@ -12,7 +12,7 @@ Only a rank's own looks [waited out such errors](bug-dead-mount.md). A shell tak
 
 ## Fix
 
-The same rule holds for scripts and children (`crates/outside/src/outage/others.rs`). A `stat`, `access`, `readlink`, `chdir`, listing, or `open` for reading
+The same rule holds for scripts and children (`crates/interpose/src/outage/others.rs`). A `stat`, `access`, `readlink`, `chdir`, listing, or `open` for reading
 is tried again for up to five minutes, with the checks that come before it. Then the job halts, and the report names the path.
 `df` is still given the error, since it looks at every mount and says which have failed. So is a look under `/proc` or `/dev`, and one by a process that is no longer waited for.
 

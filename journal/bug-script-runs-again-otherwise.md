@@ -15,7 +15,7 @@ in `MPI_Init` took no checkpoint there.
 
 ## Fix
 
-Until the first checkpoint, a script writes down each name that it changes (`outside/src/script/history.rs`). In a later incarnation, a name that it
+Until the first checkpoint, a script writes down each name that it changes (`interpose/src/script/history.rs`). In a later incarnation, a name that it
 made is hidden from looks and listings until it makes that again. A look at any other halts the job unless it has been changed as often as the first
 time, and so does reaching `MPI_Init` before that. A `mkdir` or a symbolic link gets its first result again, and
 `O_TRUNC` is dropped only if the log shows that it was done. A process that starts another before `MPI_Init` while it has a placeholder halts the job.

@@ -22,6 +22,6 @@ After a program that cannot be watched it waits for all that the machine has yet
 
 ## Test
 
-`the_file_system_in_which_a_child_makes_a_file_is_synced_wherever_the_rank_works` in `crates/outside`. By hand, `strace -f -e syncfs` shows the call on a `ramfs`, which counts as shared, and showed none before.
+`the_file_system_in_which_a_child_makes_a_file_is_synced_wherever_the_rank_works` in `crates/interpose`. By hand, `strace -f -e syncfs` shows the call on a `ramfs`, which counts as shared, and showed none before.
 No machine was really lost with data in its cache.
 `faults::outages::every_file_system_is_synced_after_an_unwatched_program` counts the calls to `sync`. It replaces a unit test which demanded that the program's file system be among those that are opened.

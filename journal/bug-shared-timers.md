@@ -27,7 +27,7 @@ send that follows a reading. Neither was measured in a real job.
 
 ## Test
 
-`so_have_such_kernels_of_any_lengths_if_a_register_says_which_is_timed` in `crates/outside`, `clocks::timers_that_share_a_place_in_no_fixed_order_have_the_right_totals`
+`so_have_such_kernels_of_any_lengths_if_a_register_says_which_is_timed` in `crates/interpose`, `clocks::timers_that_share_a_place_in_no_fixed_order_have_the_right_totals`
 and `clocks::the_clocks_of_an_interpreted_program_are_exact`.
 An independent review ran these under heavy and changing load, which showed [another bug](bug-loop-speeds-up.md), and added
 `ten_equal_kernels_whose_kind_is_only_in_a_global_variable_have_the_right_totals`, which was expected to fail.

@@ -28,5 +28,5 @@ In the first case, one small receipt for each wait that follows such a file call
 ## Test
 
 `a_forecast_is_followed_beyond_a_call_that_was_passed` in `crates/protocol/tests/engine`. `a_successor_is_not_silent_at_a_glance_that_has_overflowed`
-and `the_resolution_does_not_widen_at_a_silent_reading` in `crates/outside`.
+and `the_resolution_does_not_widen_at_a_silent_reading` in `crates/interpose`.
 An independent review read the changed tests, and ran these on two cores.

@@ -14,7 +14,7 @@ Threads get new ids, and only two kinds of mutex were corrected, in five calls. 
 ## Fix
 
 Every call that checks a mutex's owner corrects it, whichever thread holds it (`snapshot/src/owners.rs`). A restored thread also corrects the robust mutexes that it holds, and the
-priority-inheriting one that it waits for. Former ids are translated in clocks and timers (`outside/src/identity.rs`). A capture reads `/proc/self/smaps` for the flags, and keeps the other settings.
+priority-inheriting one that it waits for. Former ids are translated in clocks and timers (`interpose/src/identity.rs`). A capture reads `/proc/self/smaps` for the flags, and keeps the other settings.
 Cores are restored only where the program chose them, since ranks may be packed differently after a loss.
 
 Another thread may get an owner's former id. It was then taken for the owner, and the real one could not lock its recursive mutex again. So the calls that take a lock

@@ -17,7 +17,7 @@ A rank has caught up when its receipts have ended, all its receivers have said w
 Stderr is not waited for, since a rank need not repeat it. Stdout is not once the rank has received a message or made a receipt on new ground, or after about 30 s, since a predecessor may have flushed its buffer as it died.
 A resume after a stop therefore takes all output that was collected for printed, as the same leg would have (`cli/src/console/carrying.rs`).
 
-A capture looks at the files whose writes are held back. If one is shorter than the rank has made it, and none is longer, the rank is past its predecessor, and makes the writes (`outside/src/files/write.rs`).
+A capture looks at the files whose writes are held back. If one is shorter than the rank has made it, and none is longer, the rank is past its predecessor, and makes the writes (`interpose/src/files/write.rs`).
 So it does if its last write is missing from a file that only other ranks have made longer. A rank that is captured while still in doubt notes whether others have written further on, since the next leg has no claims to show that.
 A file can still be longer than in the archive, by what the predecessor wrote after its last line and message. The resumed rank writes the same bytes, and checks them.
 

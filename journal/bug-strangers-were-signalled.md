@@ -13,7 +13,7 @@ whose id stayed on the board unless the rank had ended in order.
 ## Fix
 
 A script that is restored puts the former ids of the rank and its ancestors on the board. For `kill`, `pidfd_open`, `getpgid` and `getsid` such an id counts as free,
-unless a process of the script has it now (`is_strangers` in `outside/src/script/ids.rs`).
+unless a process of the script has it now (`is_strangers` in `interpose/src/script/ids.rs`).
 Nor is a signal sent to a stranger's child, which `pgrep -P $$` would find.
 The board also says when the first process started, and one that started at another time is not killed (`kill_first_process` in `shm/src/board.rs`).
 

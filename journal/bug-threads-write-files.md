@@ -11,7 +11,7 @@ A rank has one sequence of receipts, and in replay the threads came in another o
 
 ## Fix
 
-A file call by another thread than the last begins a *turn*, which is a receipt (`outside/src/files/turns.rs`). In replay a thread waits until the next receipt is its turn.
+A file call by another thread than the last begins a *turn*, which is a receipt (`interpose/src/files/turns.rs`). In replay a thread waits until the next receipt is its turn.
 A turn names the thread, and the path or descriptor of its first call. While threads alternate, each call begins one, so a task of a dynamic schedule may be replayed by another thread.
 A thread that has waited in vain for 10 s of an idle process, or five minutes of a busy one, goes on. Every call is still compared with its receipt, so the order is never a guess.
 

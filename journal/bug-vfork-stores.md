@@ -13,7 +13,7 @@ The [digest around the call](bug-replay-lacks-what-is-unrecorded.md) covered onl
 
 ## Fix
 
-The digest covers every page that the program can write and has touched (`outside/src/children/variables.rs`). From before the first digest until after the second, the caller's signals are blocked and the other
+The digest covers every page that the program can write and has touched (`interpose/src/children/variables.rs`). From before the first digest until after the second, the caller's signals are blocked and the other
 threads are parked as for a checkpoint (`snapshot/src/pause.rs`). So any change is the child's, and leaves the mark that halts a replay. The child first restores the signal mask. It might wait for a parked thread, so those
 go on after 5 s, and their stores then leave the mark.
 

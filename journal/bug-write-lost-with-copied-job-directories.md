@@ -21,4 +21,4 @@ A replay holds the bytes of earlier runs until each is settled, as it does on an
 
 ## Test
 
-`files::write::tests::a_write_of_a_run_that_another_machines_clock_numbered_vouches_for_no_write_of_this_one`, in `regrow-outside`.
+`files::write::tests::a_write_of_a_run_that_another_machines_clock_numbered_vouches_for_no_write_of_this_one`, in `regrow-interpose`.

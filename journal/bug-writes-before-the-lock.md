@@ -13,7 +13,7 @@ The gap was always there. The pause of 20 ms by which a later read is told from 
 
 ## Fix
 
-The locks are taken after the files have been compared, since closing a file drops them, and before anything is written (`finish_writes` in `outside/src/files/write.rs`).
+The locks are taken after the files have been compared, since closing a file drops them, and before anything is written (`finish_writes` in `interpose/src/files/write.rs`).
 
 ## Cost
 

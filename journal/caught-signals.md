@@ -24,5 +24,5 @@ A fault that the processor raises still goes to the handler. That may mend it, a
 So a fault that does not repeat, in a program whose handler reads files, still halts the job.
 
 A handler that only prints a line and raises the signal again cannot be told beforehand from one that lives on. What it writes to stdout is held
-until it returns or does anything else (`outside/src/last_words.rs`). If the rank is dying by then, the line goes to stderr, which replay does not compare.
+until it returns or does anything else (`interpose/src/last_words.rs`). If the rank is dying by then, the line goes to stderr, which replay does not compare.
 The first version let the line go too early, because Regrow closes a file of its own as the handler raises the signal.

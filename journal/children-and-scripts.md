@@ -1,7 +1,7 @@
 # Children and scripts
 
 **Decision:** a child that a rank starts after `MPI_Init` is replayed like a file. A script around the rank is captured
-with it, and before that runs again and is watched. The code is `children` and `script` in `crates/outside`.
+with it, and before that runs again and is watched. The code is `children` and `script` in `crates/interpose`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Clocks, random numbers, pids and addresses
 
-The code is `crates/outside/src/time` and `identity.rs`. [Files](files.md) says how calls are diverted.
+The code is `crates/interpose/src/time` and `identity.rs`. [Files](files.md) says how calls are diverted.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Files
 
-The code is `crates/outside`. What a user can rely on is in [docs/limits.md](../docs/limits.md).
+The code is `crates/interpose`. What a user can rely on is in [docs/limits.md](../docs/limits.md).
 [Acting on proof](acting-on-proof.md) has since replaced the ways of finding a file again, of claiming and of locking that are described here.
 
 ## The problem

@@ -1,7 +1,7 @@
 # The build that the job began with
 
 **Decision:** ranks map only copies of programs and libraries, which are kept in the job directory by their contents. The kept dynamic
-loader asks the daemon about every file that it looks for. The code is `crates/code`, `crates/outside/src/code.rs` and `crates/node/src/code.rs`.
+loader asks the daemon about every file that it looks for. The code is `crates/code`, `crates/interpose/src/code.rs` and `crates/node/src/code.rs`.
 
 ## The problem
 

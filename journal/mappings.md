@@ -1,6 +1,6 @@
 # Mappings, and files without names
 
-The code is `mapping.rs`, `mapped_pages.rs` and `lending.rs` in `crates/outside/src/files`, and `crates/outside/src/children`.
+The code is `mapping.rs`, `mapped_pages.rs` and `lending.rs` in `crates/interpose/src/files`, and `crates/interpose/src/children`.
 
 ## A file changes while another rank has it mapped
 

@@ -21,7 +21,7 @@ and twelve tests that were expected to fail. A scan cannot find generated code, 
 Older kernels get no second mechanism, and a protected job is refused there. No release had started on a kernel before 6.7, so nobody lost by that.
 
 The range is Regrow's library. The C library's calls are made from stubs inside it, and the handler sends any other call to the same code
-(`outside/src/gate`). That replaced 880 lines, and all twelve tests pass.
+(`interpose/src/gate`). That replaced 880 lines, and all twelve tests pass.
 
 ## What it costs
 

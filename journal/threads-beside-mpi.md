@@ -17,7 +17,7 @@ A rank has one sequence of numbered calls. A second thread's file call took a nu
 
 ## The rule
 
-Every file call by a second thread is a turn, which says how far the main thread had come: its sends and receives, and its readings of clocks. In replay each waits for the other (`outside/src/files/turns.rs`).
+Every file call by a second thread is a turn, which says how far the main thread had come: its sends and receives, and its readings of clocks. In replay each waits for the other (`interpose/src/files/turns.rs`).
 A live call to MPI makes no receipt for this, and pays one test of whether it is in replay.
 
 - **A call that was waiting in MPI** when the thread came gets a receipt of that visit (`rank/src/runtime/threads.rs`). Replay ends the call there without polling, since its message is there already, and begins it anew as the first run did.

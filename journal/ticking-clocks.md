@@ -3,7 +3,7 @@
 **This has been [removed](bug-timers-under-ticks.md), and clocks are always exact.** What follows describes the code up to 4cbc498.
 
 **Decision:** a clock is exact while it is seldom read. Otherwise each place that reads it is shown its own time once in a tick, and
-the readings between make no receipt. The code was in `crates/outside/src/time`.
+the readings between make no receipt. The code was in `crates/interpose/src/time`.
 
 ## The problem
 
@@ -53,7 +53,7 @@ before any hold (calculated), and plain MPI pays nearly half of that too.
 The obvious clock advances at the first reading after each tick, as a sampling profiler does. That gives a timer with a small share a few
 large samples. So time is owed to the place at which each interval ends, and each place is paid its own.
 
-These figures are **simulated**, by `cargo test -p regrow-outside ticks -- --nocapture`. Each is the worst total in ten runs of 20 s, in which a
+These figures are **simulated**, by `cargo test -p regrow-interpose ticks -- --nocapture`. Each is the worst total in ten runs of 20 s, in which a
 receipt holds a send for 125 us. The sampling clock has as many holds. The cost counts one rank's holds, and nothing else.
 
 | Loop | Sampled | Each place is paid its own | Cost |

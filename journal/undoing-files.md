@@ -2,7 +2,7 @@
 
 **Decision:** after an archive's cut, whoever is about to change something first records how it was, in the job directory. The
 first record of each thing stands, and the file system decides which is first. `regrow resume` restores what the records say.
-The code is `crates/undo`, and `undoing` in `crates/outside`. What a user can rely on is in [docs/undoing-files.md](../docs/undoing-files.md).
+The code is `crates/undo`, and `undoing` in `crates/interpose`. What a user can rely on is in [docs/undoing-files.md](../docs/undoing-files.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 //! Ending the job. A signal handler or a watchdog's thread may do that while a call that will never return has the runtime.
 
 use crate::runtime::{self, try_with};
-use regrow_outside::Patience;
+use regrow_interpose::Patience;
 use regrow_shm::{Board, Record};
 
 /// How long such a caller's flushing may wait for what the other call has locked.
@@ -24,7 +24,7 @@ pub fn abort(code: i32) -> ! {
     }
     // SAFETY: this takes no pointer of ours, and leaves the streams usable for other threads.
     unsafe { fcloseall() };
-    regrow_outside::print_before_abort();
+    regrow_interpose::print_before_abort();
     note_on_board();
     try_with(Patience::Brief, |runtime| runtime.reach(Record::Abort(code)));
     // SAFETY: ending the process is always sound.

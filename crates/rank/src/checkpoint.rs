@@ -1,6 +1,6 @@
 //! Captures the rank when its daemon asks, and picks up again in a process restored from that.
 
-use regrow_outside::{LONGEST_OUTAGE, Outside, is_outage};
+use regrow_interpose::{LONGEST_OUTAGE, Outside, is_outage};
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
 use regrow_snapshot::{CaptureError, Captured, Options, Staging};
@@ -46,7 +46,7 @@ impl Checkpointer {
             return false;
         }
         // An archive of a rank that is on its way out would end the job again at every resume.
-        if regrow_outside::take_termination() {
+        if regrow_interpose::take_termination() {
             self.not_before = clock() + TERMINATION;
         }
         clock() >= self.not_before

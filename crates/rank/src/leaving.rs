@@ -1,7 +1,7 @@
 //! A rank that exits with 0 and without `MPI_Finalize`. MPICH lets such a job succeed, so the others must not wait for it there.
 
 use crate::runtime::{Runtime, try_with, with};
-use regrow_outside::Patience;
+use regrow_interpose::Patience;
 use regrow_protocol::rank::Address;
 use std::ffi::c_void;
 use std::sync::atomic::AtomicBool;

@@ -3,7 +3,7 @@
 //! Every answer that timing decides is recorded, and given again on replay. The caller must be
 //! deterministic given those answers. Any call may take a checkpoint, and may therefore return in
 //! a new process on another machine. Threads take turns, and so do the calls that
-//! `regrow_outside` diverts here from the C library.
+//! `regrow_interpose` diverts here from the C library.
 
 mod abort;
 mod checkpoint;
@@ -22,11 +22,11 @@ mod start;
 
 pub use abort::abort;
 pub use leaving::send_unless_finalized;
-pub use regrow_outside::CLOCK_RESOLUTION;
+pub use regrow_interpose::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
 pub use stack::apart;
 
-use regrow_outside::Patience;
+use regrow_interpose::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;
@@ -41,7 +41,7 @@ regrow_snapshot::interpose_locks!();
 pub fn init() -> (u32, u32, bool) {
     let may_have_scripts = regrow_shm::Board::inherited().is_some();
     let (rank, size) = with(Runtime::init);
-    regrow_outside::take_over_from_tee();
+    regrow_interpose::take_over_from_tee();
     with(Runtime::outlive_script);
     (rank, size, may_have_scripts)
 }
@@ -58,14 +58,14 @@ pub fn finalize() {
         runtime.session(|session| session.check_readings());
         runtime.last_messages.clear();
         runtime.reach(Record::Finalized);
-        regrow_outside::note_finalized();
+        regrow_interpose::note_finalized();
     });
 }
 
 /// The job's answer may be wrong. `text` follows the words "rank N".
 pub fn doubt(text: &str) {
     if regrow_shm::Board::inherited().is_some() {
-        regrow_outside::doubt::note(text);
+        regrow_interpose::doubt::note(text);
     } else if !runtime::is_ranks_child() {
         // With protection off, which has no board.
         try_with(Patience::Brief, |runtime| runtime.tell(Record::Doubt(text.into())));
@@ -104,7 +104,7 @@ pub fn seconds(may_be_watchdog: bool) -> f64 {
         return unrecorded_seconds();
     }
     let patience = if may_be_watchdog { Patience::Brief } else { Patience::Endless };
-    let mut wait = regrow_outside::Wait::default();
+    let mut wait = regrow_interpose::Wait::default();
     loop {
         let mut recorded = None;
         try_with(patience, |runtime| recorded = Some(runtime.time(&mut wait)));
@@ -118,7 +118,7 @@ pub fn seconds(may_be_watchdog: bool) -> f64 {
 
 /// The same clock with no receipt, for a thread that may run beside the one that calls in.
 pub fn unrecorded_seconds() -> f64 {
-    regrow_outside::now_for_any_thread().as_secs_f64()
+    regrow_interpose::now_for_any_thread().as_secs_f64()
 }
 
 /// Copies `payload` into the sender log. The send is then complete.

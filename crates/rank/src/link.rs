@@ -55,7 +55,7 @@ impl Link {
         daemon.tell(&record(reason.clone()));
         if daemon.is_muted() {
             let Some(board) = regrow_shm::Board::inherited() else { die(&reason) };
-            regrow_outside::halt_by(&board, &reason);
+            regrow_interpose::halt_by(&board, &reason);
         }
         daemon.wake_daemon();
         loop {

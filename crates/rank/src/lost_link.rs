@@ -16,7 +16,7 @@ pub fn refuse_second() {
     if let Some(board) = Board::inherited()
         && board.rank_process().is_some_and(|rank| rank != crate::runtime::own_pid())
     {
-        regrow_outside::halt_by(&board, SECOND);
+        regrow_interpose::halt_by(&board, SECOND);
     }
 }
 
@@ -24,7 +24,7 @@ pub fn refuse_second() {
 pub fn refuse() {
     if let Some(board) = Board::inherited() {
         // The script may not look at the exit code.
-        regrow_outside::halt_by(&board, ADVICE);
+        regrow_interpose::halt_by(&board, ADVICE);
     } else if Board::lent().is_none() && was_to_be_a_rank() {
         crate::link::die(ADVICE);
     }

@@ -1,6 +1,6 @@
 //! A lock that knows which thread has it, survives a restore, and never calls the C library.
 
-use regrow_outside::thread;
+use regrow_interpose::thread;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;

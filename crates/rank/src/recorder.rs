@@ -28,7 +28,7 @@ pub fn finish_recall(engine: &mut Engine<ProgramBuffer>, link: &mut Link) -> Rec
     }
 }
 
-impl regrow_outside::Recorder for Recorder<'_> {
+impl regrow_interpose::Recorder for Recorder<'_> {
     fn recall(&mut self) -> Recalled {
         self.engine.begin();
         finish_recall(self.engine, self.link)
@@ -81,10 +81,12 @@ impl regrow_outside::Recorder for Recorder<'_> {
 
     fn await_lease(&mut self) {
         if self.is_provisional {
-            regrow_outside::before_change("used a file from a second thread while the first was in MPI_Init");
+            regrow_interpose::before_change(
+                "used a file from a second thread while the first was in MPI_Init",
+            );
         }
         match self.link.daemon() {
-            Some(daemon) if daemon.is_muted() => regrow_outside::await_lease_of_script(),
+            Some(daemon) if daemon.is_muted() => regrow_interpose::await_lease_of_script(),
             Some(daemon) => daemon.await_lease(LEASE_SLACK),
             None => {}
         }

@@ -8,7 +8,7 @@ use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
-use regrow_outside::{Entrance, Outside, Patience, Session, Step, Wait};
+use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait};
 use regrow_protocol::machine::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
@@ -226,7 +226,9 @@ impl Runtime {
             try_with(Patience::Brief, |runtime| {
                 // Other handlers have yet to write what is left. If its calls are seen, the rank leaves only by the last,
                 // unless its parent will report a kill.
-                if runtime.pid == own_pid() && (!regrow_outside::is_rank() || regrow_outside::is_awaited()) {
+                if runtime.pid == own_pid()
+                    && (!regrow_interpose::is_rank() || regrow_interpose::is_awaited())
+                {
                     runtime.reach(Record::Exiting);
                 }
             });
@@ -237,7 +239,7 @@ impl Runtime {
             // With protection off, Regrow does not make the call that copies the process.
             libc::pthread_atfork(None, None, Some(after_fork));
         }
-        regrow_outside::note_recorded_thread();
+        regrow_interpose::note_recorded_thread();
         // With protection off the daemon checks this, and a board can only be that of an outer job.
         if self.link.daemon().is_none_or(|daemon| daemon.setup().protected) {
             crate::lost_link::refuse_second();
@@ -276,7 +278,7 @@ impl Runtime {
         };
         daemon.set_muted(false);
         // If a script stands between this process and its daemon, it must not outlive the script.
-        regrow_outside::die_with_parent();
+        regrow_interpose::die_with_parent();
         // With protection off, only the pipes show the daemon a child whose output is redirected.
         for fd in fd::ALL.into_iter().filter(|fd| daemon.setup().protected || !fd::OUTPUTS.contains(fd)) {
             let _ = rustix::io::fcntl_setfd(inherited(fd), FdFlags::CLOEXEC);
@@ -431,8 +433,8 @@ impl Runtime {
                 }
                 Err(Stall::Pending) => {
                     let is_wanted = match self.may_host(stay) {
-                        true => || guest::is_waiting() || regrow_outside::has_handler_news(),
-                        false => regrow_outside::has_handler_news,
+                        true => || guest::is_waiting() || regrow_interpose::has_handler_news(),
+                        false => regrow_interpose::has_handler_news,
                     };
                     self.link.wait(self.checkpointer.not_before, is_wanted);
                     self.report_handlers();
@@ -453,7 +455,7 @@ impl Runtime {
 
     #[inline]
     fn report_handlers(&mut self) {
-        if regrow_outside::has_handler_news() {
+        if regrow_interpose::has_handler_news() {
             self.session(|session| session.report_handlers());
         }
     }
@@ -467,10 +469,10 @@ impl Runtime {
 
     #[cold]
     fn checkpoint(&mut self) {
-        if regrow_outside::is_starting_child() {
+        if regrow_interpose::is_starting_child() {
             return;
         }
-        let _lifted = regrow_outside::lift_limits();
+        let _lifted = regrow_interpose::lift_limits();
         if self.session(|session| session.bury_vanished_children()) {
             // That took numbers, so a pending call begins anew, as it does after a guest.
             self.engine.begin();

@@ -65,7 +65,7 @@ pub fn apart<T>(action: impl FnOnce() -> T) -> T {
 /// Starting up has left the loader's timings and this incarnation's number on the program's stack.
 #[inline(always)]
 pub fn wipe_main() {
-    let Some(stack) = apart(regrow_outside::main_stack) else { return };
+    let Some(stack) = apart(regrow_interpose::main_stack) else { return };
     // SAFETY: without `nostack`, nothing below the stack pointer is in use. The check shows that it is in that stack.
     unsafe {
         asm!(

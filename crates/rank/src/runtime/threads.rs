@@ -5,7 +5,7 @@ use super::Runtime;
 use crate::guest;
 use crate::owner_lock::{NAP, has_had_threads};
 use crate::recorder::finish_recall;
-use regrow_outside::{Step, Wait};
+use regrow_interpose::{Step, Wait};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::clock;
