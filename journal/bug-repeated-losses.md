@@ -19,5 +19,5 @@ None.
 
 ## Test
 
-`what_fails_again_within_one_recovery_counts_again` in `crates/cli/src/words/chronicle/summary.rs`.
+`what_fails_again_within_one_recovery_counts_again` in `crates/cli/src/words/timeline/summary.rs`.
 An independent review read the change, and found no fault in it.

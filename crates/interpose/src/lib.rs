@@ -110,7 +110,7 @@ pub struct Outside {
     /// Why the latest capture left out a process of the script that does not wait for the rank.
     detached: Option<String>,
     background: background::Background,
-    keeper: Option<regrow_undo::Keeper>,
+    undo_recorder: Option<regrow_undo::UndoRecorder>,
     alarm: Option<lease::Alarm>,
     /// For the next call that is made under the lease.
     threshold: Option<files::threshold::Threshold>,
@@ -136,7 +136,7 @@ impl Outside {
             script: script::Script::None,
             detached: None,
             background: Default::default(),
-            keeper: None,
+            undo_recorder: None,
             alarm: None,
             threshold: None,
             logs: Vec::new(),
@@ -273,7 +273,7 @@ impl Session<'_> {
         if is_restored {
             gate::note_process();
             // It knows file systems by the device numbers of the machine that it was on.
-            self.outside.keeper = None;
+            self.outside.undo_recorder = None;
             self.outside.clocks.note_restore();
             self.detach_files();
             self.join_leg();

@@ -176,7 +176,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Unwatched;
     };
     // That thread has descriptors of its own, whose numbers would be taken for the program's.
-    if regrow_undo::is_keepers_thread() {
+    if regrow_undo::is_recorders_thread() {
         return Routed::Unwatched;
     }
     if let Some(result) = crate::last_words::before_call(call) {

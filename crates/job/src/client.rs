@@ -3,7 +3,7 @@
 //! A frame is one encoded [`Request`] or [`Reply`]. After `Output` comes an encoded
 //! [`Message`], and then that message's body. A [`Route`](crate::Route) may come before it all.
 
-use crate::{Costs, Headline, Lateness, Pauses};
+use crate::{Costs, Lateness, Pauses, ViewSummary};
 use regrow_control::View;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Stop};
@@ -16,11 +16,11 @@ pub enum Request {
     Status,
     /// Answered with one [`Reply::View`].
     View,
-    /// Answered with one [`Reply::Headline`].
-    Headline,
-    /// Answered with a [`Reply::Headline`] now and whenever the view changes, and with the view that ends the job.
+    /// Answered with one [`Reply::ViewSummary`].
+    ViewSummary,
+    /// Answered with a [`Reply::ViewSummary`] now and whenever the view changes, and with the view that ends the job.
     Watch,
-    /// A console's call, which it repeats. The daemon offers its output, and answers with a [`Reply::Headline`].
+    /// A console's call, which it repeats. The daemon offers its output, and answers with a [`Reply::ViewSummary`].
     Collect {
         /// Changes when the console may have forgotten some of what it has received.
         term: u32,
@@ -40,9 +40,9 @@ pub enum Reply {
     Status {
         ranks: Vec<RankReport>,
         costs: Box<Costs>,
-        headline: Headline,
+        view_summary: ViewSummary,
     },
-    Headline(Headline),
+    ViewSummary(ViewSummary),
     View(View),
     /// A [`Message::StreamStatus`] or a [`Message::Payload`] follows.
     Output,

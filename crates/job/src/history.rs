@@ -58,7 +58,7 @@ impl JobDir {
                 && known
                     .last()
                     .is_none_or(|known| (known.unix_ms, known.number) < (last.unix_ms, last.number))
-                && self.last_farewell().is_none_or(|it| !it.committed && !it.view.events.contains(&last))
+                && self.last_exit_record().is_none_or(|it| !it.committed && !it.view.events.contains(&last))
         })
     }
 

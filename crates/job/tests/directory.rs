@@ -1,7 +1,7 @@
 //! The job directory, as launchers, daemons and consoles use it.
 
 use regrow_control::{Founder, Past, View};
-use regrow_job::{Description, Error, FORMAT, Farewell, Index, JobDir, RankReport, Resumed};
+use regrow_job::{Description, Error, ExitRecord, FORMAT, Index, JobDir, RankReport, Resumed};
 use regrow_protocol::Destination;
 use regrow_protocol::roster::{Archived, End, Roster};
 use std::fs;
@@ -50,8 +50,8 @@ fn job() -> (TempDir, JobDir) {
     (scratch, job)
 }
 
-fn farewell(machine: &str, rank: u32, version: u64, code: i32, committed: bool) -> Farewell {
-    Farewell {
+fn exit_record(machine: &str, rank: u32, version: u64, code: i32, committed: bool) -> ExitRecord {
+    ExitRecord {
         machine: machine.into(),
         view: View { roster: Arc::new(Roster { version, ..Roster::default() }), ..View::default() },
         ranks: vec![RankReport { rank, ..RankReport::default() }],
@@ -130,26 +130,27 @@ fn announced_addresses_follow_the_founders() {
 }
 
 #[test]
-fn a_committed_farewell_outranks_a_lone_one_and_views_are_shared() {
+fn a_committed_exit_record_outranks_a_lone_one_and_views_are_shared() {
     let (_scratch, job) = job();
-    assert!(job.last_farewell().is_none());
-    job.say_farewell(&farewell("m0", 0, 7, 0, true)).unwrap();
-    job.say_farewell(&farewell("m1", 1, 7, 0, true)).unwrap();
-    job.say_farewell(&farewell("m1", 2, 9, 70, false)).unwrap();
-    let last = job.last_farewell().unwrap();
+    assert!(job.last_exit_record().is_none());
+    job.write_exit_record(&exit_record("m0", 0, 7, 0, true)).unwrap();
+    job.write_exit_record(&exit_record("m1", 1, 7, 0, true)).unwrap();
+    job.write_exit_record(&exit_record("m1", 2, 9, 70, false)).unwrap();
+    let last = job.last_exit_record().unwrap();
     assert_eq!((last.committed, last.end.code, last.view.roster.version, last.ranks.len()), (true, 0, 7, 3));
     assert_eq!(fs::read_dir(job.path().join("views")).unwrap().count(), 2);
 }
 
 /// Many names are tried, since a directory lists them in no known order.
 #[test]
-fn a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more() {
+fn a_daemons_lone_exit_record_outranks_the_guess_of_a_console_that_knew_no_more() {
     for machine in (0..32).map(|number| format!("m{number}")) {
         let (_scratch, job) = job();
-        let mut both = [farewell(Farewell::UNANSWERED, 0, 7, 70, false), farewell(&machine, 0, 7, 70, false)];
+        let mut both =
+            [exit_record(ExitRecord::UNANSWERED, 0, 7, 70, false), exit_record(&machine, 0, 7, 70, false)];
         both.rotate_left(machine.len() % 2);
-        both.iter().for_each(|it| job.say_farewell(it).unwrap());
-        assert_eq!(job.last_farewell().unwrap().machine, machine);
+        both.iter().for_each(|it| job.write_exit_record(it).unwrap());
+        assert_eq!(job.last_exit_record().unwrap().machine, machine);
     }
 }
 
@@ -171,8 +172,8 @@ fn what_a_job_that_was_moved_away_writes_is_nothing_to_the_next() {
     assert!(!old.is_superseded().unwrap());
     let id = old.description().id ^ 1;
     let new = JobDir::create(old.path(), Description { id, ..old.description().clone() }).unwrap();
-    old.say_farewell(&farewell("m0", 0, 7, 0, true)).unwrap();
-    assert!(new.last_farewell().is_none() && new.committed_end().is_none());
+    old.write_exit_record(&exit_record("m0", 0, 7, 0, true)).unwrap();
+    assert!(new.last_exit_record().is_none() && new.committed_end().is_none());
     assert!(old.is_superseded().unwrap() && !new.is_superseded().unwrap());
     old.leave_output(0, Destination::Stdout, 100, b"old").unwrap();
     assert!(new.left_output().unwrap().iter().all(|piece| new.read_left_output(piece).unwrap().is_none()));

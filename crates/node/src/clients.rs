@@ -5,7 +5,7 @@ use crate::counters::{costs, reports};
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::relay::{self, Relay, send};
 use regrow_control::View;
-use regrow_job::{Arrival, Headline, Reply, Request, Route};
+use regrow_job::{Arrival, Reply, Request, Route, ViewSummary};
 use regrow_protocol::machine::{Machine, Peer};
 use regrow_protocol::message::Message;
 use regrow_protocol::{MachineId, Time};
@@ -72,7 +72,8 @@ impl Clients {
         self.relay.handle_view(me, view);
         // After the end this daemon may be gone before it could be asked for the view.
         let has_ended = view.roster.end.is_some();
-        let reply = if has_ended { Reply::View(view.clone()) } else { Reply::Headline(Headline::of(view)) };
+        let reply =
+            if has_ended { Reply::View(view.clone()) } else { Reply::ViewSummary(ViewSummary::of(view)) };
         self.watchers.retain(|&watcher| {
             self.mesh.reply(watcher, |frame| reply.encode(frame));
             !has_ended && self.mesh.is_connected(watcher)
@@ -105,12 +106,12 @@ fn answer(
     match request {
         Request::Status => {
             let (ranks, costs) = (reports(machine, state), Box::new(costs(machine, state)));
-            return Some(Reply::Status { ranks, costs, headline: Headline::of(view) });
+            return Some(Reply::Status { ranks, costs, view_summary: ViewSummary::of(view) });
         }
         Request::View => return Some(Reply::View(view.clone())),
         // No further change would bring the view, which says how much output there is.
         Request::Watch if view.roster.end.is_some() => return Some(Reply::View(view.clone())),
-        Request::Headline | Request::Watch => {}
+        Request::ViewSummary | Request::Watch => {}
         Request::Collect { term, insists } => {
             // The two may have different journals, or one whose lock does not reach them both.
             if let Some(present) = state.console.as_mut().filter(|console| console.id != client)
@@ -141,5 +142,5 @@ fn answer(
         }
         Request::Greeting => return None,
     }
-    Some(Reply::Headline(Headline::of(view)))
+    Some(Reply::ViewSummary(ViewSummary::of(view)))
 }

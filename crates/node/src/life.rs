@@ -10,7 +10,7 @@ use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
 use regrow_control::{Standing, What};
-use regrow_job::{Farewell, JobDir, Reply};
+use regrow_job::{ExitRecord, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
 use regrow_undo::outage::outlast;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
@@ -73,11 +73,11 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let code = match parting {
         Parting::Ended(end) => {
             linger(&mut event_loop, &end)?;
-            let code = say_farewell(&mut event_loop, end, true, &signal)?;
+            let code = write_exit_record(&mut event_loop, end, true, &signal)?;
             relay_for_others(&mut event_loop, &signal)?;
             Some(code)
         }
-        Parting::CutOff(end) => Some(say_farewell(&mut event_loop, end, false, &signal)?),
+        Parting::CutOff(end) => Some(write_exit_record(&mut event_loop, end, false, &signal)?),
         Parting::Missed(end) => Some(end.code),
         Parting::Signalled(number) => {
             let name = signal_hook::low_level::signal_name(number).unwrap_or("a signal");
@@ -245,7 +245,7 @@ fn is_outlived(
     Ok(signal.load(Ordering::Relaxed) == 0 && found.is_none_or(|found| found.unwrap_or(false)))
 }
 
-fn say_farewell(
+fn write_exit_record(
     event_loop: &mut EventLoop,
     end: End,
     committed: bool,
@@ -264,12 +264,18 @@ fn say_farewell(
     }
     let ranks = reports(&event_loop.machine, state);
     let costs = [(state.name.clone(), costs(&event_loop.machine, state))].into();
-    let farewell =
-        Farewell { machine: state.name.clone(), view: event_loop.view.clone(), ranks, costs, end, committed };
+    let exit_record = ExitRecord {
+        machine: state.name.clone(),
+        view: event_loop.view.clone(),
+        ranks,
+        costs,
+        end,
+        committed,
+    };
     let job = state.job.clone();
     let writing = state
         .workers
-        .run("farewell", move |blocking| outlast(|| job.directory(blocking).say_farewell(&farewell)));
+        .run("farewell", move |blocking| outlast(|| job.directory(blocking).write_exit_record(&exit_record)));
     let mut outcome = Err(io::ErrorKind::TimedOut.into());
     serve_until(event_loop, deadline, signal, |_| writing.poll().map(|written| outcome = written).is_some())?;
     if let Err(error) = outcome {

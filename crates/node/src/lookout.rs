@@ -98,7 +98,7 @@ impl Lookout {
         }
     }
 
-    /// A job that is killed leaves no farewell, so a machine that is cut off keeps calling only while these come.
+    /// A job that is killed leaves no exit record, so a machine that is cut off keeps calling only while these come.
     /// So does a console that is cut off.
     pub fn give_sign_of_life(&mut self, state: &DaemonState, view: &View, clients: &Mesh) {
         self.signing.take_if(|signing| signing.poll().is_some());

@@ -3,7 +3,7 @@
 use crate::doorbell::ASLEEP;
 use crate::fd;
 use crate::holds::{Hold, Reasons};
-use crate::lane::{self, Grant, LaneMemory, Receiving, Role, Sending, Socket};
+use crate::lane::{self, Grant, IncomingLanes, LaneMemory, OutgoingLanes, Role, Socket};
 use crate::layout::{Header, MAPPED_AHEAD, Mapping, Setup, VERSION};
 use crate::record::{Record, split_piece};
 use crate::ring::{Reader, Writer, footprint};
@@ -63,8 +63,8 @@ pub struct RankEnd {
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
-    sending: Sending,
-    receiving: Receiving,
+    sending: OutgoingLanes,
+    receiving: IncomingLanes,
     lane_changes: u32,
     releases: u32,
     is_away: bool,
@@ -118,8 +118,8 @@ impl RankEnd {
             spin: Spin::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
-            sending: Sending::new(setup.ranks, setup.page_size),
-            receiving: Receiving::new(setup.ranks),
+            sending: OutgoingLanes::new(setup.ranks, setup.page_size),
+            receiving: IncomingLanes::new(setup.ranks),
             lane_changes: 0,
             releases: 0,
             is_away: false,
@@ -241,13 +241,13 @@ impl RankEnd {
             self.change_lanes();
         }
         if self.sending.is_stirred() {
-            self.ship_from_log(Sending::ship_all);
+            self.ship_from_log(OutgoingLanes::ship_all);
         }
     }
 
     /// The rank reads its log only in here, and no page loses its memory meanwhile. See [`DaemonEnd::release`](crate::DaemonEnd::release).
     #[inline]
-    fn ship_from_log(&mut self, ship: impl FnOnce(&mut Sending, &Mapping, Clearance)) {
+    fn ship_from_log(&mut self, ship: impl FnOnce(&mut OutgoingLanes, &Mapping, Clearance)) {
         self.header().from_rank.is_shipping.store(1, Relaxed);
         sync::fence(SeqCst);
         self.follow_releases();
@@ -732,7 +732,7 @@ mod tests {
         assert_eq!(sender.append(1, [&[7; 4096], &[]]), 4096);
         assert!(daemon.release(&[0]));
 
-        let mut receiver = Receiving::new(3);
+        let mut receiver = IncomingLanes::new(3);
         receiver.add(open(), 0, 0, None, Vec::new());
         sender.ship();
         assert!(!receiver.has_mail());

@@ -46,7 +46,7 @@ impl Attributes {
             owner: (status.stx_uid, status.stx_gid),
             modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
             changed: Changed::of(status),
-            extended: extended(&crate::keeping::through(file))?,
+            extended: extended(&crate::recording::through(file))?,
         })
     }
 

@@ -6,8 +6,8 @@
 
 use crate::identity::FileId;
 use crate::inputs::Needed;
-use crate::keeping::{found, look};
-use crate::{Error, OnDoubt, Undo, as_path, directory, predecessors, shelf, sync};
+use crate::recording::{found, look};
+use crate::{Error, OnDoubt, Undo, as_path, directory, predecessors, sync, undo_log};
 use rustix::fs::Statx;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +82,7 @@ pub type Fates = BTreeMap<FileId, Fate>;
 /// For a rank that is restored from archive `cut`. `None` unless that is a copy. This does not call the C library.
 pub fn fates(undo: &[u8], cut: u64) -> rustix::io::Result<Option<Fates>> {
     let Some(file) = found(directory::open_unnoticed(&as_path(undo).join(COPIES)))? else { return Ok(None) };
-    let bytes = shelf::read_at(&file, 0, rustix::fs::fstat(&file)?.st_size as u64)?;
+    let bytes = undo_log::read_at(&file, 0, rustix::fs::fstat(&file)?.st_size as u64)?;
     let (of, fates): (u64, Fates) = postcard::from_bytes(&bytes).map_err(|_| rustix::io::Errno::BADMSG)?;
     Ok((of == cut).then_some(fates))
 }
@@ -113,7 +113,7 @@ impl Undo {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
             token => token?,
         };
-        Ok(postcard::from_bytes(&shelf::read_at(&token, 0, 64)?) != Ok(FileId::of(token.as_fd())?))
+        Ok(postcard::from_bytes(&undo_log::read_at(&token, 0, 64)?) != Ok(FileId::of(token.as_fd())?))
     }
 
     /// From now on these records are the job's own. The token is a new file, so that `rsync` replaces it too in a restore.
@@ -153,7 +153,7 @@ impl Undo {
         let report = match self.roll_back(cut, OnDoubt::GoOn) {
             // The records are of the originals.
             Err(Error::Tampered(..)) => {
-                self.cuts()?.range(cut..).try_for_each(|&cut| self.shelf(cut).remove())?;
+                self.cuts()?.range(cut..).try_for_each(|&cut| self.undo_log(cut).remove())?;
                 let doubt = "the job changed files of which these are copies".into();
                 crate::Report { doubts: [doubt].into(), ..Default::default() }
             }

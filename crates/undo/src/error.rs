@@ -34,14 +34,14 @@ pub enum Error {
         "not all files can be put back, so a resumed job could give wrong results. After the archive {}. None of \
          the program's files has been touched. Bring back what was moved away. Put anything else right by hand, or \
          make sure that it does not matter, and resume with --accept-wrong-files.",
-        crate::rolling::some_of(.0, "; ")
+        crate::rollback::some_of(.0, "; ")
     )]
     Doubtful(BTreeSet<String>),
     #[error(
         "the job directory, or its `undo`, is a copy or comes from a backup, and {}. A resumed job could give wrong \
          results, so nothing has been touched. Resume the original, and `regrow stop` it before you copy it with its \
          files. Or make sure that the files are as at the archive, and resume with --accept-wrong-files.",
-        crate::rolling::some_of(.0, "; ")
+        crate::rollback::some_of(.0, "; ")
     )]
     Copy(BTreeSet<String>),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]

@@ -8,7 +8,7 @@
 
 use crate::copies::OpenFile;
 use crate::identity::FileId;
-use crate::{Error, Undo, as_path, directory, record, search, shelf};
+use crate::{Error, Undo, as_path, directory, record, search, undo_log};
 use rustix::fs::{self, AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ impl Input {
     }
 
     fn stored(&self, job: &Path, piece: u64) -> Option<u128> {
-        let read = || shelf::read_at(directory::open_unnoticed(&self.path(job, piece)).ok()?, 0, 16).ok();
+        let read = || undo_log::read_at(directory::open_unnoticed(&self.path(job, piece)).ok()?, 0, 16).ok();
         self.digest.or_else(|| Some(u128::from_le_bytes(read()?.try_into().ok()?)))
     }
 

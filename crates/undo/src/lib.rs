@@ -15,7 +15,7 @@
 //! | `inputs` | knows the files that the job only reads by their contents |
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
-//! | `shelf` | the records of one cut, in the job directory |
+//! | `undo_log` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
 //! | `copies` | decides whether a copy of the job can be resumed, and which of its files is which |
@@ -29,23 +29,23 @@ mod error;
 pub mod frames;
 pub mod identity;
 pub mod inputs;
-mod keeping;
 pub mod outage;
 pub mod own_disks;
 mod record;
-mod rolling;
+mod recording;
+mod rollback;
 pub mod search;
-mod shelf;
 mod stale;
 #[cfg(test)]
 mod tests;
 mod times;
+mod undo_log;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
-pub use keeping::apart::is_keepers_thread;
-pub use keeping::{At, Keeper, Length, Move};
-pub use rolling::{OnDoubt, Report};
+pub use recording::apart::is_recorders_thread;
+pub use recording::{At, Length, Move, UndoRecorder};
+pub use rollback::{OnDoubt, Report};
 use times::Changed;
 pub use times::Moment;
 
@@ -103,7 +103,7 @@ impl Undo {
         Undo { goes_on_remotely, ..self }
     }
 
-    /// What a [`Keeper`] is given.
+    /// What a [`UndoRecorder`] is given.
     pub fn directory(&self) -> &Path {
         &self.directory
     }
@@ -120,7 +120,7 @@ impl Undo {
         if !needless.is_empty() && self.bound(OLDEST)?.is_none_or(|oldest| oldest < cut) {
             self.set_bound(OLDEST, cut)?;
         }
-        needless.into_iter().try_for_each(|cut| self.shelf(cut).remove())
+        needless.into_iter().try_for_each(|cut| self.undo_log(cut).remove())
     }
 
     /// Frees all that a job which has finished no longer needs.
@@ -133,8 +133,8 @@ impl Undo {
             .map_err(Error::io("write", &self.directory))
     }
 
-    fn shelf(&self, cut: u64) -> shelf::Shelf {
-        shelf::Shelf::new(&self.directory, cut)
+    fn undo_log(&self, cut: u64) -> undo_log::UndoLog {
+        undo_log::UndoLog::new(&self.directory, cut)
     }
 
     fn held(&self, file: record::Id) -> PathBuf {
@@ -179,7 +179,7 @@ impl Undo {
 pub fn predecessors(directory: &[u8], now: FileId) -> impl Iterator<Item = FileId> {
     let before = move |id: &FileId| {
         let mark = directory::open_unnoticed(&remade_mark(as_path(directory), *id)).ok()?;
-        postcard::from_bytes(&shelf::read_at(mark, 0, 64).ok()?).ok()
+        postcard::from_bytes(&undo_log::read_at(mark, 0, 64).ok()?).ok()
     };
     // Ids that are no proof may come round again.
     std::iter::successors(Some(now), before).skip(1).take(1000)

@@ -320,7 +320,7 @@ impl Lists {
                 }
                 for host in [host, entry.group] {
                     if !self.mounts.contains_key(&host) {
-                        let read = crate::keeping::found(entries(&self.viewer.mounts(host), &mut 0))?;
+                        let read = crate::recording::found(entries(&self.viewer.mounts(host), &mut 0))?;
                         self.mounts.insert(host, read.into_iter().flatten().next().unwrap_or_default());
                     }
                 }

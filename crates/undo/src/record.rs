@@ -85,7 +85,7 @@ pub struct Times {
 }
 
 pub fn digest_of_names(directory: &[u8]) -> rustix::io::Result<Option<Key>> {
-    let names = crate::keeping::found(crate::directory::list(crate::as_path(directory)))?;
+    let names = crate::recording::found(crate::directory::list(crate::as_path(directory)))?;
     Ok(names.map(|names| names.iter().fold(0, |all, name| all ^ digest(name))))
 }
 

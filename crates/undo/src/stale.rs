@@ -4,8 +4,8 @@
 //! believes an old name for as long as the file is in use under any name, so that a rename to it does nothing.
 
 use crate::identity::is_on_own_disk;
-use crate::keeping::{found, look, through};
 use crate::outage::{is_outage, wait_out};
+use crate::recording::{found, look, through};
 use crate::{Error, Undo, as_path, directory};
 use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
@@ -34,7 +34,7 @@ impl Undo {
 
     pub(crate) fn touched(&self) -> Result<BTreeSet<Vec<u8>>, Error> {
         let path = self.directory.join(TOUCHED);
-        crate::keeping::refresh(&self.directory).map_err(Error::io("look at", &self.directory))?;
+        crate::recording::refresh(&self.directory).map_err(Error::io("look at", &self.directory))?;
         let list = match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             list => list.map_err(Error::io("read", path))?,

@@ -4,8 +4,8 @@
 //! that. A note is a symbolic link, which is read without a descriptor. It ceases to apply when that time changes.
 
 use crate::attributes::Time;
-use crate::keeping::{found, refresh};
 use crate::outage::{is_outage, wait_out};
+use crate::recording::{found, refresh};
 use crate::{Undo, as_path, directory, step};
 use rustix::fs::{self, AtFlags, CWD, Statx, StatxFlags};
 use rustix::io::{Errno, Result};

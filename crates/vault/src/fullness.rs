@@ -1,6 +1,6 @@
 //! Notices that the store is full or nearly so, and that it has room again.
 
-use crate::shelf::Shelf;
+use crate::store_dir::StoreDir;
 use rustix::fs::StatVfs;
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
@@ -35,12 +35,12 @@ impl Fullness {
         }
     }
 
-    /// Until the shelf closes, reports each change: why the store is of no use, or `None` if it is again.
-    pub fn watch(&self, shelf: &Shelf, report: impl Fn(Option<String>)) {
+    /// Until the store directory closes, reports each change: why the store is of no use, or `None` if it is again.
+    pub fn watch(&self, store_dir: &StoreDir, report: impl Fn(Option<String>)) {
         let (mut full_until, mut rest) = (None, FIRST_REST);
-        while !shelf.is_closed() {
+        while !store_dir.is_closed() {
             let refusal = self.refusal.lock().unwrap().take();
-            let space = shelf.space().ok().filter(|space| space.f_blocks > 0);
+            let space = store_dir.space().ok().filter(|space| space.f_blocks > 0);
             let free = space.as_ref().map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize));
             let least = space.as_ref().map_or(0, margin).max(self.largest.load(Relaxed));
             let trouble =
@@ -52,7 +52,7 @@ impl Fullness {
                 }
                 // The copies that have left it make some room, which they would fill again.
                 Some(until) if Instant::now() >= until && trouble.is_none() && free / 4 >= least => {
-                    if shelf.try_room(least).is_ok() {
+                    if store_dir.try_room(least).is_ok() {
                         full_until = None;
                         report(None);
                     } else {

@@ -5,11 +5,11 @@
 #![deny(unsafe_code)]
 
 mod beat;
-mod blanks;
 mod block;
+#[expect(unsafe_code, reason = "calls sync_file_range")]
+mod block_writer;
 mod calls;
 mod checksums;
-mod crew;
 mod fullness;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
@@ -18,16 +18,16 @@ mod huge;
 mod loan;
 mod message;
 mod patience;
-#[expect(unsafe_code, reason = "calls sync_file_range")]
-mod pen;
 #[expect(unsafe_code, reason = "sets the scheduling policy")]
 mod priority;
+mod recycled_files;
 mod room;
 mod scratch;
 mod scrub;
-mod shelf;
 mod staging;
+mod store_dir;
 mod tails;
+mod thread_pool;
 mod throttle;
 mod transfer;
 mod vault;

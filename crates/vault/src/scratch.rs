@@ -4,14 +4,14 @@
 //! beside it. A full, broken or hung disk must not stop a recovery, so otherwise it is in memory.
 
 use crate::room::reserve;
-use crate::shelf::Shelf;
+use crate::store_dir::StoreDir;
 use regrow_protocol::CheckpointId;
 use rustix::fs::{MemfdFlags, Mode, fchmod, memfd_create};
 use std::fs::File;
 use std::io;
 
-pub fn on_disk(shelf: &Shelf, id: CheckpointId, length: u64) -> io::Result<File> {
-    let (file, _) = shelf.create(id)?;
+pub fn on_disk(store_dir: &StoreDir, id: CheckpointId, length: u64) -> io::Result<File> {
+    let (file, _) = store_dir.create(id)?;
     reserve(&file, length).and_then(|()| file.set_len(length)).map(|()| file)
 }
 

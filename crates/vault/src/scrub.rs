@@ -9,7 +9,7 @@
 use crate::Failure;
 use crate::beat::{BEAT, next_beat};
 use crate::block::BLOCK;
-use crate::shelf::Synced;
+use crate::store_dir::Synced;
 use crate::transfer::Store;
 use regrow_protocol::CheckpointId;
 use std::sync::Mutex;
@@ -141,7 +141,7 @@ impl Scrubber<'_> {
 
     /// Says whether the vault is still open.
     fn check_names_if_due(&mut self) -> bool {
-        let is_open = !self.store.shelf.is_closed();
+        let is_open = !self.store.store_dir.is_closed();
         // The slack keeps a beat that comes a little early from putting the check off until the next.
         if is_open && self.names_checked.elapsed() + BEAT / 2 >= CHECK_NAMES_EVERY {
             self.names_checked = Instant::now();

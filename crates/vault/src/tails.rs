@@ -9,7 +9,7 @@
 //! So a vault asks only for the bytes that it lacks, and writes those to a new segment.
 
 use crate::block::{BLOCK, Block, Blocks};
-use crate::shelf::Synced;
+use crate::store_dir::Synced;
 use crate::{Failure, Tail};
 use regrow_protocol::Destination;
 use std::collections::hash_map::Entry;

@@ -1,4 +1,4 @@
-//! Each transfer from start to end. Everything here blocks, and runs on a crew's thread.
+//! Each transfer from start to end. Everything here blocks, and runs on a thread pool's thread.
 
 use crate::block::{Block, Blocks, each_block};
 use crate::calls::Calls;
@@ -8,7 +8,7 @@ use crate::message::{Arriving, Channel, Message};
 use crate::patience::{Progress, with_patience};
 use crate::scratch;
 use crate::scrub::Waiting;
-use crate::shelf::{Partial, Reading, Shelf, Synced};
+use crate::store_dir::{Partial, Reading, StoreDir, Synced};
 use crate::tails::{self, Missing, Pieces, Plan};
 use crate::throttle::Throttles;
 use crate::{Checksums, Event, Failure, Place, Tail, Traffic};
@@ -29,7 +29,7 @@ const SHORT: u64 = 32 << 20;
 
 /// What the threads share. No lock is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
-    pub shelf: Shelf,
+    pub store_dir: StoreDir,
     pub fullness: Fullness,
     pub held: Mutex<HashMap<CheckpointId, Arc<Synced>>>,
     /// Copies that are no longer held, and whose files are still there.
@@ -55,7 +55,7 @@ struct Room<'a> {
 
 impl Store {
     pub fn emit(&self, event: Event) {
-        if !self.shelf.is_closed() {
+        if !self.store_dir.is_closed() {
             (self.on_event)(event);
         }
     }
@@ -153,8 +153,12 @@ impl Store {
         let limit = |length| if is_in_memory || length > SHORT { Duration::MAX } else { self.patience / 20 };
         let create = |length| {
             progress.note_and_allow(limit(length)).map_err(|_| Failure::Abandoned)?;
-            if is_in_memory { scratch::in_memory(length) } else { scratch::on_disk(&self.shelf, id, length) }
-                .map_err(Failure::Write)
+            if is_in_memory {
+                scratch::in_memory(length)
+            } else {
+                scratch::on_disk(&self.store_dir, id, length)
+            }
+            .map_err(Failure::Write)
         };
         let Place::There(machine, address) = from else {
             return self.read(id, |mut copy| {
@@ -259,9 +263,9 @@ impl Store {
         while let Some(copy) = take() {
             let ranks: HashSet<Rank> = self.held.lock().unwrap().keys().map(|id| id.rank).collect();
             if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
-                self.shelf.blanks.keep(rank, name);
+                self.store_dir.recycled_files.keep(rank, name);
             }
-            self.shelf.blanks.delete(|rank| !ranks.contains(&rank));
+            self.store_dir.recycled_files.delete(|rank| !ranks.contains(&rank));
         }
     }
 
@@ -272,9 +276,11 @@ impl Store {
         let earlier = self.latest_with_tails(id);
         let plan = Plan::new(tails, earlier.as_ref().map_or(&Pieces::default(), |(_, copy)| &copy.tails));
         self.fullness.note_need(length);
-        let rest = self.noting_refusal(self.shelf.begin(id, length))?;
+        let rest = self.noting_refusal(self.store_dir.begin(id, length))?;
         let segment = match tails::total(&plan.missing()) {
-            Some(length @ 1..) => Some((self.noting_refusal(self.shelf.begin_segment(id, length))?, length)),
+            Some(length @ 1..) => {
+                Some((self.noting_refusal(self.store_dir.begin_segment(id, length))?, length))
+            }
             _ => None,
         };
         Ok(Room { plan, segment, rest })
@@ -324,6 +330,6 @@ impl Store {
     }
 
     fn while_open(&self) -> Result<(), Failure> {
-        if self.shelf.is_closed() { Err(Failure::Abandoned) } else { Ok(()) }
+        if self.store_dir.is_closed() { Err(Failure::Abandoned) } else { Ok(()) }
     }
 }

@@ -1,13 +1,13 @@
-//! The vault as its daemon sees it: each request goes to a crew, and each outcome becomes an event.
+//! The vault as its daemon sees it: each request goes to a thread pool, and each outcome becomes an event.
 
 use crate::calls::Calls;
-use crate::crew::Crew;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::priority::Priority;
 use crate::scrub::{Waiting, scrub};
-use crate::shelf::Shelf;
 use crate::staging::warm;
+use crate::store_dir::StoreDir;
+use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::transfer::Store;
 use crate::{Event, Failure, Place, Source, Traffic};
@@ -30,20 +30,20 @@ const STREAMS: usize = 4;
 #[derive(Clone)]
 pub struct Vault(Arc<Inner>);
 
-/// Each kind of work has its own crew, so that no two vaults can wait for each other's threads.
+/// Each kind of work has its own thread pool, so that no two vaults can wait for each other's threads.
 struct Inner {
     store: Arc<Store>,
     outgoing: Mutex<HashMap<(CheckpointId, Option<MachineId>), Outgoing>>,
-    depositors: Arc<Crew>,
-    fetchers: Arc<Crew>,
+    depositors: Arc<ThreadPool>,
+    fetchers: Arc<ThreadPool>,
     /// Hears what callers want, and serves fetches.
-    answerers: Arc<Crew>,
+    answerers: Arc<ThreadPool>,
     /// Takes callers' deposits.
-    receivers: Arc<Crew>,
-    deleters: Arc<Crew>,
-    warmers: Arc<Crew>,
+    receivers: Arc<ThreadPool>,
+    deleters: Arc<ThreadPool>,
+    warmers: Arc<ThreadPool>,
     /// Drops cancelled sources. Freeing a large one takes a while, but must not wait for a disk.
-    releasers: Arc<Crew>,
+    releasers: Arc<ThreadPool>,
 }
 
 struct Outgoing {
@@ -65,7 +65,7 @@ impl Vault {
 
     /// Deletes what a vault that was killed has left in `dir`, and calls `also`, unless another may be using it.
     pub fn clear(dir: &Path, also: impl FnOnce()) {
-        Shelf::clear(dir, also);
+        StoreDir::clear(dir, also);
     }
 
     /// A deposit fails if one block takes `patience`, and a fetch if one takes a quarter of it, or a third
@@ -77,13 +77,13 @@ impl Vault {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Vault> {
         let dir = dir.as_ref();
-        let shelf = Shelf::open(dir).map_err(|error| {
+        let store_dir = StoreDir::open(dir).map_err(|error| {
             let advice = "Give a directory on this machine's own disk with --store.";
             io::Error::new(error.kind(), format!("cannot use the store {}: {error}. {advice}", dir.display()))
         })?;
         let inner = Arc::new(Inner {
             store: Arc::new(Store {
-                shelf,
+                store_dir,
                 fullness: Default::default(),
                 held: Mutex::default(),
                 superseded: Mutex::default(),
@@ -97,13 +97,13 @@ impl Vault {
                 on_event: Box::new(on_event),
             }),
             outgoing: Mutex::default(),
-            depositors: Crew::new("vault-deposit", Priority::Background, STREAMS),
-            fetchers: Crew::new("vault-fetch", Priority::Normal, STREAMS),
-            answerers: Crew::new("vault-answer", Priority::Normal, 2 * STREAMS),
-            receivers: Crew::new("vault-receive", Priority::Background, 2 * STREAMS),
-            deleters: Crew::new("vault-delete", Priority::Background, 1),
-            warmers: Crew::new("vault-warm", Priority::Background, 1),
-            releasers: Crew::new("vault-release", Priority::Normal, 1),
+            depositors: ThreadPool::new("vault-deposit", Priority::Background, STREAMS),
+            fetchers: ThreadPool::new("vault-fetch", Priority::Normal, STREAMS),
+            answerers: ThreadPool::new("vault-answer", Priority::Normal, 2 * STREAMS),
+            receivers: ThreadPool::new("vault-receive", Priority::Background, 2 * STREAMS),
+            deleters: ThreadPool::new("vault-delete", Priority::Background, 1),
+            warmers: ThreadPool::new("vault-warm", Priority::Background, 1),
+            releasers: ThreadPool::new("vault-release", Priority::Normal, 1),
         });
         let scrubbed = Arc::clone(&inner);
         std::thread::Builder::new().name("vault-scrub".into()).spawn(move || {
@@ -116,7 +116,7 @@ impl Vault {
     /// From now on, `report` is told why the store is full or nearly so, and then `None` when it has room again.
     pub fn watch_room(&self, report: impl Fn(Option<String>) + Send + 'static) -> io::Result<()> {
         let store = Arc::clone(&self.0.store);
-        let watch = move || store.fullness.watch(&store.shelf, report);
+        let watch = move || store.fullness.watch(&store.store_dir, report);
         std::thread::Builder::new().name("vault-room".into()).spawn(watch).map(drop)
     }
 
@@ -215,18 +215,18 @@ impl Vault {
         let inner = Arc::clone(&self.0);
         self.0.warmers.submit(None, move |thread| {
             // A failure only makes the first capture slower.
-            let _ = thread.and_then(|()| warm(&staging, len, || !inner.store.shelf.is_closed()));
+            let _ = thread.and_then(|()| warm(&staging, len, || !inner.store.store_dir.is_closed()));
         });
     }
 
     /// Abandons every transfer, and deletes the vault's files before it returns. Events stop.
     pub fn close(&self) {
-        self.0.store.shelf.close();
+        self.0.store.store_dir.close();
         self.abandon(|_, _| true);
         let held = std::mem::take(&mut *self.0.store.held.lock().unwrap());
         let superseded = std::mem::take(&mut *self.0.store.superseded.lock().unwrap());
         drop((held, superseded));
-        self.0.store.shelf.blanks.delete(|_| true);
+        self.0.store.store_dir.recycled_files.delete(|_| true);
     }
 
     fn abandon(&self, which: impl Fn(CheckpointId, &Outgoing) -> bool) {

@@ -50,7 +50,7 @@ fn near_the_time_limit_the_job_stops_and_is_requeued() {
 }
 
 #[test]
-fn without_its_batch_host_a_deputy_does_that() {
+fn without_its_batch_host_a_standby_launcher_does_that() {
     // The limit is near from the start, so the script itself must not hear of it.
     let (slurm, mut job) = example(7, "sed -i /--signal/d coast.sbatch; SBATCH_TIMELIMIT=15");
     slurm.kill_and_report(&job, "n1");
@@ -87,7 +87,7 @@ fn the_script_requeues_a_job_whose_batch_host_is_shut_down() {
 }
 
 #[test]
-fn a_job_is_requeued_if_its_batch_host_wakes_after_a_deputy_has_taken_over() {
+fn a_job_is_requeued_if_its_batch_host_wakes_after_a_standby_launcher_has_taken_over() {
     let (slurm, mut job) = example(7, OFTEN);
     job.wait_for_archive();
     slurm.freeze("n1");

@@ -2,7 +2,7 @@
 
 use crate::encode;
 use regrow_control::View;
-use regrow_job::{Arrival, Headline, RankReport, Reply, Request, Route};
+use regrow_job::{Arrival, RankReport, Reply, Request, Route, ViewSummary};
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_protocol::message::{Message, ReceiptLog, Wait};
 use regrow_protocol::roster::Proposal;
@@ -67,7 +67,7 @@ pub fn client_samples() -> Vec<Vec<u8>> {
         encode(&Reply::Status {
             ranks: vec![RankReport::default()],
             costs: Default::default(),
-            headline: Headline::of(&View::default()),
+            view_summary: ViewSummary::of(&View::default()),
         }),
     ]
 }

@@ -61,7 +61,7 @@ impl Console {
     pub fn handle(&mut self, event: Event, env: &mut Env) {
         match event {
             Event::Packet(packet) => {
-                if env.network.lets_through(packet.from, packet.to, packet.sent, &mut env.dice) {
+                if env.network.lets_through(packet.from, packet.to, packet.sent, &mut env.rng) {
                     trace!(env, "console <- {:?} {:?}", packet.from, packet.message);
                     self.receive(&packet, env);
                 }
@@ -84,7 +84,7 @@ impl Console {
         if !std::mem::replace(&mut self.is_alive, true) {
             self.collect(env);
             for node in 0..env.network.sites.len() {
-                let delay = env.dice.millis(1, 300);
+                let delay = env.rng.millis(1, 300);
                 env.tell(node, delay, daemon::Event::NewConsole);
             }
         }
@@ -125,7 +125,7 @@ impl Console {
             stream.ack(rewind, env);
         }
         if !stream.unsynced.is_empty() && !std::mem::replace(&mut self.will_sync, true) {
-            let delay = env.dice.millis(1, 100);
+            let delay = env.rng.millis(1, 100);
             env.after(delay, env::Event::Console(Event::Sync));
         }
     }

@@ -2,9 +2,9 @@
 
 use crate::agenda::Agenda;
 use crate::checkers::{Checkers, Fact};
-use crate::dice::Dice;
 use crate::meter::Meter;
 use crate::network::{Network, Node, node};
+use crate::rng::Rng;
 use crate::{Bug, Moment, Scenario, consensus, console, daemon, faults};
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
@@ -41,7 +41,7 @@ pub type Censor = Box<dyn Fn(Peer, Peer, &Message) -> bool>;
 pub struct Env {
     pub scenario: Scenario,
     pub now: Time,
-    pub dice: Dice,
+    pub rng: Rng,
     pub agenda: Agenda<Event>,
     pub network: Network,
     pub checkers: Checkers,
@@ -77,7 +77,7 @@ impl Env {
     pub fn new(scenario: Scenario) -> Env {
         Env {
             now: Time::ZERO,
-            dice: Dice::new(!scenario.seed),
+            rng: Rng::new(!scenario.seed),
             agenda: Agenda::new(),
             network: Network::new(&scenario),
             checkers: Checkers::new(&scenario),
@@ -121,7 +121,7 @@ impl Env {
         match &mut self.ambush {
             Some((awaited, 0)) if *awaited == moment => {
                 self.ambush = None;
-                let delay = if self.dice.one_in(2) { Duration::ZERO } else { self.dice.micros(1, 3000) };
+                let delay = if self.rng.one_in(2) { Duration::ZERO } else { self.rng.micros(1, 3000) };
                 self.after(delay, Event::Faults(faults::Event::Strike(Some((node, rank)))));
             }
             Some((awaited, to_pass)) if *awaited == moment => *to_pass -= 1,
@@ -141,7 +141,7 @@ impl Env {
         if self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
             return;
         }
-        let [first, repeat] = self.network.arrivals(from, to, self.now, &mut self.dice);
+        let [first, repeat] = self.network.arrivals(from, to, self.now, &mut self.rng);
         if let Some(at) = repeat {
             self.arrive(at, packet.clone());
         }
@@ -152,14 +152,14 @@ impl Env {
 
     /// How long a checkpoint of this size takes from one machine to another's disk or memory.
     pub fn carry(&mut self, from: Node, to: Node, bytes: u64) -> Duration {
-        let delay = self.dice.up_to(self.scenario.transfer);
+        let delay = self.rng.up_to(self.scenario.transfer);
         if from == to {
             return delay;
         }
         if let Some(meter) = &mut self.meter {
             meter.count_checkpoint(from, to, bytes);
         }
-        delay + self.network.carry(from, to, bytes, self.now, &mut self.dice)
+        delay + self.network.carry(from, to, bytes, self.now, &mut self.rng)
     }
 
     fn arrive(&mut self, at: Time, packet: Packet) {

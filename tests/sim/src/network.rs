@@ -1,7 +1,7 @@
 //! What lies between machines: how long a packet takes, and whether it arrives.
 
 use crate::Scenario;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::{MachineId, Time};
 use std::collections::BTreeMap;
@@ -124,20 +124,20 @@ impl Network {
     }
 
     /// How long a packet waits for its path to be set up.
-    pub fn warm_up(&mut self, from: Node, to: Node, now: Time, dice: &mut Dice) -> Duration {
+    pub fn warm_up(&mut self, from: Node, to: Node, now: Time, rng: &mut Rng) -> Duration {
         if self.cold_path.is_zero() {
             return Duration::ZERO;
         }
         let departures = &mut self.sites[from].last_departure;
         let warm = departures.get(&to).filter(|&&last| now < last + WARM_FOR);
-        let departure = warm.map_or_else(|| now + dice.up_to(self.cold_path), |&last| last.max(now));
+        let departure = warm.map_or_else(|| now + rng.up_to(self.cold_path), |&last| last.max(now));
         departures.insert(to, departure);
         departure - now
     }
 
     /// How long a checkpoint takes. It waits for those before it, at both ends.
-    pub fn carry(&mut self, from: Node, to: Node, bytes: u64, now: Time, dice: &mut Dice) -> Duration {
-        let start = now + self.warm_up(from, to, now, dice);
+    pub fn carry(&mut self, from: Node, to: Node, bytes: u64, now: Time, rng: &mut Rng) -> Duration {
+        let start = now + self.warm_up(from, to, now, rng);
         let Some(bandwidth) = self.bandwidth else { return start - now };
         let [sent, received] = [(from, 0), (to, 1)].map(|(node, way)| {
             let busy = &mut self.sites[node].busy[way];
@@ -148,29 +148,29 @@ impl Network {
     }
 
     /// When the copies of a packet arrive. There may be none.
-    pub fn arrivals(&mut self, from: Peer, to: Peer, now: Time, dice: &mut Dice) -> [Option<Time>; 2] {
+    pub fn arrivals(&mut self, from: Peer, to: Peer, now: Time, rng: &mut Rng) -> [Option<Time>; 2] {
         if from == to {
             return [Some(now + Duration::from_micros(1)), None];
         }
         let Weather { lost, repeated, overtaken, delayed } = self.weather;
-        let mut at = now + self.latency + dice.up_to(self.latency);
+        let mut at = now + self.latency + rng.up_to(self.latency);
         if let (Some(from), Some(to)) = (end(from), end(to)) {
-            at += self.warm_up(from, to, now, dice);
+            at += self.warm_up(from, to, now, rng);
         }
-        if dice.percent(delayed) {
-            at += dice.millis(5, 3000);
-        } else if dice.percent(overtaken) {
-            at += dice.up_to(8 * self.latency);
+        if rng.percent(delayed) {
+            at += rng.millis(5, 3000);
+        } else if rng.percent(overtaken) {
+            at += rng.up_to(8 * self.latency);
         } else if let Some(from) = end(from) {
             let last = self.sites[from].last_arrival.entry(to).or_default();
             at = at.max(*last);
             *last = at;
         }
-        [(!dice.percent(lost)).then_some(at), dice.percent(repeated).then(|| at + dice.micros(1, 2_000_000))]
+        [(!rng.percent(lost)).then_some(at), rng.percent(repeated).then(|| at + rng.micros(1, 2_000_000))]
     }
 
     /// Whether a packet of the data path that was `sent` earlier gets through now.
-    pub fn lets_through(&self, from: Peer, to: Peer, sent: Time, dice: &mut Dice) -> bool {
+    pub fn lets_through(&self, from: Peer, to: Peer, sent: Time, rng: &mut Rng) -> bool {
         let (from, to) = (end(from), end(to));
         let is_connected = |node: Node| {
             let site = &self.sites[node];
@@ -180,7 +180,7 @@ impl Network {
             || self.reaches(from, to, Plane::Data)
                 && from.into_iter().chain(to).all(is_connected)
                 // A machine dies with some of its last words unsent.
-                && !(from.is_some_and(|from| self.is_dead(from)) && dice.one_in(2))
+                && !(from.is_some_and(|from| self.is_dead(from)) && rng.one_in(2))
     }
 }
 

@@ -11,10 +11,10 @@ impl Sim {
         let env = &mut self.env;
         let published = Vec::from_iter(env.archives.values().filter(|archive| archive.is_published));
         let last = published.len().checked_sub(1).filter(|_| env.scenario.origin.is_none())?;
-        let origin = published[if is_stopped { last } else { env.dice.between(0, last) }].clone();
+        let origin = published[if is_stopped { last } else { env.rng.between(0, last) }].clone();
         let scenario = Scenario {
-            seed: env.dice.any(),
-            machines: env.scenario.machines + env.dice.below(3),
+            seed: env.rng.any(),
+            machines: env.scenario.machines + env.rng.below(3),
             origin: Some(origin),
             stop_after: None,
             ..env.scenario.clone()

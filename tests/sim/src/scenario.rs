@@ -1,7 +1,7 @@
 //! Everything that a run depends on, and how a seed draws it.
 
 use crate::daemon::{Archive, LaneSettings};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::workload::{Op, Workload};
 use crate::{Bug, Fault, Trigger, Weather, faults};
 use regrow_control::Founder;
@@ -172,127 +172,127 @@ impl Scenario {
         if focus.races {
             scenario.workload.follow_prints_with(&crate::workload::RACE);
         }
-        let dice = &mut Dice::new(seed.rotate_left(16) ^ 1);
-        if (!dice.one_in(5) || focus.lanes) && !focus.no_lanes {
-            scenario.lanes = Some(LaneSettings::draw(dice, scenario.log_size));
-            for _ in 0..dice.pick(&[0, 0, 1, 2]) {
-                let fault = faults::on_a_lane(scenario.protected, dice);
-                scenario.faults.insert(dice.between(0, scenario.faults.len()), fault);
+        let rng = &mut Rng::new(seed.rotate_left(16) ^ 1);
+        if (!rng.one_in(5) || focus.lanes) && !focus.no_lanes {
+            scenario.lanes = Some(LaneSettings::draw(rng, scenario.log_size));
+            for _ in 0..rng.pick(&[0, 0, 1, 2]) {
+                let fault = faults::on_a_lane(scenario.protected, rng);
+                scenario.faults.insert(rng.between(0, scenario.faults.len()), fault);
             }
         }
         if focus.lanes {
             scenario
                 .faults
-                .splice(..0, (0..dice.between(2, 5)).map(|_| faults::on_a_lane(scenario.protected, dice)));
+                .splice(..0, (0..rng.between(2, 5)).map(|_| faults::on_a_lane(scenario.protected, rng)));
         }
         scenario
     }
 
     fn draw_without_lanes(seed: u64, focus: Focus) -> Scenario {
-        let dice = &mut Dice::new(seed);
+        let rng = &mut Rng::new(seed);
         if focus.archives {
             let mut scenario = Scenario::draw_without_lanes(seed, Focus { archives: false, ..focus });
-            let dice = &mut Dice::new(seed.rotate_left(32));
-            let (every, stop_after) = (dice.millis(20, 5000), dice.one_in(3).then(|| dice.millis(10, 5000)));
-            for _ in 0..dice.pick(&[0, 0, 1, 3, 8]) {
-                let rank = dice.below(scenario.workload.ops.len());
-                let (at, time) = (dice.below(scenario.workload.ops[rank].len() - 1), dice.millis(200, 8000));
-                let absence = if dice.one_in(4) { Op::Child(time) } else { Op::Compute(time) };
+            let rng = &mut Rng::new(seed.rotate_left(32));
+            let (every, stop_after) = (rng.millis(20, 5000), rng.one_in(3).then(|| rng.millis(10, 5000)));
+            for _ in 0..rng.pick(&[0, 0, 1, 3, 8]) {
+                let rank = rng.below(scenario.workload.ops.len());
+                let (at, time) = (rng.below(scenario.workload.ops[rank].len() - 1), rng.millis(200, 8000));
+                let absence = if rng.one_in(4) { Op::Child(time) } else { Op::Compute(time) };
                 scenario.workload.insert(rank as u32, at, absence);
             }
             return Scenario { archive_every: scenario.protected.then_some(every), stop_after, ..scenario };
         } else if focus.forecasts {
-            return Scenario::draw_for_forecasts(seed, dice, focus);
+            return Scenario::draw_for_forecasts(seed, rng, focus);
         }
-        let replicas = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
-        let is_large = dice.one_in(100);
+        let replicas = rng.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
+        let is_large = rng.one_in(100);
         let machines =
-            if is_large { dice.between(10, 20) } else { dice.between(replicas + 1, 2 * replicas + 3) };
-        let ranks = if is_large { dice.between(8, 24) } else { dice.scale(2, 7) } as u32;
-        let real_control = dice.one_in(12) || focus.real_control;
-        let is_marathon = replicas > 1 && (dice.one_in(100) || focus.marathon);
-        let (phases, pace) = if is_marathon { (60, 1000) } else { (dice.scale(3, 40), dice.scale(5, 400)) };
-        let log_size = dice.scale(if is_marathon { 1024 } else { 128 }, 4096);
-        let limits = draw_limits(dice, log_size);
+            if is_large { rng.between(10, 20) } else { rng.between(replicas + 1, 2 * replicas + 3) };
+        let ranks = if is_large { rng.between(8, 24) } else { rng.scale(2, 7) } as u32;
+        let real_control = rng.one_in(12) || focus.real_control;
+        let is_marathon = replicas > 1 && (rng.one_in(100) || focus.marathon);
+        let (phases, pace) = if is_marathon { (60, 1000) } else { (rng.scale(3, 40), rng.scale(5, 400)) };
+        let log_size = rng.scale(if is_marathon { 1024 } else { 128 }, 4096);
+        let limits = draw_limits(rng, log_size);
         let mut scenario = Scenario {
             seed,
             machines,
-            spares: dice.below(machines.min(4)),
-            racks: dice.pick(&[1, 2, 3, 3, 4]),
-            replaced: if is_marathon { 100 } else { dice.pick(&[0, 50, 100]) },
+            spares: rng.below(machines.min(4)),
+            racks: rng.pick(&[1, 2, 3, 3, 4]),
+            replaced: if is_marathon { 100 } else { rng.pick(&[0, 50, 100]) },
             real_control,
-            inbox_size: limits.piece as usize * dice.scale(1, 16),
+            inbox_size: limits.piece as usize * rng.scale(1, 16),
             log_size,
             limits,
-            checkpoint_every: dice.millis(if is_marathon { 500 } else { 40 }, 10_000),
-            failure_timeout: dice.millis(if real_control { 900 } else { 60 }, 3000),
-            latency: dice.micros(20, 4000),
-            reaction: dice.micros(2, 2000),
-            round: if dice.one_in(2) { Duration::ZERO } else { dice.micros(10, 2000) },
-            transfer: dice.millis(1, 200),
-            deliberation: dice.millis(1, 500),
-            stale_rosters: dice.pick(&[0, 0, 10, 70]),
-            clock_skew: if dice.one_in(2) { Duration::ZERO } else { Duration::from_secs(100) },
-            weather: draw_weather(dice),
-            ..Scenario::calm(Workload::draw(dice, ranks, phases, pace, log_size), replicas)
+            checkpoint_every: rng.millis(if is_marathon { 500 } else { 40 }, 10_000),
+            failure_timeout: rng.millis(if real_control { 900 } else { 60 }, 3000),
+            latency: rng.micros(20, 4000),
+            reaction: rng.micros(2, 2000),
+            round: if rng.one_in(2) { Duration::ZERO } else { rng.micros(10, 2000) },
+            transfer: rng.millis(1, 200),
+            deliberation: rng.millis(1, 500),
+            stale_rosters: rng.pick(&[0, 0, 10, 70]),
+            clock_skew: if rng.one_in(2) { Duration::ZERO } else { Duration::from_secs(100) },
+            weather: draw_weather(rng),
+            ..Scenario::calm(Workload::draw(rng, ranks, phases, pace, log_size), replicas)
         };
-        if is_marathon || dice.one_in(4) {
-            scenario.workload.linger(dice.below(ranks as usize) as u32);
+        if is_marathon || rng.one_in(4) {
+            scenario.workload.linger(rng.below(ranks as usize) as u32);
         }
-        scenario.faults = if is_marathon { faults::succession(dice) } else { faults::assortment(dice) };
+        scenario.faults = if is_marathon { faults::succession(rng) } else { faults::assortment(rng) };
         if !is_marathon {
-            scenario.draw_misfortune(dice, focus);
+            scenario.draw_misfortune(rng, focus);
         }
         if focus.drains {
-            scenario.machines += dice.below(2 * replicas);
-            scenario.faults = faults::amid_drains(&scenario.faults, dice);
+            scenario.machines += rng.below(2 * replicas);
+            scenario.faults = faults::amid_drains(&scenario.faults, rng);
         }
         scenario
     }
 
     /// Leaves out all that takes long and has nothing to do with forecasts.
-    fn draw_for_forecasts(seed: u64, dice: &mut Dice, focus: Focus) -> Scenario {
-        let (ranks, replicas) = (dice.between(2, 4), dice.between(2, 3));
+    fn draw_for_forecasts(seed: u64, rng: &mut Rng, focus: Focus) -> Scenario {
+        let (ranks, replicas) = (rng.between(2, 4), rng.between(2, 3));
         let mut scenario = Scenario {
             seed,
             real_control: focus.real_control,
-            checkpoint_every: dice.millis(40, 4000),
-            failure_timeout: dice.millis(if focus.real_control { 900 } else { 20 }, 900),
-            latency: dice.micros(100, 10_000),
-            reaction: dice.micros(2, 2000),
-            deliberation: dice.millis(1, 50),
-            stale_rosters: dice.pick(&[0, 30, 70]),
-            weather: draw_weather(dice),
-            faults: faults::in_mid_forecast(dice),
-            ..Scenario::calm(Workload::draw_halos(dice, ranks as u32), replicas)
+            checkpoint_every: rng.millis(40, 4000),
+            failure_timeout: rng.millis(if focus.real_control { 900 } else { 20 }, 900),
+            latency: rng.micros(100, 10_000),
+            reaction: rng.micros(2, 2000),
+            deliberation: rng.millis(1, 50),
+            stale_rosters: rng.pick(&[0, 30, 70]),
+            weather: draw_weather(rng),
+            faults: faults::in_mid_forecast(rng),
+            ..Scenario::calm(Workload::draw_halos(rng, ranks as u32), replicas)
         };
-        scenario.limits.piece = dice.scale(16, 256) as u64;
+        scenario.limits.piece = rng.scale(16, 256) as u64;
         if focus.diverging {
-            scenario.draw_misfortune(dice, focus);
+            scenario.draw_misfortune(rng, focus);
         }
         scenario
     }
 
     /// Now and then, adds something that no job can be expected to survive.
-    fn draw_misfortune(&mut self, dice: &mut Dice, focus: Focus) {
-        let rank = dice.below(self.workload.ops.len());
-        let (rank, at) = (rank as u32, dice.below(self.workload.ops[rank].len() - 1));
-        let mut add = |fault, dice: &mut Dice| {
-            self.faults.insert(dice.between(0, self.faults.len()), (faults::trigger(dice), fault));
+    fn draw_misfortune(&mut self, rng: &mut Rng, focus: Focus) {
+        let rank = rng.below(self.workload.ops.len());
+        let (rank, at) = (rank as u32, rng.below(self.workload.ops[rank].len() - 1));
+        let mut add = |fault, rng: &mut Rng| {
+            self.faults.insert(rng.between(0, self.faults.len()), (faults::trigger(rng), fault));
         };
-        match if focus.diverging { 5 } else { dice.below(100) } {
-            0..3 => add(Fault::Massacre, dice),
-            3 => add(Fault::DamageEveryCopy, dice),
+        match if focus.diverging { 5 } else { rng.below(100) } {
+            0..3 => add(Fault::Massacre, rng),
+            3 => add(Fault::DamageEveryCopy, rng),
             4 => {
-                add(Fault::LoseOddMachine, dice);
+                add(Fault::LoseOddMachine, rng);
                 self.odd_platform = true;
             }
             5..8 => {
-                add(Fault::CrashRank(rank), dice);
+                add(Fault::CrashRank(rank), rng);
                 self.workload.insert(rank, at / 4, Op::Diverge);
             }
             8 => self.workload.insert(rank, at, Op::Crash),
-            9 => self.workload.insert(rank, at, Op::Exit(dice.pick(&[Exit::Abort(3), Exit::Early(3)]))),
+            9 => self.workload.insert(rank, at, Op::Exit(rng.pick(&[Exit::Abort(3), Exit::Early(3)]))),
             10 => {
                 self.protected = false;
                 self.faults.retain(|(_, fault)| matches!(fault, Fault::ResetLinks | Fault::KillConsole));
@@ -324,25 +324,25 @@ impl Scenario {
 }
 
 /// Small enough to reach every bound, and not so small that a log's worth takes thousands of packets.
-fn draw_limits(dice: &mut Dice, log_size: usize) -> Limits {
-    let window = dice.scale(log_size / 16, log_size) as u64;
+fn draw_limits(rng: &mut Rng, log_size: usize) -> Limits {
+    let window = rng.scale(log_size / 16, log_size) as u64;
     Limits {
-        piece: dice.scale(log_size / 16, log_size) as u64,
-        batch: dice.scale(8, 1024) as u64,
-        window: window..window * dice.scale(1, 16) as u64,
-        windows: window * dice.scale(1, 64) as u64,
-        receipts_in_flight: dice.scale(32, 4096) as u64,
-        unsaved: dice.scale(64, 8192) as u64,
-        receipts_per_checkpoint: dice.scale(64, 8192) as u64,
+        piece: rng.scale(log_size / 16, log_size) as u64,
+        batch: rng.scale(8, 1024) as u64,
+        window: window..window * rng.scale(1, 16) as u64,
+        windows: window * rng.scale(1, 64) as u64,
+        receipts_in_flight: rng.scale(32, 4096) as u64,
+        unsaved: rng.scale(64, 8192) as u64,
+        receipts_per_checkpoint: rng.scale(64, 8192) as u64,
         stderr_per_checkpoint: Limits::default().stderr_per_checkpoint,
-        short_tails: dice.pick(&[0, 0, 0, 16, 100]),
-        busy_receiver: dice.scale(1, log_size) as u64,
-        between_rounds: dice.millis(1, 1000),
+        short_tails: rng.pick(&[0, 0, 0, 16, 100]),
+        busy_receiver: rng.scale(1, log_size) as u64,
+        between_rounds: rng.millis(1, 1000),
     }
 }
 
-fn draw_weather(dice: &mut Dice) -> Weather {
-    let is_fair = dice.one_in(3);
-    let mut chance = |most| if is_fair || dice.one_in(2) { 0 } else { dice.scale(1, most) };
+fn draw_weather(rng: &mut Rng) -> Weather {
+    let is_fair = rng.one_in(3);
+    let mut chance = |most| if is_fair || rng.one_in(2) { 0 } else { rng.scale(1, most) };
     Weather { lost: chance(20), repeated: chance(20), overtaken: chance(40), delayed: chance(10) }
 }

@@ -189,7 +189,7 @@ impl Sim {
         let env = &mut self.env;
         let node = env.network.add_site(description.address);
         // Ids order machines at random, as real ones do.
-        let id = MachineId((env.dice.between(1, 255) << NODE_BITS | node) as u64);
+        let id = MachineId((env.rng.between(1, 255) << NODE_BITS | node) as u64);
         trace!(env, "{id:?} boots as {} in {}", description.name, description.rack);
         env.network.sites[node].console = self.console.is_alive.then_some(env.now);
         let mut daemon = Daemon::new(id, node, description.clone(), env);

@@ -12,7 +12,7 @@ use std::path::Path;
 pub fn perform(task: &Task) -> Result<i32> {
     let node = std::env::var("SLURMD_NODENAME").map_err(|_| refusal!("only srun starts this."))?;
     match task {
-        Task::Deputy(orders) => orders.stand_by(&node),
+        Task::StandbyLauncher(orders) => orders.stand_by(&node),
         // The launcher reads what srun collects. Only a daemon that cannot start says anything there.
         Task::Daemon { job, newcomers } => be_daemon(job, node, newcomers).inspect_err(|cause| {
             words::answer(words::line(cause).trim_end());

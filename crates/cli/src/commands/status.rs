@@ -218,7 +218,7 @@ pub fn stops(ranks: &[RankStatus]) -> Vec<String> {
 impl Status<'_> {
     fn tables(&self) -> String {
         let (state, k) = (self.state, self.k);
-        let headline = match self.end {
+        let view_summary = match self.end {
             Some(End { code, report, .. }) => {
                 format!("{state} with code {code}. {report}").trim_end().to_owned()
             }
@@ -248,8 +248,8 @@ impl Status<'_> {
         let chosen =
             [tuning::shortest(costs()).map(tuning::interval), pool.and_then(|it| tuning::logs(budgets, it))];
         let chosen = chosen.into_iter().flatten().map(|line| format!("\n{line}"));
-        let headline = String::from_iter(
-            [headline]
+        let view_summary = String::from_iter(
+            [view_summary]
                 .into_iter()
                 .chain(doubts)
                 .chain(stores)
@@ -288,7 +288,7 @@ impl Status<'_> {
                 rank.receipts_saved.to_string(),
             ]
         });
-        let mut parts = vec![headline, table("MACHINE RACK STATE ADDRESS PID RANKS", machines)];
+        let mut parts = vec![view_summary, table("MACHINE RACK STATE ADDRESS PID RANKS", machines)];
         if !self.ranks.is_empty() {
             parts.push(table(
                 "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",

@@ -5,7 +5,7 @@ use super::{Console, Ending};
 use crate::signals::Signals;
 use crate::words::{lateness, say, way_on};
 use regrow_control::View;
-use regrow_job::Farewell;
+use regrow_job::ExitRecord;
 use regrow_protocol::roster::End;
 use regrow_undo::outage::may_pass;
 use std::collections::BTreeMap;
@@ -21,14 +21,14 @@ impl Console {
         // After a halt or an interruption, nothing is gained by waiting.
         let mut is_patient = ending.committed && !ending.end.halted && !way_on::is_interruption(&ending.end);
         self.despite_outage(&mut is_patient, signals, Console::catch_up);
-        // A guess gives way to a farewell that has only now been written.
-        let last = self.job.last_farewell();
+        // A guess gives way to an exit record that has only now been written.
+        let last = self.job.last_exit_record();
         let (end, committed) = match &last {
-            Some(Farewell { end, committed: true, .. }) => (end.clone(), true),
+            Some(ExitRecord { end, committed: true, .. }) => (end.clone(), true),
             _ => (ending.end, ending.committed),
         };
         let code = end.code;
-        self.narrator.tell(&self.verdict.view().events).iter().for_each(|line| self.printer.say(line));
+        self.event_formatter.tell(&self.verdict.view().events).iter().for_each(|line| self.printer.say(line));
         self.take_over();
         if let Some(mut collector) = self.collector.take() {
             let gathered = collector.gather_left_output(committed).and_then(|()| collector.sync());
@@ -60,13 +60,16 @@ impl Console {
             is_stopped,
             decided.as_ref().map(|roster| roster.finishes.clone()).unwrap_or_default(),
         );
-        // Daemons that were killed, or have their own copy of the directory, leave no farewell here.
+        // Daemons that were killed, or have their own copy of the directory, leave no exit record here.
         if last.is_none_or(|last| committed && !last.committed) {
-            let machine = if ending.is_from_silence { Farewell::UNANSWERED } else { "console" };
+            let machine = if ending.is_from_silence { ExitRecord::UNANSWERED } else { "console" };
             let (machine, view) = (machine.to_owned(), self.view().clone());
-            let farewell = Farewell { machine, view, ranks: Vec::new(), costs: [].into(), end, committed };
+            let exit_record =
+                ExitRecord { machine, view, ranks: Vec::new(), costs: [].into(), end, committed };
             // Without it, `regrow status` and `regrow resume` take the job for halted.
-            self.despite_outage(&mut is_patient, signals, |console| console.job.say_farewell(&farewell));
+            self.despite_outage(&mut is_patient, signals, |console| {
+                console.job.write_exit_record(&exit_record)
+            });
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
@@ -133,13 +136,13 @@ impl Console {
         if code == 0 && (unprinted || self.printer.lacks_output()) { INCOMPLETE } else { code }
     }
 
-    fn summary(&mut self, last: Option<&Farewell>, end: &End) -> Vec<String> {
+    fn summary(&mut self, last: Option<&ExitRecord>, end: &End) -> Vec<String> {
         let own = self.verdict.view();
         let left = last.map(|last| &last.view).filter(|left| left.roster.version > own.roster.version);
         let unheard = self.verdict.since_quorum(self.now).unwrap_or_default();
-        let chronicle = self.annals.close(&self.job, left.unwrap_or(own), end, unheard);
-        let summary = [chronicle.summary(), last.map(slowness).unwrap_or_default()].concat();
-        match (chronicle.failures.is_empty(), self.is_terse) {
+        let timeline = self.event_writer.close(&self.job, left.unwrap_or(own), end, unheard);
+        let summary = [timeline.summary(), last.map(slowness).unwrap_or_default()].concat();
+        match (timeline.failures.is_empty(), self.is_terse) {
             (true, true) => Vec::new(),
             (false, false) => {
                 let hint = format!("for a timeline: regrow report {}", self.job.path().display());
@@ -151,7 +154,7 @@ impl Console {
 }
 
 /// Says nothing unless every rank is accounted for, since the one that is missing may have been the busiest.
-fn slowness(Farewell { view, ranks, .. }: &Farewell) -> Vec<String> {
+fn slowness(ExitRecord { view, ranks, .. }: &ExitRecord) -> Vec<String> {
     let latest = ranks
         .iter()
         .filter(|it| view.roster.placement(it.rank).is_some_and(|now| now.incarnation == it.incarnation));

@@ -73,7 +73,7 @@ impl Contacts {
         self.answering.retain(|&machine| is_in_use(machine) || !client.tidy(machine));
     }
 
-    /// Asks the next machine for its headline, if it is time to.
+    /// Asks the next machine for its summary, if it is time to.
     pub fn probe(&mut self, client: &mut Client, now: Time) {
         if now < self.next_probe {
             return;
@@ -83,7 +83,7 @@ impl Contacts {
         let next = client.routes.keys().nth(self.cursor).copied();
         // With a watched one, so that a silent relay does not make the whole job seem silent.
         for machine in self.watched.first().copied().into_iter().chain(next) {
-            client.send(machine, |frame| Request::Headline.encode(frame));
+            client.send(machine, |frame| Request::ViewSummary.encode(frame));
         }
     }
 
@@ -99,7 +99,7 @@ impl Contacts {
             let address = addresses[self.cursor];
             if self.probed.get(&address).is_none_or(|&last| now - last >= PROBE_EVERY) {
                 self.probed.insert(address, now);
-                client.mesh.send_to_address(address, |frame| Request::Headline.encode(frame));
+                client.mesh.send_to_address(address, |frame| Request::ViewSummary.encode(frame));
             }
         }
     }

@@ -3,21 +3,21 @@
 //! ```text
 //! daemons --> streams --> journal (on disk) --> lines --> stdout, stderr
 //!    |        \-- one console at a time --/ \-- every console --/
-//!    +------> verdict, narrator, annals
+//!    +------> verdict, event formatter, annals
 //! ```
 //!
 //! The job does not depend on it. Output that is not synced in the journal stays in its sender's log.
 
-mod annals;
 mod carrying;
 mod choices;
 mod collector;
 mod conclusion;
 mod contacts;
+mod event_formatter;
+mod event_writer;
 mod journal;
 mod lines;
 mod lock;
-mod narrator;
 mod printer;
 mod sources;
 mod streams;
@@ -31,11 +31,11 @@ use crate::contact::client::Client;
 use crate::contact::news::News;
 use crate::words::Result;
 use crate::words::units::now_ms;
-use annals::Annals;
 use choices::Choices;
 use collector::Collector;
 use contacts::Contacts;
-use narrator::Narrator;
+use event_formatter::EventFormatter;
+use event_writer::EventWriter;
 use printer::Printer;
 use regrow_control::View;
 use regrow_job::{JobDir, Reply, Request, Resumed};
@@ -71,8 +71,8 @@ pub struct Console {
     collector: Option<Collector>,
     journal_has_failed: bool,
     verdict: Verdict,
-    narrator: Narrator,
-    annals: Annals,
+    event_formatter: EventFormatter,
+    event_writer: EventWriter,
     choices: Choices,
     /// It ends with a summary only if something has failed, as those who call `mpiexec` expect.
     pub is_terse: bool,
@@ -115,9 +115,9 @@ impl Console {
             collector: None,
             journal_has_failed: false,
             verdict: Verdict::new(job.description().wait_for_machines),
-            narrator: Narrator::after(earlier.map_or(&[], |earlier| &earlier.past.events)),
+            event_formatter: EventFormatter::after(earlier.map_or(&[], |earlier| &earlier.past.events)),
             printer: Printer::start(job, tag_output, earlier.is_some()),
-            annals: Annals::default(),
+            event_writer: EventWriter::default(),
             choices: Choices::default(),
             is_terse: false,
             known: Vec::new(),
@@ -201,9 +201,9 @@ impl Console {
                 self.choices.hear(ranks, costs).iter().for_each(|line| self.printer.say(line));
             }
             match reply {
-                Reply::Headline(headline) | Reply::Status { headline, .. } => {
-                    self.verdict.hear_headline(self.now, &headline);
-                    self.news.hear(daemon, headline);
+                Reply::ViewSummary(view_summary) | Reply::Status { view_summary, .. } => {
+                    self.verdict.hear_view_summary(self.now, &view_summary);
+                    self.news.hear(daemon, view_summary);
                 }
                 Reply::View(view) => {
                     self.verdict.hear(self.now, view);
@@ -262,8 +262,8 @@ impl Console {
             if self.job.has_started() {
                 self.note_start();
             }
-            if let Some(farewell) = self.job.last_farewell() {
-                self.verdict.read(self.now, farewell);
+            if let Some(exit_record) = self.job.last_exit_record() {
+                self.verdict.read(self.now, exit_record);
                 self.sources.note_view();
             }
             if self.holds_allocation && self.may_be_running() {
@@ -320,15 +320,18 @@ impl Console {
 
     fn chores(&mut self, daemons_live: bool) -> Option<Ending> {
         let (client, view) = (&mut self.client, self.verdict.view());
-        self.narrator.follow(view, self.now).iter().for_each(|line| self.printer.say(line));
+        self.event_formatter.follow(view, self.now).iter().for_each(|line| self.printer.say(line));
         if let Some(unheard) = self.verdict.since_quorum(self.now).filter(|_| self.quiet_since.is_none()) {
-            self.narrator.follow_quorum(unheard, now_ms()).iter().for_each(|line| self.printer.say(line));
+            self.event_formatter
+                .follow_quorum(unheard, now_ms())
+                .iter()
+                .for_each(|line| self.printer.say(line));
         }
         self.sources.choose_routes(client, view, self.now);
         self.contacts.follow(client, &view.roster, &self.news);
         if self.collector.is_some() {
             self.sources.collect(client, self.now);
-            self.annals.follow(&self.job, view);
+            self.event_writer.follow(&self.job, view);
             if !self.is_terse && self.quiet_since.is_none() {
                 self.choices.ask(client, self.job.description(), view, self.now);
             }

@@ -5,7 +5,7 @@
 
 use crate::words::HALTED;
 use regrow_control::{Standing, View};
-use regrow_job::{Farewell, Headline};
+use regrow_job::{ExitRecord, ViewSummary};
 use regrow_protocol::Time;
 use regrow_protocol::roster::End;
 use std::time::Duration;
@@ -87,34 +87,34 @@ impl Verdict {
     }
 
     pub fn hear(&mut self, now: Time, view: View) {
-        self.hear_headline(now, &Headline::of(&view));
+        self.hear_view_summary(now, &ViewSummary::of(&view));
         self.adopt(view);
     }
 
-    pub fn hear_headline(&mut self, now: Time, headline: &Headline) {
+    pub fn hear_view_summary(&mut self, now: Time, view_summary: &ViewSummary) {
         self.note_start(now);
         self.last_answer = Some(now);
-        if headline.has_quorum {
+        if view_summary.has_quorum {
             self.last_quorum = Some(now);
         }
-        if let Standing::CutOff(end) = &headline.standing {
-            self.note_lone_end(headline.version, end.clone());
+        if let Standing::CutOff(end) = &view_summary.standing {
+            self.note_lone_end(view_summary.version, end.clone());
         }
         if self.committed.is_none() {
-            self.committed.clone_from(&headline.end);
+            self.committed.clone_from(&view_summary.end);
         }
     }
 
-    pub fn read(&mut self, now: Time, farewell: Farewell) {
+    pub fn read(&mut self, now: Time, exit_record: ExitRecord) {
         self.note_start(now);
-        if farewell.committed {
-            self.committed = Some(farewell.end);
-        } else if farewell.is_from_silence() {
-            self.guess = Some(farewell.end);
+        if exit_record.committed {
+            self.committed = Some(exit_record.end);
+        } else if exit_record.is_from_silence() {
+            self.guess = Some(exit_record.end);
         } else {
-            self.note_lone_end(farewell.view.roster.version, farewell.end);
+            self.note_lone_end(exit_record.view.roster.version, exit_record.end);
         }
-        self.adopt(View { has_quorum: false, ..farewell.view });
+        self.adopt(View { has_quorum: false, ..exit_record.view });
     }
 
     /// `all_gone` if nothing listens at the address of any machine that could still be in the job.
@@ -178,7 +178,7 @@ impl Verdict {
         if self.committed.is_none() {
             self.committed.clone_from(&view.roster.end);
         }
-        if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
+        if ViewSummary::of(&view).freshness() >= ViewSummary::of(&self.view).freshness() {
             self.view = view;
         }
     }
@@ -199,9 +199,9 @@ mod tests {
         View { roster: Roster { version, ..Roster::default() }.into(), has_quorum, ..View::default() }
     }
 
-    fn farewell(version: u64, code: i32, committed: bool) -> Farewell {
+    fn exit_record(version: u64, code: i32, committed: bool) -> ExitRecord {
         let end = End { code, halted: !committed, report: String::new() };
-        Farewell {
+        ExitRecord {
             machine: "m1".into(),
             view: view(version, false),
             ranks: vec![],
@@ -223,15 +223,15 @@ mod tests {
     #[test]
     fn a_committed_end_counts_at_once_and_outranks_a_lone_one() {
         let mut verdict = Verdict::new(WAIT);
-        verdict.read(at(0), farewell(9, 71, false));
-        verdict.read(at(0), farewell(5, 3, true));
+        verdict.read(at(0), exit_record(9, 71, false));
+        verdict.read(at(0), exit_record(5, 3, true));
         assert_eq!(code(&mut verdict, 0, true), Some(3));
     }
 
     #[test]
-    fn a_lone_farewell_counts_only_if_no_quorum_answers() {
+    fn a_lone_exit_record_counts_only_if_no_quorum_answers() {
         let mut verdict = Verdict::new(WAIT);
-        verdict.read(at(0), farewell(5, 71, false));
+        verdict.read(at(0), exit_record(5, 71, false));
         for now in 0..50 {
             assert_eq!(code(&mut verdict, now, false), None);
             verdict.hear(at(now), view(5, true));
@@ -244,7 +244,10 @@ mod tests {
     fn the_guess_of_a_console_that_was_cut_off_counts_only_for_another_that_nobody_answers() {
         for is_answered in [false, true] {
             let mut verdict = Verdict::new(WAIT);
-            verdict.read(at(0), Farewell { machine: Farewell::UNANSWERED.into(), ..farewell(5, 71, false) });
+            verdict.read(
+                at(0),
+                ExitRecord { machine: ExitRecord::UNANSWERED.into(), ..exit_record(5, 71, false) },
+            );
             if is_answered {
                 verdict.hear(at(1), view(5, false));
             }
@@ -253,9 +256,9 @@ mod tests {
     }
 
     #[test]
-    fn a_farewell_that_the_job_outlived_does_not_cut_a_later_wait_short() {
+    fn an_exit_record_that_the_job_outlived_does_not_cut_a_later_wait_short() {
         let mut verdict = Verdict::new(WAIT);
-        verdict.read(at(0), farewell(5, 71, false));
+        verdict.read(at(0), exit_record(5, 71, false));
         verdict.hear(at(1), view(6, true));
         verdict.hear(at(89), view(6, false));
         assert_eq!(code(&mut verdict, 90, false), None);

@@ -1,8 +1,8 @@
-//! Which daemon to ask for its view, given the headlines that they have sent. One is asked at a time.
+//! Which daemon to ask for its view, given the view summaries that they have sent. One is asked at a time.
 
 use crate::contact::client::Client;
 use regrow_control::View;
-use regrow_job::{Headline, Request};
+use regrow_job::{Request, ViewSummary};
 use regrow_protocol::{MachineId, Time};
 use std::time::Duration;
 
@@ -15,16 +15,16 @@ const REST_PER_RANK: Duration = Duration::from_micros(50);
 #[derive(Default)]
 pub struct News {
     /// Machines that may know more, the freshest first.
-    leads: Vec<(MachineId, Headline)>,
+    leads: Vec<(MachineId, ViewSummary)>,
     asked: Option<(MachineId, Time)>,
     last_asked: Option<Time>,
 }
 
 impl News {
-    pub fn hear(&mut self, machine: MachineId, headline: Headline) {
+    pub fn hear(&mut self, machine: MachineId, view_summary: ViewSummary) {
         self.leads.retain(|(other, _)| *other != machine);
-        let place = self.leads.partition_point(|(_, other)| other.freshness() >= headline.freshness());
-        self.leads.insert(place, (machine, headline));
+        let place = self.leads.partition_point(|(_, other)| other.freshness() >= view_summary.freshness());
+        self.leads.insert(place, (machine, view_summary));
         self.leads.truncate(MOST_LEADS);
     }
 
@@ -36,8 +36,8 @@ impl News {
 
     /// Whether some machine has a view that is news to one who has `view`.
     pub fn is_pending(&self, view: &View) -> bool {
-        let known = Headline::of(view);
-        self.leads.iter().any(|(_, headline)| headline.is_news_to(&known))
+        let known = ViewSummary::of(view);
+        self.leads.iter().any(|(_, view_summary)| view_summary.is_news_to(&known))
     }
 
     pub fn may_come_from(&self, machine: MachineId) -> bool {
@@ -49,8 +49,8 @@ impl News {
         if let Some((silent, _)) = self.asked.filter(|&(_, at)| now >= at + ANSWER_WITHIN) {
             self.settle(silent);
         }
-        let known = Headline::of(view);
-        self.leads.retain(|(_, headline)| headline.is_news_to(&known));
+        let known = ViewSummary::of(view);
+        self.leads.retain(|(_, view_summary)| view_summary.is_news_to(&known));
         let rest = REST_PER_RANK * view.roster.ranks.len() as u32;
         let is_due = self.asked.is_none() && self.last_asked.is_none_or(|last| now >= last + rest);
         if let Some(&(machine, _)) = self.leads.first().filter(|_| is_due) {

@@ -6,7 +6,7 @@ use crate::contact::survey::Survey;
 use crate::random;
 use crate::words::{Result, refusal};
 use regrow_control::View;
-use regrow_job::{Headline, JobDir, Reply, Request};
+use regrow_job::{JobDir, Reply, Request, ViewSummary};
 use regrow_protocol::roster::{Machine, Order, Proposal, Roster, Task};
 use regrow_protocol::{MachineId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,16 +91,16 @@ impl Liaison {
         self.client.wait(CALL_EVERY);
         self.client.mesh.drain_failures().for_each(drop);
         self.client.receive(|_, machine, reply, _| match reply {
-            Reply::Headline(headline) => {
-                if headline.has_quorum {
+            Reply::ViewSummary(view_summary) => {
+                if view_summary.has_quorum {
                     self.last_quorum = now;
                     self.contacts.entry(machine).and_modify(|heard| *heard = now);
                 }
-                self.news.hear(machine, headline);
+                self.news.hear(machine, view_summary);
             }
             Reply::View(view) => {
                 self.news.settle(machine);
-                if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
+                if ViewSummary::of(&view).freshness() >= ViewSummary::of(&self.view).freshness() {
                     self.view = view;
                 }
             }
@@ -120,7 +120,7 @@ impl Liaison {
             self.contacts.entry(live[self.turn % live.len()]).or_insert(now);
         }
         for &id in self.contacts.keys() {
-            for request in request.iter().chain([&Request::Headline]) {
+            for request in request.iter().chain([&Request::ViewSummary]) {
                 self.client.mesh.send(id, roster.machines[&id].address, |frame| request.encode(frame));
             }
         }

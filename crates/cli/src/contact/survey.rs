@@ -6,10 +6,10 @@
 use crate::contact::client::Client;
 use crate::contact::news::News;
 use crate::contact::{address, mismatch};
-use crate::words::chronicle::{Chronicle, Present};
+use crate::words::timeline::{Present, Timeline};
 use crate::words::{Result, refusal};
 use regrow_control::{Event, JobState, View};
-use regrow_job::{Costs, Headline, JobDir, RankReport, Reply, Request, TRUNK, Tree};
+use regrow_job::{Costs, JobDir, RankReport, Reply, Request, TRUNK, Tree, ViewSummary};
 use regrow_protocol::roster::End;
 use regrow_protocol::{IncarnationId, MachineId};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -25,7 +25,7 @@ const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Survey {
-    /// The newest view, with a `state` and a `can_lose` that also allow for farewells, silence and ranks that cannot move.
+    /// The newest view, with a `state` and a `can_lose` that also allow for exit records, silence and ranks that cannot move.
     pub view: View,
     pub end: Option<End>,
     pub reports: HashMap<IncarnationId, RankReport>,
@@ -62,19 +62,19 @@ impl Survey {
         }
         survey.end.clone_from(&survey.view.roster.end);
 
-        // Read again, because a daemon that has just refused wrote its farewell before it left.
-        let mut farewell =
-            job.last_farewell().filter(|it| !it.is_from_silence() || survey.answered.is_empty());
+        // Read again, because a daemon that has just refused wrote its exit record before it left.
+        let mut exit_record =
+            job.last_exit_record().filter(|it| !it.is_from_silence() || survey.answered.is_empty());
         let has_quorum = survey.view.has_quorum;
-        if let Some(farewell) = farewell.take_if(|farewell| farewell.committed || !has_quorum) {
-            let is_newest = farewell.view.roster.version >= survey.view.roster.version;
-            survey.add_reports(farewell.ranks);
-            survey.left = farewell.costs;
+        if let Some(exit_record) = exit_record.take_if(|exit_record| exit_record.committed || !has_quorum) {
+            let is_newest = exit_record.view.roster.version >= survey.view.roster.version;
+            survey.add_reports(exit_record.ranks);
+            survey.left = exit_record.costs;
             if is_newest {
-                survey.view = farewell.view;
+                survey.view = exit_record.view;
             }
-            if farewell.committed || is_newest {
-                survey.end = Some(farewell.end);
+            if exit_record.committed || is_newest {
+                survey.end = Some(exit_record.end);
             }
         }
 
@@ -149,13 +149,13 @@ impl Survey {
         }
     }
 
-    pub fn chronicle(&self, history: &[Event]) -> Chronicle {
+    pub fn timeline(&self, history: &[Event]) -> Timeline {
         let present = match &self.end {
             Some(end) => Present::Ended(end),
             None if self.answered.is_empty() => Present::Unknown,
             None => Present::RunningAt(crate::words::units::now_ms()),
         };
-        Chronicle::of(history, present)
+        Timeline::of(history, present)
     }
 
     fn ask(
@@ -204,15 +204,15 @@ impl Survey {
     fn receive(&mut self, client: &mut Client, news: &mut News) -> Option<MachineId> {
         let (mut informant, mut have_answered) = (None, Vec::new());
         client.receive(|_, machine, reply, _| match reply {
-            Reply::Status { ranks, costs, headline } => {
+            Reply::Status { ranks, costs, view_summary } => {
                 self.answered.insert(machine, *costs);
                 self.add_reports(ranks);
-                news.hear(machine, headline);
+                news.hear(machine, view_summary);
                 have_answered.push(machine);
             }
             Reply::View(view) => {
                 news.settle(machine);
-                if Headline::of(&view).freshness() >= Headline::of(&self.view).freshness() {
+                if ViewSummary::of(&view).freshness() >= ViewSummary::of(&self.view).freshness() {
                     (self.view, informant) = (view, Some(machine));
                 }
             }

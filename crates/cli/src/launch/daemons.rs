@@ -25,7 +25,7 @@ use std::time::{Duration, Instant};
 
 /// Follows the machine's name in the one message of a daemon that fails to start.
 pub const CANNOT_START: &str = " cannot start: ";
-/// How long daemons get to write their farewells and clear their stores.
+/// How long daemons get to write their exit records and clear their stores.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 /// How long a daemon gets to act on a signal.
 const GRACE: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ enum Kind {
     Step,
     /// The srun of one daemon, on the node where this one was lost.
     Return(String, MachineId),
-    Deputies,
+    StandbyLaunchers,
 }
 
 impl Daemons {
@@ -73,9 +73,9 @@ impl Daemons {
         let srun = allocation.daemons(&regrow, job.path(), &description.hosts, false);
         daemons.start_step(srun, job, allocation)?;
         if description.protection
-            && let Some(srun) = allocation.deputies(&regrow, job.path(), &description.hosts)
+            && let Some(srun) = allocation.standby_launchers(&regrow, job.path(), &description.hosts)
         {
-            daemons.start(Kind::Deputies, srun, log_of(job, "srun-deputies"))?;
+            daemons.start(Kind::StandbyLaunchers, srun, log_of(job, "srun-deputies"))?;
         }
         Ok(daemons)
     }
@@ -249,7 +249,7 @@ impl Kind {
     fn machine(&self) -> Option<&str> {
         match self {
             Kind::Local(name) | Kind::Ssh(name) | Kind::Return(name, _) => Some(name),
-            Kind::Step | Kind::Deputies => None,
+            Kind::Step | Kind::StandbyLaunchers => None,
         }
     }
 }
@@ -260,7 +260,7 @@ impl Started {
         let last_words =
             || last_line().unwrap_or_else(|| status.to_string()).trim_end_matches(['.', '\r']).to_owned();
         match (&self.kind, status.code()) {
-            (Kind::Deputies | Kind::Return(..), _) | (_, Some(0)) => None,
+            (Kind::StandbyLaunchers | Kind::Return(..), _) | (_, Some(0)) => None,
             (Kind::Step, _) => Some(refusal!(
                 "srun could not run the daemons: {}. Every node needs Regrow and the job directory at the same paths as here. See {}.",
                 last_words(),

@@ -1,8 +1,8 @@
 //! Regrow's own lines. They go to stderr, because stdout belongs to the program.
 
-pub mod chronicle;
 pub mod lateness;
 pub mod story;
+pub mod timeline;
 pub mod tuning;
 pub mod units;
 pub mod way_on;

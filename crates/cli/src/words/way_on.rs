@@ -28,7 +28,7 @@ pub fn after_failure(job: &JobDir) -> String {
             job.path().display()
         );
     }
-    if job.committed_end().is_some_and(|end| end.code == 0) && job.last_farewell().is_none() {
+    if job.committed_end().is_some_and(|end| end.code == 0) && job.last_exit_record().is_none() {
         return "One machine's farewell says that it ended with code 0, so do not run it again. The rest of that record, in its views/, is damaged or cannot be read.".into();
     }
     // The server may go or come back between two looks.

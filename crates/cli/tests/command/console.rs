@@ -2,7 +2,7 @@
 
 use crate::sandbox::{Outcome, Sandbox};
 use regrow_control::{JobState, Standing, View};
-use regrow_job::{Farewell, Headline, JobDir, RankReport, Reply, Request};
+use regrow_job::{ExitRecord, JobDir, RankReport, Reply, Request, ViewSummary};
 use regrow_protocol::message::{Ack, Message, Pressure, StreamStatus};
 use regrow_protocol::roster::{End, Finish, Machine, Placement, Roster};
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
@@ -47,12 +47,12 @@ fn view(job: &JobDir, end: Option<End>) -> View {
     View { roster: roster.into(), state, has_quorum: true, standing: Standing::Member, ..View::default() }
 }
 
-fn say_farewell(job: &JobDir, code: i32) {
-    say_farewell_after(job, code, "");
+fn write_exit_record(job: &JobDir, code: i32) {
+    write_exit_record_after(job, code, "");
 }
 
 /// The rank has printed `stdout`.
-fn say_farewell_after(job: &JobDir, code: i32, stdout: &str) {
+fn write_exit_record_after(job: &JobDir, code: i32, stdout: &str) {
     let end = End { code, halted: false, report: "the report".into() };
     let (mut view, ranks) =
         (view(job, Some(end.clone())), vec![RankReport { deliveries: 9, ..RankReport::default() }]);
@@ -60,8 +60,15 @@ fn say_farewell_after(job: &JobDir, code: i32, stdout: &str) {
         .filter(|_| !stdout.is_empty());
     let finish = Finish { printed: [stdout.len() as u64, 0], digest, ..Finish::default() };
     std::sync::Arc::make_mut(&mut view.roster).finishes = std::sync::Arc::new([(0, finish)].into());
-    job.say_farewell(&Farewell { machine: "m0".into(), view, ranks, costs: [].into(), end, committed: true })
-        .unwrap();
+    job.write_exit_record(&ExitRecord {
+        machine: "m0".into(),
+        view,
+        ranks,
+        costs: [].into(),
+        end,
+        committed: true,
+    })
+    .unwrap();
 }
 
 struct Daemon {
@@ -107,9 +114,9 @@ impl Daemon {
                     Request::Status if !self.has_quorum => Some(Reply::Status {
                         ranks: Vec::new(),
                         costs: Box::default(),
-                        headline: Headline::of(&view),
+                        view_summary: ViewSummary::of(&view),
                     }),
-                    _ => Some(Reply::Headline(Headline::of(&view))),
+                    _ => Some(Reply::ViewSummary(ViewSummary::of(&view))),
                 };
                 if let Some(reply) = reply {
                     connection.queue(|frame| reply.encode(frame));
@@ -183,7 +190,7 @@ fn a_second_console_takes_over_and_every_console_prints_each_line_once() {
     assert_eq!((ack.received, ack.rewind), (Mark::START.after_in(Destination::Stdout, b"one\ntw"), true));
     daemon.print(4, "two\n");
     job.leave_output(0, Destination::Stdout, ORIGIN + 6, b"o\nthree").unwrap();
-    say_farewell(&job, 3);
+    write_exit_record(&job, 3);
     drop(daemon);
 
     for outcome in [second.wait_with_output().unwrap().into(), sandbox.run("regrow attach job")] {
@@ -200,7 +207,7 @@ fn a_stdout_that_nobody_reads_does_not_hold_up_the_job() {
     daemon.stream_status("", 0);
     let piece = "0123456\n".repeat(1 << 15);
     (0..8).for_each(|number| daemon.print(number * piece.len() as u64, &piece));
-    say_farewell(&job, 0);
+    write_exit_record(&job, 0);
     drop(daemon);
     let outcome = Outcome::from(console.wait_with_output().unwrap());
     assert!(outcome.code == Some(0) && outcome.stdout == piece.repeat(8));
@@ -213,7 +220,7 @@ fn output_that_another_journal_took_is_reported_as_missing() {
     let mut daemon = Daemon::start(&job);
     daemon.stream_status("gone\n", 5);
     daemon.print(5, "kept\n");
-    say_farewell(&job, 0);
+    write_exit_record(&job, 0);
     drop(daemon);
     let outcome = Outcome::from(console.wait_with_output().unwrap());
     assert!(outcome.stdout == "kept\n" && outcome.stderr.contains("not shown"), "{outcome:?}");
@@ -232,7 +239,7 @@ fn output_that_ends_too_soon_is_no_success() {
     job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
     job.leave_output(0, Destination::Stdout, ORIGIN + 4, b"two\n").unwrap();
     std::fs::write(&job.left_output().unwrap()[1].path, "twp\n").unwrap();
-    say_farewell_after(&job, 0, "one\ntwo\nthree\n");
+    write_exit_record_after(&job, 0, "one\ntwo\nthree\n");
     assert_lacks(&sandbox.run("regrow attach job"), "one\n", 10);
 }
 
@@ -242,7 +249,7 @@ fn left_output_that_joins_in_the_middle_of_a_race_to_print_is_no_success() {
         let (sandbox, job) = init();
         job.leave_output(0, Destination::Stdout, ORIGIN, first).unwrap();
         job.leave_output(0, Destination::Stdout, ORIGIN + 4, b"two\nsix\n").unwrap();
-        say_farewell_after(&job, 0, "one\ntwo\nsix\n");
+        write_exit_record_after(&job, 0, "one\ntwo\nsix\n");
         let outcome = sandbox.run("regrow attach job");
         assert_eq!(outcome.code, Some(code), "{outcome:?}");
         assert_eq!(
@@ -256,7 +263,7 @@ fn left_output_that_joins_in_the_middle_of_a_race_to_print_is_no_success() {
 #[test]
 fn nor_is_a_stderr_that_cannot_be_written() {
     let (sandbox, job) = init();
-    say_farewell(&job, 0);
+    write_exit_record(&job, 0);
     let code = || {
         let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
         sandbox.command("regrow attach job").stderr(full).status().unwrap().code()
@@ -272,7 +279,7 @@ fn a_damaged_journal_is_reported_and_kept() {
     for (at, line) in [(0, b"one\n"), (4, b"two\n"), (8, b"six\n")] {
         job.leave_output(0, Destination::Stdout, ORIGIN + at, line).unwrap();
     }
-    say_farewell_after(&job, 0, "one\ntwo\nsix\n");
+    write_exit_record_after(&job, 0, "one\ntwo\nsix\n");
     assert_eq!(sandbox.run("regrow attach job").code, Some(0));
     std::fs::remove_dir_all(sandbox.path("job/left-output")).unwrap();
     let path = sandbox.path("job/output.journal");
@@ -290,7 +297,7 @@ fn an_outage_at_the_last_reading_is_waited_out() {
     let lock = std::fs::File::create(sandbox.path("job/console.lock")).unwrap();
     lock.lock().unwrap();
     job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
-    say_farewell_after(&job, 0, "one\n");
+    write_exit_record_after(&job, 0, "one\n");
     let (piece, aside) = (job.left_output().unwrap().remove(0).path, sandbox.path("aside"));
     std::fs::rename(&piece, &aside).unwrap();
     // Reading the start of this gives EIO.
@@ -310,7 +317,7 @@ fn a_console_that_cannot_get_the_lock_prints_what_the_ranks_have_left() {
     let lock = std::fs::File::create(sandbox.path("job/console.lock")).unwrap();
     lock.lock().unwrap();
     job.leave_output(0, Destination::Stdout, ORIGIN, b"one\n").unwrap();
-    say_farewell_after(&job, 0, "one\n");
+    write_exit_record_after(&job, 0, "one\n");
     let outcome = sandbox.run("regrow attach job");
     assert_eq!((outcome.code, &*outcome.stdout), (Some(0), "one\n"), "{outcome:?}");
 }
@@ -357,7 +364,7 @@ fn status_answers_before_the_start_through_silence_and_after_the_end() {
 
     let silent = Daemon::start(&job);
     assert_eq!(status(&sandbox)["machines"][0]["state"], "suspect");
-    say_farewell(&job, 0);
+    write_exit_record(&job, 0);
     drop(silent);
 
     let after = status(&sandbox);

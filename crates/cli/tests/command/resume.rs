@@ -57,7 +57,7 @@ fn nor_do_strangers_at_half_of_them() {
 }
 
 #[test]
-fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
+fn a_finished_job_whose_exit_record_is_damaged_or_unreadable_is_not_run_again() {
     use regrow_control::{JobState, View};
     use regrow_protocol::roster::{End, Roster};
     let sandbox = Sandbox::new();
@@ -65,7 +65,7 @@ fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
     let end = End { code: 0, halted: false, report: String::new() };
     let roster = Roster { version: 2, end: Some(end.clone()), ..Roster::default() }.into();
     let view = View { roster, state: JobState::Finished, ..View::default() };
-    let farewell = regrow_job::Farewell {
+    let exit_record = regrow_job::ExitRecord {
         machine: "m0".into(),
         view,
         ranks: vec![],
@@ -73,7 +73,7 @@ fn a_finished_job_whose_farewell_is_damaged_or_unreadable_is_not_run_again() {
         end,
         committed: true,
     };
-    regrow_job::JobDir::open(&sandbox.path("job")).unwrap().say_farewell(&farewell).unwrap();
+    regrow_job::JobDir::open(&sandbox.path("job")).unwrap().write_exit_record(&exit_record).unwrap();
     let check = || sandbox.run("regrow resume --check job").code;
     assert_eq!(check(), Some(3));
 

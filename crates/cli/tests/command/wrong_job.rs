@@ -2,7 +2,7 @@
 
 use crate::sandbox::Sandbox;
 use regrow_control::{JobState, View};
-use regrow_job::{Farewell, JobDir};
+use regrow_job::{ExitRecord, JobDir};
 use regrow_protocol::roster::{End, Roster};
 use regrow_transport::{Credentials, Key, Listener};
 use std::io::{Read, Write};
@@ -156,9 +156,9 @@ fn a_job_that_has_finished_and_whose_port_is_anothers() {
     let end = End { code: 0, halted: false, report: String::new() };
     let roster = Roster { version: 2, end: Some(end.clone()), ..Roster::default() }.into();
     let view = View { roster, state: JobState::Finished, ..View::default() };
-    let farewell =
-        Farewell { machine: "m0".into(), view, ranks: vec![], costs: [].into(), end, committed: true };
-    job.say_farewell(&farewell).unwrap();
+    let exit_record =
+        ExitRecord { machine: "m0".into(), view, ranks: vec![], costs: [].into(), end, committed: true };
+    job.write_exit_record(&exit_record).unwrap();
     let listener = Listener::bind(job.description().hosts[0].address).unwrap();
     let _serving = listener.serve(Credentials::fresh(Key::generate(), false), drop).unwrap();
 

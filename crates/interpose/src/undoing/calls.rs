@@ -1,9 +1,9 @@
-//! What each system call is about to do to files, in the keeper's terms.
+//! What each system call is about to do to files, in the recorder's terms.
 
 use crate::files::{Place, flags_of, parts};
 use crate::syscall::{Syscall, borrow};
 use libc::*;
-use regrow_undo::{At, Keeper, Length, Move};
+use regrow_undo::{At, Length, Move, UndoRecorder};
 use rustix::fs::{CWD, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
@@ -12,19 +12,19 @@ use std::os::fd::RawFd;
 /// For a change to a file's length or attributes alone.
 const NO_BYTES: Range<u64> = 0..0;
 
-pub fn keep_for(keeper: &mut Keeper, call: Syscall) -> Result<()> {
+pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
     if call.number == SYS_openat2 {
         let flags = call.input::<u64>(2).unwrap_or(0) as usize;
-        return keep_for(keeper, Syscall { number: SYS_openat, ..call.with(2, flags) });
+        return keep_for(recorder, Syscall { number: SYS_openat, ..call.with(2, flags) });
     }
     if matches!(call.number, SYS_execve | SYS_execveat) {
-        return keeper.before_loading(borrow(STDERR_FILENO));
+        return recorder.before_loading(borrow(STDERR_FILENO));
     }
     if let Some(place) = crate::route::place_of(call) {
-        return keep_for_path(keeper, call, place);
+        return keep_for_path(recorder, call, place);
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
-    keeper.before_changing(borrow(fd), range.clone(), length_after(call, range))
+    recorder.before_changing(borrow(fd), range.clone(), length_after(call, range))
 }
 
 /// What the call does to the length of the file in which it changes `range`.
@@ -114,42 +114,42 @@ fn written(fd: RawFd, at: Option<u64>, len: u64, how: i32) -> Range<u64> {
     start..start.saturating_add(len)
 }
 
-fn keep_for_path(keeper: &mut Keeper, call: Syscall, place: Place) -> Result<()> {
+fn keep_for_path(recorder: &mut UndoRecorder, call: Syscall, place: Place) -> Result<()> {
     let at =
         |directory: RawFd, path| At(if directory < 0 { CWD } else { borrow(directory) }, call.path(path));
     let path = at(place.directory, place.argument);
     if let Some(flags) = flags_of(call, place) {
         if flags & O_CREAT != 0 {
-            keeper.before_creating(path)?;
+            recorder.before_creating(path)?;
         }
         let empties = flags & O_TRUNC != 0 && flags & (O_CREAT | O_EXCL) != O_CREAT | O_EXCL;
-        return if empties { keeper.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
+        return if empties { recorder.before_writing_at(path, 0..u64::MAX) } else { Ok(()) };
     }
     let stops_at_link = |flags: usize| call.int(flags) & AT_SYMLINK_NOFOLLOW != 0 && !path.1.is_empty();
     match call.number {
         SYS_mkdir | SYS_mkdirat | SYS_mknod | SYS_mknodat | SYS_symlink | SYS_symlinkat => {
-            keeper.before_making(path)
+            recorder.before_making(path)
         }
-        SYS_link => keeper.before_linking(at(AT_FDCWD, 0), path),
-        SYS_linkat => keeper.before_linking(at(call.int(0), 1), path),
-        SYS_unlink | SYS_unlinkat | SYS_rmdir => keeper.before_removing(path),
-        SYS_rename => keeper.before_moving(path, at(AT_FDCWD, 1), Move::Replacing),
-        SYS_renameat => keeper.before_moving(path, at(call.int(2), 3), Move::Replacing),
+        SYS_link => recorder.before_linking(at(AT_FDCWD, 0), path),
+        SYS_linkat => recorder.before_linking(at(call.int(0), 1), path),
+        SYS_unlink | SYS_unlinkat | SYS_rmdir => recorder.before_removing(path),
+        SYS_rename => recorder.before_moving(path, at(AT_FDCWD, 1), Move::Replacing),
+        SYS_renameat => recorder.before_moving(path, at(call.int(2), 3), Move::Replacing),
         SYS_renameat2 => {
             let how = match call.args[4] as u32 {
                 RENAME_EXCHANGE => Move::Exchanging,
                 RENAME_NOREPLACE => Move::NotReplacing,
                 _ => Move::Replacing,
             };
-            keeper.before_moving(path, at(call.int(2), 3), how)
+            recorder.before_moving(path, at(call.int(2), 3), how)
         }
-        SYS_truncate => keeper.before_writing_at(path, call.args[1] as u64..u64::MAX),
-        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => keeper.before_touching(path),
-        SYS_utimensat | SYS_fchmodat2 if stops_at_link(3) => keeper.before_touching(path),
-        SYS_fchownat if stops_at_link(4) => keeper.before_touching(path),
+        SYS_truncate => recorder.before_writing_at(path, call.args[1] as u64..u64::MAX),
+        SYS_lchown | SYS_lsetxattr | SYS_lremovexattr => recorder.before_touching(path),
+        SYS_utimensat | SYS_fchmodat2 if stops_at_link(3) => recorder.before_touching(path),
+        SYS_fchownat if stops_at_link(4) => recorder.before_touching(path),
         SYS_chmod | SYS_fchmodat | SYS_fchmodat2 | SYS_chown | SYS_fchownat | SYS_setxattr
         | SYS_removexattr | SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
-            keeper.before_writing_at(path, NO_BYTES)
+            recorder.before_writing_at(path, NO_BYTES)
         }
         _ => Ok(()),
     }

@@ -12,26 +12,26 @@ use crate::Session;
 use crate::outage::is_outage;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
-use regrow_undo::Keeper;
+use regrow_undo::UndoRecorder;
 use rustix::io::{Errno, Result};
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 
-/// Runs `keep` with the keeper of `cut`. One that has failed is not used again.
-fn with_keeper(
-    slot: &mut Option<Keeper>,
+/// Runs `keep` with the recorder of `cut`. One that has failed is not used again.
+fn with_recorder(
+    slot: &mut Option<UndoRecorder>,
     board: &Board<BorrowedFd>,
     cut: u64,
-    keep: &impl Fn(&mut Keeper) -> Result<()>,
+    keep: &impl Fn(&mut UndoRecorder) -> Result<()>,
 ) -> Result<()> {
-    let mut keeper = match slot.take().filter(|keeper| keeper.cut() == cut) {
+    let mut recorder = match slot.take().filter(|recorder| recorder.cut() == cut) {
         Some(current) => current,
         // Another job's directory would keep a record, and one day take it for its own.
-        None => Keeper::new(&board.undo(), cut, board.spans_hosts())
+        None => UndoRecorder::new(&board.undo(), cut, board.spans_hosts())
             .remote(board.has_real_address())
             .checking(crate::files::check_of_directory(board)?),
     };
-    keep(&mut keeper).map(|()| *slot = Some(keeper)).map_err(|errno| as_outage_if_away(board, errno))
+    keep(&mut recorder).map(|()| *slot = Some(recorder)).map_err(|errno| as_outage_if_away(board, errno))
 }
 
 /// A job directory that is missing has been renamed, or its file system is being mounted again.
@@ -63,31 +63,32 @@ impl Session<'_> {
             Some(fd) => self.list_before_change(fd),
             None => self.list_in_inventory(call),
         }
-        self.await_lease_keeping(|keeper| calls::keep_for(keeper, call));
+        self.await_lease_keeping(|recorder| calls::keep_for(recorder, call));
     }
 
     /// The same for writing `range` of a file.
     pub(crate) fn await_lease_to_write(&mut self, fd: RawFd, range: Range<u64>) {
         self.list_before_change(fd);
-        self.await_lease_keeping(|keeper| keeper.before_writing(borrow(fd), range.clone()));
+        self.await_lease_keeping(|recorder| recorder.before_writing(borrow(fd), range.clone()));
     }
 
     pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, len: u64) {
         self.list_before_change(fd);
-        self.await_lease_keeping(|keeper| keeper.before_appending(borrow(fd), len));
+        self.await_lease_keeping(|recorder| recorder.before_appending(borrow(fd), len));
     }
 
     /// Makes a resume refuse, because of a change that no record can take back.
     pub(crate) fn note_unseen(&mut self, what: String) {
-        self.await_lease_keeping(|keeper| keeper.before_unseen(what.clone()));
+        self.await_lease_keeping(|recorder| recorder.before_unseen(what.clone()));
     }
 
     /// No cut can pass meanwhile, since a rank is neither captured nor isolated in the middle of a call.
-    fn await_lease_keeping(&mut self, keep: impl Fn(&mut Keeper) -> Result<()>) {
+    fn await_lease_keeping(&mut self, keep: impl Fn(&mut UndoRecorder) -> Result<()>) {
         self.recorder.await_lease();
         let cut @ 1.. = self.recorder.cut() else { return };
         let kept = self.patiently("keep what a file held at the latest archive", |session| {
-            let kept = with_keeper(&mut session.outside.keeper, &Board(borrow(fd::BOARD)), cut, &keep);
+            let kept =
+                with_recorder(&mut session.outside.undo_recorder, &Board(borrow(fd::BOARD)), cut, &keep);
             // Copying a large file, or waiting for the server, may have used the lease up.
             session.recorder.await_lease();
             kept

@@ -1,7 +1,7 @@
 //! Children and scripts keep their own records, as a rank does. They read the cut from the board.
 //! No cut passes while a rank waits for one of them, since an archive could not bring it back.
 
-use super::{calls, complaint, with_keeper};
+use super::{calls, complaint, with_recorder};
 use crate::files::pinned::Pinned;
 use crate::files::{trail, writing_through};
 use crate::outage::patiently;
@@ -9,7 +9,7 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::unwatched::program_of;
 use libc::*;
 use regrow_shm::{Board, clock, fd};
-use regrow_undo::{At, Keeper};
+use regrow_undo::{At, UndoRecorder};
 use rustix::fs::{CWD, FlockOperation, Mode, OFlags, SeekFrom};
 use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -31,7 +31,7 @@ static FAMILY: AtomicU64 = AtomicU64::new(0);
 static HAS_MAPPED: AtomicBool = AtomicBool::new(false);
 /// The latest cut after which it has changed a file, once it has been dismissed.
 static NOTED_CUT: AtomicU64 = AtomicU64::new(0);
-static KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
+static UNDO_RECORDER: Mutex<Option<UndoRecorder>> = Mutex::new(None);
 
 /// While this lives, a child inherits the board. It has a number of its own there, so as not to be taken for a script.
 pub struct Loan(());
@@ -113,7 +113,7 @@ pub fn watch() {
     if let Some(board) = Board::lent().or_else(Board::inherited)
         && let cut @ 1.. = board.cut()
     {
-        Keeper::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO));
+        UndoRecorder::new(&board.undo(), cut, false).after_loading(borrow(STDERR_FILENO));
     }
 }
 
@@ -231,21 +231,22 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
         // It is not ended by an error, since the job and its directory may be long gone.
         if NOTED_CUT.load(Relaxed) != cut && crate::script::may_change(call, crate::route::place_of(call)) {
             let what = format!("`{}`, which a rank had left running as it exited, changed files", name());
-            if with_keeper(&mut None, board, cut, &|keeper| keeper.before_unseen(what.clone())).is_ok() {
+            if with_recorder(&mut None, board, cut, &|recorder| recorder.before_unseen(what.clone())).is_ok()
+            {
                 NOTED_CUT.store(cut, Relaxed);
             }
         }
         return None;
     }
-    let keep = |keeper: &mut Keeper| match call.number {
+    let keep = |recorder: &mut UndoRecorder| match call.number {
         SYS_execve | SYS_execveat if acts_elsewhere(&program_of(call)) => {
             let program = crate::files::show(&program_of(call)).into_owned();
-            keeper.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
+            recorder.before_unseen(format!("the job ran {program}, whose changes to files cannot be seen"))
         }
         SYS_mremap => crate::files::shared_file_at(call.args[0]).map_or(Ok(()), |(path, start)| {
-            keeper.before_writing_at(At(CWD, &path), start..start.saturating_add(call.args[2] as u64))
+            recorder.before_writing_at(At(CWD, &path), start..start.saturating_add(call.args[2] as u64))
         }),
-        _ => calls::keep_for(keeper, call),
+        _ => calls::keep_for(recorder, call),
     };
     keep_patiently(board, cut, &keep);
     None
@@ -254,19 +255,19 @@ pub fn keep_for(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
 /// Makes a resume from any archive so far refuse.
 pub fn keep_unseen(board: &Board<BorrowedFd>, what: &str) {
     if board.cut() > 0 && !board.is_dismissed() {
-        keep_patiently(board, board.cut(), &|keeper| keeper.before_unseen(what.into()));
+        keep_patiently(board, board.cut(), &|recorder| recorder.before_unseen(what.into()));
     }
 }
 
 fn keep_patiently(
     board: &Board<BorrowedFd>,
     cut: u64,
-    keep: &impl Fn(&mut Keeper) -> rustix::io::Result<()>,
+    keep: &impl Fn(&mut UndoRecorder) -> rustix::io::Result<()>,
 ) {
     // Another thread may have it, or may have had it when this process was forked. A fresh one is only slower.
-    let kept = patiently(|_| match KEEPER.try_lock() {
-        Ok(mut slot) => with_keeper(&mut slot, board, cut, keep),
-        Err(_) => with_keeper(&mut None, board, cut, keep),
+    let kept = patiently(|_| match UNDO_RECORDER.try_lock() {
+        Ok(mut slot) => with_recorder(&mut slot, board, cut, keep),
+        Err(_) => with_recorder(&mut None, board, cut, keep),
     });
     kept.unwrap_or_else(|errno| crate::script::halt_by(board, &complaint(errno)))
 }

@@ -39,7 +39,7 @@ pub struct Index {
     pub archived: Archived,
     /// The digest of the features of the CPU that its checkpoints need.
     pub cpu: u64,
-    /// The job's history so far, in case no machine lives to leave a farewell.
+    /// The job's history so far, in case no machine lives to leave an exit record.
     pub events: Vec<Event>,
     pub doubts: Vec<Doubt>,
 }

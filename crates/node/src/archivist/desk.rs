@@ -24,7 +24,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 /// They are done in order, so nothing is written after it has been discarded.
-pub enum Chore {
+pub enum ArchiveTask {
     Write { part: Part, id: CheckpointId, checkpoint: Fetched },
     SyncOwnDisk { archive: u64 },
     Publish(Index),
@@ -42,34 +42,34 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn work(&self, chores: Receiver<Chore>, _: &Blocking) {
+    pub fn work(&self, tasks: Receiver<ArchiveTask>, _: &Blocking) {
         // This machine's parts of the latest archive.
         let mut parts: Vec<(u64, Rank)> = Vec::new();
-        for chore in chores {
-            let cleared = match chore {
-                Chore::Write { part, id, checkpoint } => {
+        for task in tasks {
+            let cleared = match task {
+                ArchiveTask::Write { part, id, checkpoint } => {
                     let archive = part.archive;
                     parts.retain(|&(of, _)| of == archive);
                     parts.push((archive, id.rank));
                     self.write(part, id, checkpoint);
                     continue;
                 }
-                Chore::SyncOwnDisk { archive } => {
+                ArchiveTask::SyncOwnDisk { archive } => {
                     if let Err(cause) = self.sync_own_disk(archive) {
                         self.fail(archive, format!("cannot sync the working directory: {cause}"));
                         self.discarded.fetch_max(archive, Ordering::Relaxed);
                     }
                     continue;
                 }
-                Chore::Publish(index) => {
+                ArchiveTask::Publish(index) => {
                     self.publish(index);
                     continue;
                 }
-                Chore::Discard { archive, all: true } => self.job.own_archive(archive).remove(),
-                Chore::Discard { archive, all: false } => parts
+                ArchiveTask::Discard { archive, all: true } => self.job.own_archive(archive).remove(),
+                ArchiveTask::Discard { archive, all: false } => parts
                     .extract_if(.., |&mut (of, _)| of == archive)
                     .try_for_each(|(_, rank)| self.job.own_archive(archive).remove_part(rank)),
-                Chore::Prune(kept) => self.prune(&kept),
+                ArchiveTask::Prune(kept) => self.prune(&kept),
             };
             if let Err(cause) = cleared {
                 tracing::warn!("cannot delete an archive from {}: {cause}", self.job.path().display());

@@ -10,7 +10,7 @@ pub use fence::Fence;
 use crate::blocking;
 use crate::checkpoint::Fetched;
 use crate::member::Member;
-use desk::{Chore, Desk};
+use desk::{ArchiveTask, Desk};
 use regrow_control::View;
 use regrow_job::{Index, JobDir};
 use regrow_protocol::roster::{Archived, Proposal, Step};
@@ -39,7 +39,7 @@ pub struct Part {
 
 pub struct Archivist {
     desk: Arc<Desk>,
-    chores: Sender<Chore>,
+    tasks: Sender<ArchiveTask>,
     /// The checkpoints that are being fetched from vaults, and for which archive.
     awaited: BTreeMap<CheckpointId, Part>,
     /// The latest archive for which the disk has been synced. Once is enough, since that comes after the cut.
@@ -56,7 +56,7 @@ impl Archivist {
     ) -> io::Result<Archivist> {
         let (job, notify, discarded) = (job.clone(), Box::new(notify), AtomicU64::new(0));
         let desk = Arc::new(Desk { job, store, member, notify, discarded });
-        let (chores, queue) = mpsc::channel();
+        let (tasks, queue) = mpsc::channel();
         let worker = desk.clone();
         blocking::spawn("archivist", move |blocking| worker.work(queue, blocking))?;
         let Desk { job, member, .. } = &*desk;
@@ -66,13 +66,13 @@ impl Archivist {
                 Scrubber { job: &job, member: &member, me, _blocking }.run()
             })?;
         }
-        Ok(Archivist { desk, chores, awaited: BTreeMap::new(), synced_for: 0 })
+        Ok(Archivist { desk, tasks, awaited: BTreeMap::new(), synced_for: 0 })
     }
 
     /// Call before `expect`, for a rank that has exited, or has had children or a script.
     pub fn sync_own_disk(&mut self, archive: u64) {
         if std::mem::replace(&mut self.synced_for, archive) != archive {
-            self.assign(Chore::SyncOwnDisk { archive });
+            self.assign(ArchiveTask::SyncOwnDisk { archive });
         }
     }
 
@@ -86,7 +86,7 @@ impl Archivist {
     }
 
     pub fn write(&self, part: Part, id: CheckpointId, checkpoint: Fetched) {
-        self.assign(Chore::Write { part, id, checkpoint });
+        self.assign(ArchiveTask::Write { part, id, checkpoint });
     }
 
     pub fn give_up(&self, number: u64, reason: String, is_lasting: bool) {
@@ -96,17 +96,22 @@ impl Archivist {
     pub fn publish(&self, number: u64, view: &View) {
         let archived = Archived { number, unix_ms: view.roster.archives.cut_unix_ms, bytes: 0 };
         let (cpu, events) = (regrow_snapshot::platform(), view.events.to_vec());
-        self.assign(Chore::Publish(Index { archived, cpu, events, doubts: view.roster.doubts.to_vec() }));
+        self.assign(ArchiveTask::Publish(Index {
+            archived,
+            cpu,
+            events,
+            doubts: view.roster.doubts.to_vec(),
+        }));
     }
 
     pub fn discard(&mut self, archive: u64, all: bool) {
         self.awaited.clear();
         self.desk.discarded.fetch_max(archive, Ordering::Relaxed);
-        self.assign(Chore::Discard { archive, all });
+        self.assign(ArchiveTask::Discard { archive, all });
     }
 
     pub fn prune(&self, kept: &[Archived]) {
-        self.assign(Chore::Prune(kept.to_vec()));
+        self.assign(ArchiveTask::Prune(kept.to_vec()));
     }
 
     /// All of a machine's ranks are read at once, since the job is waiting.
@@ -122,7 +127,7 @@ impl Archivist {
         }
     }
 
-    fn assign(&self, chore: Chore) {
-        self.chores.send(chore).expect("its thread lives as long as the archivist");
+    fn assign(&self, task: ArchiveTask) {
+        self.tasks.send(task).expect("its thread lives as long as the archivist");
     }
 }

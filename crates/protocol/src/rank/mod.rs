@@ -11,7 +11,7 @@ mod predictor;
 mod replay_log;
 mod requests;
 
-pub use engine::{Engine, Sending};
+pub use engine::{Engine, PendingSend};
 pub use predictor::Timing;
 
 use crate::lateness::Occasion;

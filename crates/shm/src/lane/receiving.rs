@@ -43,7 +43,7 @@ struct Connection {
     rings: Vec<(Writer, Address)>,
 }
 
-pub struct Receiving {
+pub struct IncomingLanes {
     lanes: Vec<Lane>,
     /// The lane that is looked at first, so that none is starved.
     turn: usize,
@@ -54,9 +54,9 @@ pub struct Receiving {
     polled_lanes: Vec<usize>,
 }
 
-impl Receiving {
-    pub fn new(ranks: u32) -> Receiving {
-        Receiving {
+impl IncomingLanes {
+    pub fn new(ranks: u32) -> IncomingLanes {
+        IncomingLanes {
             lanes: Vec::new(),
             turn: 0,
             merger: Merger::new(ranks),

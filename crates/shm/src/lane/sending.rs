@@ -56,7 +56,7 @@ struct Lane {
     memory: LaneMemory,
 }
 
-pub struct Sending {
+pub struct OutgoingLanes {
     lanes: Vec<Lane>,
     /// For each receiver, its lane and its place among that lane's streams.
     routes: Vec<Option<(u8, u8)>>,
@@ -67,10 +67,10 @@ pub struct Sending {
     is_stirred: bool,
 }
 
-impl Sending {
-    pub fn new(ranks: u32, page_size: u32) -> Sending {
+impl OutgoingLanes {
+    pub fn new(ranks: u32, page_size: u32) -> OutgoingLanes {
         let ranks = ranks as usize;
-        Sending {
+        OutgoingLanes {
             lanes: Vec::new(),
             routes: vec![None; ranks],
             appended: vec![0; ranks],

@@ -65,11 +65,11 @@ fn keeping_changes_nothing_that_a_program_could_see() {
     let times = fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
     paths.iter().for_each(|path| File::open(path).unwrap().set_times(times).unwrap());
     let seen = || paths.each_ref().map(|path| format!("{:?}", rustix::fs::lstat(path).unwrap()));
-    let (before, mut keeper) = (seen(), world.keeper());
-    keeper.before_removing(at(&paths[0])).unwrap();
-    keeper.before_writing_at(at(&paths[1]), 0..10).unwrap();
-    keeper.before_moving(at(&paths[6]), at(&paths[1]), crate::Move::Replacing).unwrap();
-    keeper.before_moving(at(&paths[3]), at(&world.path("e")), crate::Move::Replacing).unwrap();
+    let (before, mut recorder) = (seen(), world.recorder());
+    recorder.before_removing(at(&paths[0])).unwrap();
+    recorder.before_writing_at(at(&paths[1]), 0..10).unwrap();
+    recorder.before_moving(at(&paths[6]), at(&paths[1]), crate::Move::Replacing).unwrap();
+    recorder.before_moving(at(&paths[3]), at(&world.path("e")), crate::Move::Replacing).unwrap();
     assert_eq!(seen(), before);
 }
 
@@ -140,7 +140,7 @@ fn keeping_old_bytes_drops_no_lock() {
     let (world, _) = model(false);
     let file = OpenOptions::new().write(true).open(world.path("a")).unwrap();
     rustix::fs::fcntl_lock(&file, rustix::fs::FlockOperation::NonBlockingLockExclusive).unwrap();
-    world.write(&mut world.keeper(), Some(&file), 0, 10).unwrap();
+    world.write(&mut world.recorder(), Some(&file), 0, 10).unwrap();
     let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", std::os::fd::AsRawFd::as_raw_fd(&file)));
     assert!(about.unwrap().contains("POSIX"));
 }
@@ -238,7 +238,7 @@ fn another_jobs_line_in_a_file_that_one_process_has_filled_and_another_emptied_i
 fn a_truncation_counts_once_if_several_processes_set_out_to_make_it_and_not_if_none_does() {
     let (mut world, listing) = model(false);
     world.run(&[Append("a", 500)]);
-    world.keeper().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
+    world.recorder().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
     world.undo().check(1, OnDoubt::Refuse).unwrap();
     world.run(&[Resize("a", 0), Append("a", 10)]);
     world.roll_back(1).unwrap();
@@ -254,7 +254,7 @@ fn another_jobs_lines_between_writes_at_the_end_of_a_file_are_refused() {
 #[test]
 fn a_file_that_was_about_to_be_emptied_is_taken_for_the_jobs_own() {
     let (mut world, at_cut) = model(false);
-    world.keeper().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
+    world.recorder().before_writing_at(at(&world.path("a")), 0..u64::MAX).unwrap();
     world.run(&[Append("a", 1)]);
     world.roll_back(1).unwrap();
     assert_eq!(world.listing(), at_cut);
@@ -263,7 +263,7 @@ fn a_file_that_was_about_to_be_emptied_is_taken_for_the_jobs_own() {
 #[test]
 fn a_file_is_the_jobs_own_if_its_directory_was_made_at_the_last_moment() {
     let (mut world, at_cut) = model(false);
-    world.keeper().before_creating(at(&world.path("e/own"))).unwrap();
+    world.recorder().before_creating(at(&world.path("e/own"))).unwrap();
     world.run(&[MakeDirectory("e")]);
     File::create(world.path("e/own")).unwrap();
     world.roll_back(1).unwrap();
@@ -287,7 +287,7 @@ fn so_is_what_a_file_held_when_an_earlier_resume_made_it_again() {
 fn bytes_whose_mark_is_lost_are_refused() {
     let (mut world, _) = model(false);
     world.run(&[Append("a", 10)]);
-    fs::remove_dir_all(crate::shelf::Shelf::new(world.undo().directory(), 1).marks()).unwrap();
+    fs::remove_dir_all(crate::undo_log::UndoLog::new(world.undo().directory(), 1).marks()).unwrap();
     assert_refused(&mut world, "seems to have appended");
 }
 
@@ -368,14 +368,14 @@ fn a_change_on_a_machines_own_disk_is_refused_unless_it_leaves_nothing() {
     if !is_apart || !crate::is_on_own_disk(files.as_fd()) {
         return eprintln!("skipped: this computer has no second file system of its own");
     }
-    let mut keeper = Keeper::new(world.undo().directory().as_os_str().as_bytes(), 1, true);
-    world.make(&mut keeper, &Write("c", 0, 10)).unwrap();
+    let mut recorder = UndoRecorder::new(world.undo().directory().as_os_str().as_bytes(), 1, true);
+    world.make(&mut recorder, &Write("c", 0, 10)).unwrap();
     assert_refused(&mut world, "/c on a machine's own disk");
     for change in [Resize("c", 5), Move("c", "e"), UseAsScratch("e"), Remove("absent")] {
-        world.make(&mut keeper, &change).unwrap();
+        world.make(&mut recorder, &change).unwrap();
     }
     world.roll_back(1).unwrap();
-    world.make(&mut keeper, &Append("a", 10)).unwrap();
+    world.make(&mut recorder, &Append("a", 10)).unwrap();
     assert_refused_unless_accepted(&mut world, "/a on a machine's own disk");
 }
 
@@ -384,11 +384,11 @@ fn records_go_to_the_directory_that_was_checked_whatever_takes_its_name() {
     let (mut world, before) = model(false);
     let (job, aside) = (world.job.path().to_owned(), world.job.path().with_extension("aside"));
     let (from, to) = (job.clone(), aside.clone());
-    let mut keeper = world.keeper().checking(move |_| {
+    let mut recorder = world.recorder().checking(move |_| {
         fs::rename(&from, &to).and_then(|()| fs::create_dir(&from)).unwrap();
         Ok(())
     });
-    world.make(&mut keeper, &Remove("a")).unwrap();
+    world.make(&mut recorder, &Remove("a")).unwrap();
     fs::remove_dir(&job).expect("nothing was put there");
     fs::rename(aside, job).unwrap();
     world.roll_back(1).unwrap();
@@ -496,7 +496,7 @@ fn files_go_neither_forward_nor_beyond_what_is_kept() {
 fn what_cannot_be_taken_back_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Append("a", 10)]);
-    world.keeper().before_unseen("the job ran busybox".into()).unwrap();
+    world.recorder().before_unseen("the job ran busybox".into()).unwrap();
     assert_refused_unless_accepted(&mut world, "the job ran busybox");
 }
 

@@ -51,7 +51,7 @@ fn event() -> impl Strategy<Value = Event> {
 fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     let (mut world, first) = model(is_apart);
     let mut archives = vec![(1, first)];
-    let mut ranks: [Option<Keeper>; 3] = Default::default();
+    let mut ranks: [Option<UndoRecorder>; 3] = Default::default();
     let has_links =
         events.iter().any(|event| matches!(event, Event::Change(_, HardLink(..) | LinkHeld(_), _)));
     let resume = |world: &mut World, (cut, listing): &(u64, Listing), crashes: &[u32]| {
@@ -74,9 +74,9 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     for event in events {
         match event {
             Event::Change(rank, change, steps) => {
-                let mut keeper = ranks[rank].take().unwrap_or_else(|| world.keeper());
-                match crashing_after(steps, || world.make(&mut keeper, &change)) {
-                    Ok(()) => ranks[rank] = Some(keeper),
+                let mut recorder = ranks[rank].take().unwrap_or_else(|| world.recorder());
+                match crashing_after(steps, || world.make(&mut recorder, &change)) {
+                    Ok(()) => ranks[rank] = Some(recorder),
                     Err(errno) => assert_eq!(errno, Errno::CANCELED),
                 }
             }
@@ -151,9 +151,9 @@ pub const ROTATION: [Change; 9] = [
 fn a_rank_may_crash_at_every_step() {
     for steps in 0.. {
         let (mut world, listing) = model(false);
-        let mut keeper = world.keeper();
+        let mut recorder = world.recorder();
         let ran =
-            crashing_after(Some(steps), || ROTATION.iter().try_for_each(|it| world.make(&mut keeper, it)));
+            crashing_after(Some(steps), || ROTATION.iter().try_for_each(|it| world.make(&mut recorder, it)));
         world.roll_back(1).unwrap();
         assert_eq!(world.listing(), listing, "after {steps} steps");
         if ran.is_ok() {
@@ -169,7 +169,7 @@ fn a_rank_may_crash_as_it_makes_scratch_of_the_last_of_several_names() {
         world.run(&[HardLink("a", "d/b")]);
         let listing = world.pass_cut();
         world.run(&[Remove("d/b")]);
-        let ran = crashing_after(Some(steps), || world.make(&mut world.keeper(), &UseAsScratch("a")));
+        let ran = crashing_after(Some(steps), || world.make(&mut world.recorder(), &UseAsScratch("a")));
         world.roll_back(2).unwrap();
         assert_eq!(world.listing(), listing, "after {steps} steps");
         if ran.is_ok() {
@@ -216,18 +216,18 @@ fn ranks_may_race_for_the_same_bytes_and_names() {
         let start = std::sync::Barrier::new(4);
         std::thread::scope(|scope| {
             for rank in 0..4 {
-                let (mut keeper, start) = (world.keeper(), &start);
+                let (mut recorder, start) = (world.recorder(), &start);
                 let [a, b, c] = ["a", "b", "c"].map(|name| world.path(name));
                 let file = OpenOptions::new().write(true).open(&b).unwrap();
                 scope.spawn(move || {
                     start.wait();
-                    keeper.before_writing(file.as_fd(), 0..10).unwrap();
+                    recorder.before_writing(file.as_fd(), 0..10).unwrap();
                     file.write_all_at(&[rank; 10], 0).unwrap();
                     for (from, to) in [(&a, &c), (&b, &a), (&c, &b)] {
-                        keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap();
+                        recorder.before_moving(at(from), at(to), crate::Move::Replacing).unwrap();
                         let _ = fs::rename(from, to);
                     }
-                    keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
+                    recorder.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
                     file.set_len(rank.into()).unwrap();
                 });
             }
@@ -244,18 +244,18 @@ fn ranks_may_race_to_take_and_to_delete_a_file() {
         let start = std::sync::Barrier::new(4);
         std::thread::scope(|scope| {
             for rank in 0..4 {
-                let (mut keeper, start) = (world.keeper(), &start);
+                let (mut recorder, start) = (world.recorder(), &start);
                 let [a, b, own] = ["a", "b", &format!("own{rank}")].map(|name| world.path(name));
                 let file = OpenOptions::new().write(true).open(&b).unwrap();
                 scope.spawn(move || {
                     start.wait();
-                    keeper.before_writing(file.as_fd(), 0..10).unwrap();
+                    recorder.before_writing(file.as_fd(), 0..10).unwrap();
                     file.write_all_at(&[rank; 10], 0).unwrap();
-                    keeper.before_moving(at(&b), at(&own), crate::Move::Replacing).unwrap();
+                    recorder.before_moving(at(&b), at(&own), crate::Move::Replacing).unwrap();
                     let _ = fs::rename(&b, &own);
-                    keeper.before_removing(at(&a)).unwrap();
+                    recorder.before_removing(at(&a)).unwrap();
                     let _ = fs::remove_file(&a);
-                    keeper.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
+                    recorder.before_writing(file.as_fd(), rank.into()..u64::MAX).unwrap();
                     file.set_len(rank.into()).unwrap();
                 });
             }
@@ -286,20 +286,20 @@ proptest! {
     #[test]
     fn others_may_act_between_any_look_and_its_call(turns in prop::collection::vec((0..3usize, call()), 0..24)) {
         let (mut world, listing) = model(false);
-        let mut ranks = [(); 3].map(|()| (world.keeper(), None));
+        let mut ranks = [(); 3].map(|()| (world.recorder(), None));
         for (rank, next) in turns {
-            let (keeper, pending) = &mut ranks[rank];
+            let (recorder, pending) = &mut ranks[rank];
             let path = |name| world.path(name);
             match pending.take() {
                 Some(Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
                 Some(Call::Remove(name)) => drop(fs::remove_file(path(name))),
-                Some(Call::Rewrite(name)) => world.write(keeper, Some(&File::create(path(name)).unwrap()), 0, 200).unwrap(),
+                Some(Call::Rewrite(name)) => world.write(recorder, Some(&File::create(path(name)).unwrap()), 0, 200).unwrap(),
                 None => match *pending.insert(next) {
-                    Call::Move(from, to) => keeper.before_moving(at(&path(from)), at(&path(to)), crate::Move::Replacing),
-                    Call::Remove(name) => keeper.before_removing(at(&path(name))),
-                    Call::Rewrite(name) => keeper
+                    Call::Move(from, to) => recorder.before_moving(at(&path(from)), at(&path(to)), crate::Move::Replacing),
+                    Call::Remove(name) => recorder.before_removing(at(&path(name))),
+                    Call::Rewrite(name) => recorder
                         .before_creating(at(&path(name)))
-                        .and_then(|()| keeper.before_writing_at(at(&path(name)), 0..u64::MAX)),
+                        .and_then(|()| recorder.before_writing_at(at(&path(name)), 0..u64::MAX)),
                 }
                 .unwrap(),
             }
@@ -325,7 +325,7 @@ fn a_directory_that_was_not_there_at_the_look_may_replace_an_empty_one() {
     world.run(&[MakeDirectory("e")]);
     let listing = world.pass_cut();
     let (late, empty) = (world.path("f"), world.path("e"));
-    world.keeper().before_moving(at(&late), at(&empty), crate::Move::Replacing).unwrap();
+    world.recorder().before_moving(at(&late), at(&empty), crate::Move::Replacing).unwrap();
     world.run(&[Move("d", "f")]);
     fs::rename(late, empty).unwrap();
     world.run(&[Move("e", "d")]);
@@ -338,31 +338,31 @@ fn is_refused(turns: Vec<(usize, i32, Call)>) -> bool {
     world.run(&[MakeDirectory("e"), Append("e/a", 30), Append("e/b", 40), Append("d/a", 50)]);
     let listing = world.pass_cut();
     let directories = ["", "d", "e"].map(|name| File::open(world.path(name)).unwrap());
-    let mut ranks = [(); 3].map(|()| (world.keeper(), None));
+    let mut ranks = [(); 3].map(|()| (world.recorder(), None));
     // A rank is overtaken if a directory moves between its look and its call.
     let places =
-        || directories.each_ref().map(|it| fs::read_link(crate::keeping::through(it.as_fd())).unwrap());
+        || directories.each_ref().map(|it| fs::read_link(crate::recording::through(it.as_fd())).unwrap());
     let (mut moves, mut moves_seen, mut is_overtaken) = (0, [0; 3], false);
     for (rank, base, next) in turns {
         let before = places();
-        let (keeper, pending) = &mut ranks[rank];
+        let (recorder, pending) = &mut ranks[rank];
         let (is_looking, (base, call)) = (pending.is_none(), pending.take().unwrap_or((base, next)));
         let base_of = |name: Name| if name.starts_with("./") { 1 + base as usize % 2 } else { 0 };
         let at = |name: Name| At(directories[base_of(name)].as_fd(), name.as_bytes());
-        let path = |name: Name| crate::keeping::through(at(name).0).join(name);
+        let path = |name: Name| crate::recording::through(at(name).0).join(name);
         match (is_looking, call.clone()) {
             (false, Call::Move(from, to)) => drop(fs::rename(path(from), path(to))),
             (false, Call::Remove(name)) => drop(fs::remove_file(path(name))),
             (false, Call::Rewrite(name)) => {
-                world.write(keeper, File::create(path(name)).ok().as_ref(), 0, 200).unwrap()
+                world.write(recorder, File::create(path(name)).ok().as_ref(), 0, 200).unwrap()
             }
             (true, Call::Move(from, to)) => {
-                keeper.before_moving(at(from), at(to), crate::Move::Replacing).unwrap()
+                recorder.before_moving(at(from), at(to), crate::Move::Replacing).unwrap()
             }
-            (true, Call::Remove(name)) => keeper.before_removing(at(name)).unwrap(),
-            (true, Call::Rewrite(name)) => keeper
+            (true, Call::Remove(name)) => recorder.before_removing(at(name)).unwrap(),
+            (true, Call::Rewrite(name)) => recorder
                 .before_creating(at(name))
-                .and_then(|()| keeper.before_writing_at(at(name), 0..u64::MAX))
+                .and_then(|()| recorder.before_writing_at(at(name), 0..u64::MAX))
                 .unwrap(),
         }
         *pending = is_looking.then_some((base, call));

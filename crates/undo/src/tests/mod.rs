@@ -6,7 +6,7 @@ mod identity;
 pub mod power;
 
 use crate::record::BLOCK;
-use crate::{At, Error, Keeper, Move, OnDoubt, Report, Undo};
+use crate::{At, Error, Move, OnDoubt, Report, Undo, UndoRecorder};
 use rustix::fs::{CWD, RenameFlags, XattrFlags};
 use rustix::io::{Errno, Result};
 use std::cell::Cell;
@@ -101,8 +101,8 @@ impl World {
         self.files.path().canonicalize().unwrap().join(name)
     }
 
-    fn keeper(&self) -> Keeper {
-        Keeper::new(self.undo().directory().as_os_str().as_bytes(), self.cut, false)
+    fn recorder(&self) -> UndoRecorder {
+        UndoRecorder::new(self.undo().directory().as_os_str().as_bytes(), self.cut, false)
     }
 
     fn pass_cut(&mut self) -> Listing {
@@ -112,8 +112,8 @@ impl World {
     }
 
     fn run(&mut self, changes: &[Change]) {
-        let mut keeper = self.keeper();
-        changes.iter().for_each(|change| self.make(&mut keeper, change).unwrap());
+        let mut recorder = self.recorder();
+        changes.iter().for_each(|change| self.make(&mut recorder, change).unwrap());
     }
 
     fn roll_back(&mut self, cut: u64) -> std::result::Result<Report, Error> {
@@ -126,80 +126,80 @@ impl World {
         vec![self.writes.get(); len]
     }
 
-    fn open(&self, keeper: &mut Keeper, name: Name, appends: bool) -> Result<Option<File>> {
-        keeper.before_creating(at(&self.path(name)))?;
+    fn open(&self, recorder: &mut UndoRecorder, name: Name, appends: bool) -> Result<Option<File>> {
+        recorder.before_creating(at(&self.path(name)))?;
         Ok(OpenOptions::new().write(true).append(appends).create(true).open(self.path(name)).ok())
     }
 
-    fn write(&self, keeper: &mut Keeper, file: Option<&File>, start: u64, len: usize) -> Result<()> {
+    fn write(&self, recorder: &mut UndoRecorder, file: Option<&File>, start: u64, len: usize) -> Result<()> {
         let Some(file) = file else { return Ok(()) };
-        keeper.before_writing(file.as_fd(), start..start + len as u64)?;
+        recorder.before_writing(file.as_fd(), start..start + len as u64)?;
         file.write_all_at(&self.bytes(len), start).unwrap();
         Ok(())
     }
 
-    /// A change that the system refuses is as good a test as any. An error is the keeper's.
-    fn make(&mut self, keeper: &mut Keeper, change: &Change) -> Result<()> {
+    /// A change that the system refuses is as good a test as any. An error is the recorder's.
+    fn make(&mut self, recorder: &mut UndoRecorder, change: &Change) -> Result<()> {
         match *change {
             Change::Write(name, start, len) => {
-                let file = self.open(keeper, name, false)?;
-                self.write(keeper, file.as_ref(), start, len)?;
+                let file = self.open(recorder, name, false)?;
+                self.write(recorder, file.as_ref(), start, len)?;
             }
-            Change::WriteHeld(start, len) => self.write(keeper, self.held.as_ref(), start, len)?,
-            Change::Hold(name) => self.held = self.open(keeper, name, false)?,
+            Change::WriteHeld(start, len) => self.write(recorder, self.held.as_ref(), start, len)?,
+            Change::Hold(name) => self.held = self.open(recorder, name, false)?,
             Change::Append(name, len) => {
-                let Some(mut file) = self.open(keeper, name, true)? else { return Ok(()) };
-                keeper.before_appending(file.as_fd(), len as u64)?;
+                let Some(mut file) = self.open(recorder, name, true)? else { return Ok(()) };
+                recorder.before_appending(file.as_fd(), len as u64)?;
                 file.write_all(&self.bytes(len)).unwrap();
             }
             Change::Resize(name, len) => {
-                let Some(file) = self.open(keeper, name, false)? else { return Ok(()) };
-                keeper.before_writing_at(at(&self.path(name)), len..u64::MAX)?;
+                let Some(file) = self.open(recorder, name, false)? else { return Ok(()) };
+                recorder.before_writing_at(at(&self.path(name)), len..u64::MAX)?;
                 file.set_len(len).unwrap();
             }
             Change::Protect(name, mode) => {
-                keeper.before_writing_at(at(&self.path(name)), 0..0)?;
+                recorder.before_writing_at(at(&self.path(name)), 0..0)?;
                 let _ = fs::set_permissions(self.path(name), Permissions::from_mode(mode));
             }
             Change::Remove(name) => {
-                keeper.before_removing(at(&self.path(name)))?;
+                recorder.before_removing(at(&self.path(name)))?;
                 let _ = fs::remove_file(self.path(name)).or_else(|_| fs::remove_dir(self.path(name)));
             }
             Change::Move(from, to) => {
-                keeper.before_moving(at(&self.path(from)), at(&self.path(to)), Move::Replacing)?;
+                recorder.before_moving(at(&self.path(from)), at(&self.path(to)), Move::Replacing)?;
                 let _ = fs::rename(self.path(from), self.path(to));
             }
             Change::Exchange(one, other) => {
                 let [one, other] = [one, other].map(|name| self.path(name));
-                keeper.before_moving(at(&one), at(&other), Move::Exchanging)?;
+                recorder.before_moving(at(&one), at(&other), Move::Exchanging)?;
                 let _ = rustix::fs::renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE);
             }
             Change::Label(name, label) => {
-                keeper.before_touching(at(&self.path(name)))?;
+                recorder.before_touching(at(&self.path(name)))?;
                 let _ = rustix::fs::lsetxattr(self.path(name), "user.label", &[label], XattrFlags::empty());
                 let _ = std::os::unix::fs::lchown(self.path(name), Some(label.into()), None);
             }
             Change::LinkHeld(name) => {
                 let (Some(file), to) = (&self.held, self.path(name)) else { return Ok(()) };
-                keeper.before_linking(At(file.as_fd(), b""), at(&to))?;
-                let from = crate::keeping::through(file.as_fd());
+                recorder.before_linking(At(file.as_fd(), b""), at(&to))?;
+                let from = crate::recording::through(file.as_fd());
                 let _ = rustix::fs::linkat(CWD, from, CWD, to, rustix::fs::AtFlags::SYMLINK_FOLLOW);
             }
             Change::MakeDirectory(name) => {
-                keeper.before_making(at(&self.path(name)))?;
+                recorder.before_making(at(&self.path(name)))?;
                 let _ = fs::create_dir(self.path(name));
             }
             Change::HardLink(from, to) => {
-                keeper.before_linking(at(&self.path(from)), at(&self.path(to)))?;
+                recorder.before_linking(at(&self.path(from)), at(&self.path(to)))?;
                 let _ = fs::hard_link(self.path(from), self.path(to));
             }
             Change::SoftLink(target, name) => {
-                keeper.before_making(at(&self.path(name)))?;
+                recorder.before_making(at(&self.path(name)))?;
                 let _ = symlink(target, self.path(name));
             }
             Change::UseAsScratch(name) => {
-                let Some(file) = self.open(keeper, name, false)? else { return Ok(()) };
-                self.make(keeper, &Change::Remove(name))?;
+                let Some(file) = self.open(recorder, name, false)? else { return Ok(()) };
+                self.make(recorder, &Change::Remove(name))?;
                 if file.metadata().unwrap().nlink() == 0 {
                     file.write_all_at(&self.bytes(10), 0).unwrap();
                 }
@@ -244,8 +244,8 @@ impl World {
     }
 
     fn records(&self, cut: u64) -> Vec<PathBuf> {
-        let shelf = self.undo().shelf(cut);
-        shelf.keys().unwrap().into_iter().map(|key| shelf.path_of(key)).collect()
+        let undo_log = self.undo().undo_log(cut);
+        undo_log.keys().unwrap().into_iter().map(|key| undo_log.path_of(key)).collect()
     }
 }
 

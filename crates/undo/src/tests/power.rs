@@ -43,17 +43,17 @@ fn the_power_may_fail_at_every_step_of_a_rank() {
             SYNCED.set(Some(BTreeMap::new()));
             let (mut world, listing) = model(false);
             // Each change is by a process of its own, which relies on the records of the others.
-            let run = || ROTATION.iter().try_for_each(|it| world.make(&mut world.keeper(), it));
+            let run = || ROTATION.iter().try_for_each(|it| world.make(&mut world.recorder(), it));
             has_finished = crashing_after(Some(steps), run).is_ok();
-            let shelf = world.undo().directory().join("1");
-            let lasting = lasting_names_in(&shelf);
+            let undo_log = world.undo().directory().join("1");
+            let lasting = lasting_names_in(&undo_log);
             let is_unsynced = |name: &OsString| !lasting.contains_key(name) && name != "marks";
-            let unsynced: Vec<_> = names_in(&shelf).into_keys().filter(is_unsynced).collect();
+            let unsynced: Vec<_> = names_in(&undo_log).into_keys().filter(is_unsynced).collect();
             for name in if lost == 0 { &unsynced[..] } else { &unsynced[lost - 1..lost] } {
-                fs::remove_file(shelf.join(name)).unwrap();
+                fs::remove_file(undo_log.join(name)).unwrap();
             }
-            if !lasting_names_in(world.undo().directory()).contains_key(shelf.file_name().unwrap()) {
-                let _ = fs::remove_dir_all(&shelf);
+            if !lasting_names_in(world.undo().directory()).contains_key(undo_log.file_name().unwrap()) {
+                let _ = fs::remove_dir_all(&undo_log);
             }
             world.roll_back(1).unwrap();
             assert_eq!(world.listing(), listing, "after {steps} steps, losing {lost} of {unsynced:?}");

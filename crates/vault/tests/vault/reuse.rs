@@ -6,7 +6,7 @@ fn both_kinds() -> [Machine; 2] {
     [Machine::new(), Machine::on("/dev/shm", ENDLESS)]
 }
 
-fn blank(machine: &Machine) -> Option<PathBuf> {
+fn recycled(machine: &Machine) -> Option<PathBuf> {
     machine.files().into_iter().find(|path| path.extension().unwrap() == "blank")
 }
 
@@ -22,8 +22,8 @@ fn a_superseded_copy_is_written_over_by_a_larger_or_smaller_one() {
             if number > 1 {
                 assert_eq!(machine.files().len(), 2);
                 machine.vault.remove(id(3, number - 1));
-                eventually(|| blank(&machine).is_some());
-                inodes.push(blank(&machine).unwrap().metadata().unwrap().ino());
+                eventually(|| recycled(&machine).is_some());
+                inodes.push(recycled(&machine).unwrap().metadata().unwrap().ino());
             }
         }
         assert_eq!(inodes[..3], inodes[2..]);
@@ -67,10 +67,10 @@ fn a_link_or_a_file_that_others_can_read_is_not_written_over_in_place_of_a_super
         };
         store(2);
         machine.vault.remove(ID);
-        eventually(|| blank(&machine).is_some());
-        let (blank, opened) = (blank(&machine).unwrap(), fs::File::open(&thesis).unwrap());
-        fs::remove_file(&blank).unwrap();
-        if is_symbolic { symlink(&thesis, &blank) } else { fs::rename(&thesis, &blank) }.unwrap();
+        eventually(|| recycled(&machine).is_some());
+        let (recycled, opened) = (recycled(&machine).unwrap(), fs::File::open(&thesis).unwrap());
+        fs::remove_file(&recycled).unwrap();
+        if is_symbolic { symlink(&thesis, &recycled) } else { fs::rename(&thesis, &recycled) }.unwrap();
         store(3);
         assert!(contents(opened) == b"three years of work");
         machine.assert_fetches(id(3, 3), Place::Here, &blob(MIB));

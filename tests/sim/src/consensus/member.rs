@@ -31,7 +31,7 @@ pub struct Member {
 impl Member {
     pub fn new(config: Config, env: &mut Env) -> Member {
         let node = node(config.id);
-        let control = Control::new(config, env.dice.any(), env.now, env.now.as_millis() as u64);
+        let control = Control::new(config, env.rng.any(), env.now, env.now.as_millis() as u64);
         let mut member = Member { control, standing: Standing::Joining, node, timeout: None, version: 0 };
         member.poll(env);
         member
@@ -55,27 +55,27 @@ impl Member {
     fn poll(&mut self, env: &mut Env) -> Option<Arc<Roster>> {
         let from = self.node;
         while let Some(output) = self.control.poll_output() {
-            let mut delay = env.scenario.latency + env.dice.up_to(env.scenario.latency);
+            let mut delay = env.scenario.latency + env.rng.up_to(env.scenario.latency);
             let weather = env.network.weather;
             let is_frame = matches!(output, Output::Frame { .. });
             let event = match output {
                 Output::Datagram { address, bytes } | Output::Frame { address, bytes, .. } => {
                     if let Some(&to) = env.network.addresses.get(&address) {
-                        delay += env.network.warm_up(from, to, env.now, &mut env.dice);
+                        delay += env.network.warm_up(from, to, env.now, &mut env.rng);
                         if let Some(meter) = &mut env.meter {
                             meter.count_control(from, to, bytes.len(), is_frame);
                         }
                     }
                     // Worse weather than this is, rightly, taken for the failure of a machine.
-                    if env.dice.percent(weather.lost.min(5)) {
+                    if env.rng.percent(weather.lost.min(5)) {
                         continue;
                     }
-                    if env.dice.percent(weather.delayed.max(weather.overtaken).min(5)) {
-                        delay += env.dice.millis(1, 300);
+                    if env.rng.percent(weather.delayed.max(weather.overtaken).min(5)) {
+                        delay += env.rng.millis(1, 300);
                     }
-                    if env.dice.percent(weather.repeated) {
+                    if env.rng.percent(weather.repeated) {
                         let again = super::Event::Datagram { from, to: address, bytes: bytes.clone() };
-                        let later = env.dice.millis(1, 2000);
+                        let later = env.rng.millis(1, 2000);
                         env.after(later, env::Event::Consensus(again));
                     }
                     super::Event::Datagram { from, to: address, bytes }

@@ -78,16 +78,16 @@ impl Model {
             }
             Event::Inform(to) if self.ledger.roster().is_lost(daemons[to].here.id) => {
                 let is_paused = env.network.sites[to].health == Health::Paused;
-                if is_paused || env.dice.one_in(2) {
-                    let delay = env.dice.millis(10, 2000);
+                if is_paused || env.rng.one_in(2) {
+                    let delay = env.rng.millis(10, 2000);
                     after(delay, Event::Inform(to), env);
                 } else {
                     env.after(Duration::ZERO, env::Event::Faults(faults::Event::Dismiss(to)));
                 }
             }
             Event::Inform(to) => {
-                let is_stale = env.dice.percent(env.scenario.stale_rosters);
-                let delay = if is_stale { env.dice.millis(100, 3000) } else { delay(env) };
+                let is_stale = env.rng.percent(env.scenario.stale_rosters);
+                let delay = if is_stale { env.rng.millis(100, 3000) } else { delay(env) };
                 env.tell(to, delay, daemon::Event::Roster(self.ledger.roster().clone()));
             }
         }
@@ -133,7 +133,7 @@ impl Model {
 
 /// Usually short, and now and then as long as the scenario allows.
 fn delay(env: &mut Env) -> Duration {
-    env.dice.micros(100, env.scenario.deliberation.as_micros() as usize)
+    env.rng.micros(100, env.scenario.deliberation.as_micros() as usize)
 }
 
 fn later(event: Event, env: &mut Env) {

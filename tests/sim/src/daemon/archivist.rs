@@ -32,7 +32,7 @@ impl DaemonState {
             Task::Copy { archive, id, from } => {
                 // Whatever vault it comes from, it has these bytes.
                 let checkpoint = env.stored.get(&id).filter(|_| !env.network.is_dead(node(from))).cloned();
-                match checkpoint.filter(|_| !env.dice.one_in(100)) {
+                match checkpoint.filter(|_| !env.rng.one_in(100)) {
                     Some(checkpoint) => self.later(Event::Fetched { archive, id, checkpoint }, env),
                     None => self.give_up(archive, false, env),
                 }
@@ -63,7 +63,7 @@ impl DaemonState {
     }
 
     fn later(&self, event: Event, env: &mut Env) {
-        let delay = env.dice.up_to(env.scenario.transfer * 4);
+        let delay = env.rng.up_to(env.scenario.transfer * 4);
         env.tell(self.node, delay, super::Event::Archive(event));
     }
 

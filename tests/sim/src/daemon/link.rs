@@ -2,7 +2,7 @@
 
 use super::lanes::RankLanes;
 use crate::checkers::Taken;
-use crate::dice::mix;
+use crate::rng::mix;
 use crate::workload::{Entry, System};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
@@ -140,7 +140,7 @@ impl Link {
 
 impl Port for Link {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        let first = self.lanes.as_mut().and_then(|lanes| lanes.dice.one_in(2).then(|| lanes.take())?);
+        let first = self.lanes.as_mut().and_then(|lanes| lanes.rng.one_in(2).then(|| lanes.take())?);
         let (source, bytes, end) =
             first.or_else(|| self.take_from_inbox()).or_else(|| self.lanes.as_mut()?.take())?;
         *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;

@@ -89,8 +89,8 @@ impl Daemon {
             wait_for_machines: scenario.wait_for_machines,
             limits: scenario.limits.clone(),
         };
-        let clock = Duration::from_secs(1) + env.dice.up_to(scenario.clock_skew);
-        let phase = env.dice.up_to(TICK);
+        let clock = Duration::from_secs(1) + env.rng.up_to(scenario.clock_skew);
+        let phase = env.rng.up_to(TICK);
         env.tell(node, phase, Event::Tick);
         let (processes, vault) = (BTreeMap::new(), Vault::default());
         Daemon {
@@ -161,7 +161,7 @@ impl Daemon {
         if env.scenario.round.is_zero() {
             self.flush(env);
         } else if !std::mem::replace(&mut self.will_flush, true) {
-            let delay = env.dice.up_to(env.scenario.round);
+            let delay = env.rng.up_to(env.scenario.round);
             env.tell(self.here.node, delay, Event::Flush);
         }
         if !self.will_nudge && self.machine.is_waiting() {
@@ -192,7 +192,7 @@ impl Daemon {
 
     fn receive(&mut self, packet: &Packet, env: &mut Env) {
         let Packet { from, to, sent, ref message, ref body } = *packet;
-        if !env.network.lets_through(from, to, sent, &mut env.dice) {
+        if !env.network.lets_through(from, to, sent, &mut env.rng) {
             return;
         }
         trace!(env, "{:?} <- {from:?} {message:?} +{}", self.here.id, body.len());

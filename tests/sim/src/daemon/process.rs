@@ -86,7 +86,7 @@ impl Process {
                 taken,
                 streams.collect(),
                 lanes,
-                env.dice.any(),
+                env.rng.any(),
             ),
             state: State::Exited,
             must_capture: false,
@@ -102,7 +102,7 @@ impl Process {
             holds_out_until: None,
         };
         if from.is_none_or(|from| from.manifest.exit.is_none()) {
-            let delay = env.dice.micros(100, 50_000);
+            let delay = env.rng.micros(100, 50_000);
             process.next_turn(State::Busy, delay, env);
         }
         process.call_daemon(env);
@@ -116,7 +116,7 @@ impl Process {
     /// Gives it a turn, if it is in the state that this ends.
     pub fn wake(&mut self, from: State, env: &mut Env) {
         if self.state == from {
-            let delay = env.dice.up_to(env.scenario.reaction);
+            let delay = env.rng.up_to(env.scenario.reaction);
             self.next_turn(State::Busy, delay, env);
         }
     }
@@ -124,7 +124,7 @@ impl Process {
     pub fn call_daemon(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.relay.is_due, true) {
             let neglect = env.scenario.lanes.filter(|_| self.ends.has_outlet()).map(|lanes| lanes.neglect);
-            let delay = env.dice.up_to(env.scenario.reaction + neglect.unwrap_or_default());
+            let delay = env.rng.up_to(env.scenario.reaction + neglect.unwrap_or_default());
             env.tell(self.node, delay, Event::Relay(self.incarnation_id));
         }
     }
@@ -207,10 +207,10 @@ impl Process {
             return Ok(());
         }
         // The library notices a request at its next call, or in the middle of a pending one.
-        if self.must_capture && !env.dice.one_in(4) {
+        if self.must_capture && !env.rng.one_in(4) {
             return self.capture(env);
         }
-        for _ in 0..env.dice.scale(1, 16) {
+        for _ in 0..env.rng.scale(1, 16) {
             let step = match self.program.step(&mut self.link) {
                 Err(Stall::Pending) if self.must_capture => return self.capture(env),
                 step => step?,

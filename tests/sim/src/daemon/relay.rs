@@ -94,7 +94,7 @@ impl Daemon {
             } else {
                 relay.note = Some(link.note);
             }
-            let is_overtaken = env.dice.one_in(4);
+            let is_overtaken = env.rng.one_in(4);
             if is_overtaken {
                 process.call_daemon(env);
             }

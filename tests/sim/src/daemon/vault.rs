@@ -98,7 +98,7 @@ impl Vault {
 impl DaemonState {
     /// Says whether there was any such copy.
     pub fn damage(&mut self, unlucky: impl Fn(CheckpointId) -> bool, env: &mut Env) -> bool {
-        let delay = env.dice.millis(1, 2000);
+        let delay = env.rng.millis(1, 2000);
         tell(self.node, delay, Event::Scrub, env);
         let copies = self
             .vault
@@ -154,17 +154,17 @@ impl Daemon {
         let here = &mut self.here;
         trace!(env, "{:?} vault: {event:?}", here.id);
         if here.vault.is_slow && matches!(event, Event::Write { .. } | Event::Read { .. }) {
-            let delay = env.dice.millis(200, 2000);
+            let delay = env.rng.millis(200, 2000);
             return tell(here.node, delay, event, env);
         }
         let report = match event {
             Event::Write { id, checkpoint, from } => {
                 // Only this transfer still refers to it, so it has been unpinned, which abandons deposits.
-                if Rc::strong_count(&checkpoint) == 1 && env.dice.one_in(2) {
+                if Rc::strong_count(&checkpoint) == 1 && env.rng.one_in(2) {
                     return;
                 }
                 // Its sender may have died, or been cut off, just after the last byte left.
-                let is_whole = is_linked(here.id, from, env) || env.dice.one_in(2);
+                let is_whole = is_linked(here.id, from, env) || env.rng.one_in(2);
                 if here.vault.is_full || !is_whole {
                     let reason = if is_whole { "no space left on device" } else { UNREACHABLE }.into();
                     return time_out(node(from), VaultEvent::DepositFailed { id, to: here.id, reason }, env);
@@ -220,11 +220,11 @@ fn is_linked(me: MachineId, other: MachineId, env: &mut Env) -> bool {
         || !network.is_dead(node(other))
             && network.reaches(a, b, Plane::Data)
             && network.reaches(b, a, Plane::Data)
-            && !env.dice.percent(network.weather.lost)
+            && !env.rng.percent(network.weather.lost)
 }
 
 fn time_out(node: Node, failure: VaultEvent, env: &mut Env) {
-    let delay = env.dice.millis(1, 2000);
+    let delay = env.rng.millis(1, 2000);
     tell(node, delay, Event::Report(failure), env);
 }
 

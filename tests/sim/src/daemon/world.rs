@@ -35,7 +35,7 @@ impl DaemonIo<'_> {
     fn must_wait(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> bool {
         let on_disk = hosted(self.here, rank).link.stream(to).on_disk;
         let odds = if self.here.vault.is_slow { 16 } else { 2 };
-        let must_wait = range.start < on_disk.min(range.end) && !self.env.dice.one_in(odds);
+        let must_wait = range.start < on_disk.min(range.end) && !self.env.rng.one_in(odds);
         if must_wait {
             self.env.count("waits for a spilled log");
         }
@@ -75,7 +75,7 @@ impl Network for DaemonIo<'_> {
     }
 
     fn has_room(&mut self, _: Peer, _: u64) -> bool {
-        let is_full = self.env.network.weather.delayed > 0 && self.env.dice.one_in(8);
+        let is_full = self.env.network.weather.delayed > 0 && self.env.rng.one_in(8);
         if is_full {
             self.env.count("full links");
         }

@@ -6,7 +6,7 @@ mod nemesis;
 pub(crate) use nemesis::{Event, Nemesis};
 
 use crate::Cut;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use regrow_protocol::Rank;
 use std::time::Duration;
 
@@ -162,66 +162,66 @@ const AFTER_A_FAULT: [Moment; 10] = {
     [Seal, Fetch, Read, Restart, CatchUp, Await, Verdict, NewGround, Forward, Settle]
 };
 
-pub(crate) fn trigger(dice: &mut Dice) -> Trigger {
-    match dice.below(3) {
-        0 => Trigger::After(dice.millis(1, 1000)),
-        _ => Trigger::At(dice.pick(&IN_ANY_RUN), dice.scale(1, 16) - 1),
+pub(crate) fn trigger(rng: &mut Rng) -> Trigger {
+    match rng.below(3) {
+        0 => Trigger::After(rng.millis(1, 1000)),
+        _ => Trigger::At(rng.pick(&IN_ANY_RUN), rng.scale(1, 16) - 1),
     }
 }
 
 /// A few faults of any kind, often aimed at the recovery from the one before.
-pub(crate) fn assortment(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
-    let count = dice.scale(1, 7) + dice.below(4);
+pub(crate) fn assortment(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
+    let count = rng.scale(1, 7) + rng.below(4);
     let draw = |index| {
-        let in_recovery = index > 0 && dice.one_in(2);
+        let in_recovery = index > 0 && rng.one_in(2);
         let when =
-            if in_recovery { Trigger::At(dice.pick(&AFTER_A_FAULT), dice.below(3)) } else { trigger(dice) };
-        (when, dice.pick(&SURVIVABLE))
+            if in_recovery { Trigger::At(rng.pick(&AFTER_A_FAULT), rng.below(3)) } else { trigger(rng) };
+        (when, rng.pick(&SURVIVABLE))
     };
     (0..count).map(draw).collect()
 }
 
 /// Restarts and zombies in quick succession, aimed at ranks that are replaying their steps.
-pub(crate) fn in_mid_forecast(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+pub(crate) fn in_mid_forecast(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     use Fault::*;
     let kinds =
         [CrashMany, CrashMany, CrashAnyRank, LoseMachines, Pause, CutOff(Cut::Control), CutOff(Cut::Control)];
     let moments = [Moment::Restart, Moment::CatchUp, Moment::Await, Moment::Verdict, Moment::NewGround];
-    let count = dice.between(2, 8);
+    let count = rng.between(2, 8);
     let draw = |index| {
-        let when = match index == 0 || dice.one_in(2) {
-            true => Trigger::At(Moment::Ship, dice.scale(1, 64) - 1),
-            false => Trigger::At(dice.pick(&moments), dice.below(2)),
+        let when = match index == 0 || rng.one_in(2) {
+            true => Trigger::At(Moment::Ship, rng.scale(1, 64) - 1),
+            false => Trigger::At(rng.pick(&moments), rng.below(2)),
         };
-        (when, dice.pick(&kinds))
+        (when, rng.pick(&kinds))
     };
     (0..count).map(draw).collect()
 }
 
 /// A fault for a rank that is about to put bytes on a lane, or is reading one. An unprotected job survives only a freeze.
-pub(crate) fn on_a_lane(is_protected: bool, dice: &mut Dice) -> (Trigger, Fault) {
+pub(crate) fn on_a_lane(is_protected: bool, rng: &mut Rng) -> (Trigger, Fault) {
     use Fault::*;
     let kinds = [FreezeRank, FreezeRank, CrashAnyRank, CrashAnyRank, Pause, CutOff(Cut::Control)];
-    let fault = if is_protected { dice.pick(&kinds) } else { FreezeRank };
-    (Trigger::At(dice.pick(&[Moment::Claim, Moment::Arrive]), dice.scale(1, 16) - 1), fault)
+    let fault = if is_protected { rng.pick(&kinds) } else { FreezeRank };
+    (Trigger::At(rng.pick(&[Moment::Claim, Moment::Arrive]), rng.scale(1, 16) - 1), fault)
 }
 
 /// One loss after another, each as soon as the job claims that it can take it.
-pub(crate) fn succession(dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+pub(crate) fn succession(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     let kinds = [Fault::LoseMachines, Fault::LoseMachines, Fault::Restart, Fault::CutOff(Cut::Control)];
-    (0..dice.scale(10, 84)).map(|_| (Trigger::Repaired, dice.pick(&kinds))).collect()
+    (0..rng.scale(10, 84)).map(|_| (Trigger::Repaired, rng.pick(&kinds))).collect()
 }
 
 /// The same faults, many of them aimed at a drain that has just been ordered.
-pub(crate) fn amid_drains(faults: &[(Trigger, Fault)], dice: &mut Dice) -> Vec<(Trigger, Fault)> {
+pub(crate) fn amid_drains(faults: &[(Trigger, Fault)], rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     use Moment::*;
     let moments = [Capture, Deposit, Durable, Movable, Movable, Seal, Fetch, Restart, Forward, Settle];
     let mut all = Vec::new();
     for &(when, fault) in faults {
-        if dice.one_in(3) {
+        if rng.one_in(3) {
             all.push((when, fault));
         } else {
-            all.extend([(when, Fault::Drain), (Trigger::At(dice.pick(&moments), dice.below(2)), fault)]);
+            all.extend([(when, Fault::Drain), (Trigger::At(rng.pick(&moments), rng.below(2)), fault)]);
         }
     }
     all

@@ -62,13 +62,13 @@ impl Sim {
             Some(&(Trigger::After(delay), _)) => (delay, Event::Strike(None)),
             Some(&(Trigger::At(moment, to_pass), _)) => {
                 env.ambush = Some((moment, to_pass));
-                let patience = env.dice.millis(100, 1000)
+                let patience = env.rng.millis(100, 1000)
                     + env.scenario.failure_timeout * u32::from(self.nemesis.next > 0);
                 (patience, Event::GiveUp(self.nemesis.next))
             }
-            Some((Trigger::Repaired, _)) => (env.dice.millis(1, 500), Event::Stalk(400)),
+            Some((Trigger::Repaired, _)) => (env.rng.millis(1, 500), Event::Stalk(400)),
             None => {
-                (self.nemesis.mended.saturating_sub(env.now) + env.dice.millis(1, 2000), Event::ClearWeather)
+                (self.nemesis.mended.saturating_sub(env.now) + env.rng.millis(1, 2000), Event::ClearWeather)
             }
         };
         env.after(delay, env::Event::Faults(event));
@@ -123,20 +123,20 @@ impl Sim {
     fn strike(&mut self, fault: Fault, aim: Option<(Node, Rank)>) -> bool {
         let mut victims = self.candidates(aim);
         let Some(&first) = victims.first() else { return false };
-        let (k, budget, dice) = (self.env.scenario.replicas, self.budget(), &mut self.env.dice);
+        let (k, budget, rng) = (self.env.scenario.replicas, self.budget(), &mut self.env.rng);
         let count = match fault {
             Fault::LoseMachines | Fault::Pause | Fault::CutOff(_) | Fault::DamageCopies => {
-                dice.between(1, k).min(budget)
+                rng.between(1, k).min(budget)
             }
             Fault::Restart => budget.min(1),
-            Fault::Partition | Fault::Massacre => dice.between(k, k + 2),
-            Fault::FillDisks | Fault::SlowDisks | Fault::ResetLinks => dice.between(1, victims.len()),
+            Fault::Partition | Fault::Massacre => rng.between(k, k + 2),
+            Fault::FillDisks | Fault::SlowDisks | Fault::ResetLinks => rng.between(1, victims.len()),
             _ => victims.len(),
         };
         victims.truncate(count);
         let timeout = self.env.scenario.failure_timeout;
-        let lasts = if dice.one_in(3) { dice.up_to(timeout) } else { timeout + dice.millis(50, 4000) };
-        let any_rank = dice.below(self.env.scenario.workload.ops.len()) as Rank;
+        let lasts = if rng.one_in(3) { rng.up_to(timeout) } else { timeout + rng.millis(50, 4000) };
+        let any_rank = rng.below(self.env.scenario.workload.ops.len()) as Rank;
         let rank = aim.map_or(any_rank, |(_, rank)| rank);
         match fault {
             Fault::LoseMachines => self.lose(&victims),
@@ -148,7 +148,7 @@ impl Sim {
             }
             Fault::Restart => victims.iter().for_each(|&dead| {
                 self.kill(dead, false);
-                let delay = self.env.dice.millis(1, 200);
+                let delay = self.env.rng.millis(1, 200);
                 self.mend(delay, Event::Replace { dead, same_name: true });
             }),
             Fault::Pause => self.silence(&victims, None, Some(lasts)),
@@ -160,7 +160,7 @@ impl Sim {
             Fault::CrashRank(rank) => return self.crash(rank),
             Fault::CrashMany => {
                 let ranks = 0..self.env.scenario.workload.ranks();
-                return ranks.filter(|&rank| !self.env.dice.one_in(4) && self.crash(rank)).count() > 1;
+                return ranks.filter(|&rank| !self.env.rng.one_in(4) && self.crash(rank)).count() > 1;
             }
             Fault::FreezeRank => return self.freeze(rank, lasts),
             // A few such failures in a row, or one with nowhere else to go, rightly halt a job.
@@ -191,7 +191,7 @@ impl Sim {
                 self.mend(lasts, Event::ReviveConsole);
             }
             Fault::Drain => {
-                let (rack, is_rack) = (&self.daemons[first].description.rack, self.env.dice.one_in(4));
+                let (rack, is_rack) = (&self.daemons[first].description.rack, self.env.rng.one_in(4));
                 victims.retain(|&it| it == first || is_rack && self.daemons[it].description.rack == *rack);
                 self.drain(&victims);
             }
@@ -217,9 +217,9 @@ impl Sim {
     fn candidates(&mut self, aim: Option<(Node, Rank)>) -> Vec<Node> {
         let mut nodes: Vec<Node> =
             (0..self.daemons.len()).filter(|&n| !self.env.network.is_silent(n)).collect();
-        self.env.dice.shuffle(&mut nodes);
-        let (replicas_first, aimed_first) = (self.env.dice.percent(75), self.env.dice.percent(70));
-        let leader_first = self.env.dice.one_in(4);
+        self.env.rng.shuffle(&mut nodes);
+        let (replicas_first, aimed_first) = (self.env.rng.percent(75), self.env.rng.percent(70));
+        let leader_first = self.env.rng.one_in(4);
         if let Some((aimed, rank)) = aim {
             let placement = self.daemons[aimed].machine.roster().placement(rank);
             let members = || placement.iter().flat_map(|p| &p.sets).flat_map(|set| set.members.iter());
@@ -233,7 +233,7 @@ impl Sim {
     }
 
     pub(crate) fn lose(&mut self, victims: &[Node]) {
-        let refuses = self.env.dice.one_in(3);
+        let refuses = self.env.rng.one_in(3);
         for &victim in victims {
             if !self.env.network.is_dead(victim) {
                 self.kill(victim, refuses);
@@ -249,7 +249,7 @@ impl Sim {
             machines: machines.iter().map(|&node| self.daemons[node].here.id).collect(),
             is_forced: false,
         };
-        let order = Proposal::Order(Order { number, ticket: self.env.dice.any(), task });
+        let order = Proposal::Order(Order { number, ticket: self.env.rng.any(), task });
         self.env.after(Duration::ZERO, env::Event::Consensus(consensus::Event::Propose(machines[0], order)));
     }
 
@@ -264,7 +264,7 @@ impl Sim {
 
     /// Pauses machines, or cuts them off together.
     pub(crate) fn silence(&mut self, victims: &[Node], cut: Option<Cut>, lasts: Option<Duration>) {
-        let side = self.env.dice.any();
+        let side = self.env.rng.any();
         for &victim in victims {
             trace!(self.env, "{:?} falls silent: {cut:?} for {lasts:?}", self.daemons[victim].here.id);
             match cut {
@@ -332,8 +332,8 @@ impl Sim {
     }
 
     fn maybe_replace(&mut self, dead: Node) {
-        if self.env.dice.percent(self.env.scenario.replaced) {
-            let (delay, same_name) = (self.env.dice.millis(1, 3000), self.env.dice.one_in(2));
+        if self.env.rng.percent(self.env.scenario.replaced) {
+            let (delay, same_name) = (self.env.rng.millis(1, 3000), self.env.rng.one_in(2));
             self.mend(delay, Event::Replace { dead, same_name });
         }
     }
@@ -342,7 +342,7 @@ impl Sim {
     fn break_connections(&mut self, victim: Node) {
         let id = self.daemons[victim].here.id;
         for other in (0..self.daemons.len()).filter(|&other| other != victim) {
-            if self.env.scenario.real_control && self.env.dice.one_in(2) {
+            if self.env.scenario.real_control && self.env.rng.one_in(2) {
                 let event = daemon::Event::Member(member::Event::Unreachable(id));
                 self.env.tell(other, self.env.scenario.latency, event);
             }

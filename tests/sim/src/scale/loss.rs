@@ -21,7 +21,7 @@ pub enum Loss {
 
 impl Sim {
     pub(super) fn victims_of(&mut self, loss: Loss) -> Vec<Node> {
-        let rank = self.env.dice.below(self.env.scenario.workload.ops.len());
+        let rank = self.env.rng.below(self.env.scenario.workload.ops.len());
         let placement = &self.roster().ranks[rank];
         let host = node(placement.machine);
         match loss {

@@ -1,11 +1,11 @@
 //! One rank's program in motion. It is plain data, so a checkpoint is a clone, even in mid-call.
 
 use super::{Act, Entry, Letter, Op, Prediction, Received, Record, Sight, Workload, wild};
-use crate::dice::{Dice, mix};
+use crate::rng::{Rng, mix};
 use regrow_protocol::forecast::{Forecast, Outcomes};
 use regrow_protocol::machine::Exit;
 use regrow_protocol::rank::{
-    Address, Answer, Buffer, Engine, HowMany, Pattern, Port, Query, Request, Sending, Stall, Status,
+    Address, Answer, Buffer, Engine, HowMany, Pattern, PendingSend, Port, Query, Request, Stall, Status,
 };
 use regrow_protocol::receipt::{self, GLANCE_BITS, Outcome};
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
@@ -52,7 +52,7 @@ impl Buffer for Bytes {
 enum Call {
     None,
     Begun,
-    Sending(Sending, Vec<u8>),
+    Sending(PendingSend, Vec<u8>),
 }
 
 #[derive(Clone, Debug)]
@@ -123,8 +123,8 @@ impl Program {
     pub fn step(&mut self, system: &mut impl System) -> Result<Step, Stall> {
         let is_between_calls = matches!(self.call, Call::None) && self.op() != Op::Linger;
         if is_between_calls && system.clock() % 100 < self.prediction.wild {
-            let (dice, next) = (&mut Dice::new(system.clock()), self.engine.next_numbers());
-            self.engine.forecast(system, wild::draw(dice, next, self.ranks));
+            let (rng, next) = (&mut Rng::new(system.clock()), self.engine.next_numbers());
+            self.engine.forecast(system, wild::draw(rng, next, self.ranks));
         }
         if let Some(&(request, place)) = self.due.last() {
             let (status, buffer) = self.call(|engine| engine.poll_wait(system, request))?;

@@ -3,7 +3,7 @@
 //! Everything is placed in percent, so it fits any window. Ten seconds are no pixel of three weeks, so
 //! marks have a least width, and a failure's cost is also drawn as a height.
 
-use crate::words::chronicle::{Chronicle, Failure, Leg, Outcome};
+use crate::words::timeline::{Failure, Leg, Outcome, Timeline};
 use crate::words::units::{date_and_time, duration, local};
 use bytesize::ByteSize;
 use maud::{Markup, html};
@@ -69,13 +69,13 @@ impl Axis {
     }
 }
 
-pub fn chart(chronicle: &Chronicle) -> Markup {
-    let (Some(first), Some(last)) = (chronicle.legs.first(), chronicle.legs.last()) else {
+pub fn chart(timeline: &Timeline) -> Markup {
+    let (Some(first), Some(last)) = (timeline.legs.first(), timeline.legs.last()) else {
         return html! { p { "No events are known. The job has not started, or nothing was kept of it." } };
     };
     let axis = Axis { from_ms: first.began_ms, span_ms: last.ended_ms.saturating_sub(first.began_ms).max(1) };
-    let failures = || (1..).zip(&chronicle.failures);
-    let longest = scale_ms(chronicle);
+    let failures = || (1..).zip(&timeline.failures);
+    let longest = scale_ms(timeline);
     html! {
         .chart {
             .grid { @for (at, label) in axis.ticks() {
@@ -83,7 +83,7 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
             } }
             .channel.job {
                 .name { "Job" }
-                @for leg in &chronicle.legs { (self::leg(leg, leg.began_ms < last.began_ms, &axis)) }
+                @for leg in &timeline.legs { (self::leg(leg, leg.began_ms < last.began_ms, &axis)) }
                 @for (number, failure) in failures().filter(|(_, failure)| failure.lost_ms() > 0) {
                     a.mark.stall href={ "#failure-" (number) } title=(tip(failure))
                         style=(axis.place(failure.began_ms, failure.ended_ms)) {
@@ -91,23 +91,23 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
                     }
                 }
             }
-            @if !chronicle.failures.is_empty() { .channel.lost {
+            @if !timeline.failures.is_empty() { .channel.lost {
                 .name { "Time lost" }
                 .scale { span { (duration(longest)) } span { "0" } }
                 @for (number, failure) in failures() {
                     a.bar.fatal[is_cut_short(failure)] href={ "#failure-" (number) } title=(tip(failure))
                         style=(format!("left:{:.3}%;height:{:.1}%", axis.percent(failure.began_ms), share(failure, longest))) {
                         (phases(failure))
-                        @if let Some(label) = label(failure, chronicle.failures.len()) {
+                        @if let Some(label) = label(failure, timeline.failures.len()) {
                             em.before[axis.percent(failure.began_ms) > 75.0] { (label) }
                         }
                     }
                 }
             } }
-            (machines(chronicle, &axis))
-            @if !chronicle.archives.is_empty() { .channel.archives {
+            (machines(timeline, &axis))
+            @if !timeline.archives.is_empty() { .channel.archives {
                 .name { "Archives" }
-                @for archive in &chronicle.archives {
+                @for archive in &timeline.archives {
                     .mark.archive style=(axis.place(archive.unix_ms, archive.unix_ms)) title={
                         "Archive " (archive.number) ", " (date_and_time(archive.unix_ms)) ", " (ByteSize(archive.bytes))
                     } {}
@@ -116,16 +116,16 @@ pub fn chart(chronicle: &Chronicle) -> Markup {
         }
         .legend {
             span { i.running {} "running" }
-            @if chronicle.lost_ms() > 0 { @for phase in PHASES { span { i class=(phase) {} (phase) } } }
-            @if chronicle.redone_ms() > 0 { span { i.undone {} "done again after a resume" } }
+            @if timeline.lost_ms() > 0 { @for phase in PHASES { span { i class=(phase) {} (phase) } } }
+            @if timeline.redone_ms() > 0 { span { i.undone {} "done again after a resume" } }
         }
     }
 }
 
 /// The time lost that fills a bar. The long wait before a halt would flatten all the rest.
-pub fn scale_ms(chronicle: &Chronicle) -> u64 {
-    let survived = chronicle.survived().map(Failure::lost_ms).max().filter(|&longest| longest > 0);
-    survived.or(chronicle.failures.iter().map(Failure::lost_ms).max()).unwrap_or(0).max(100)
+pub fn scale_ms(timeline: &Timeline) -> u64 {
+    let survived = timeline.survived().map(Failure::lost_ms).max().filter(|&longest| longest > 0);
+    survived.or(timeline.failures.iter().map(Failure::lost_ms).max()).unwrap_or(0).max(100)
 }
 
 /// In percent of `scale_ms`.
@@ -184,13 +184,13 @@ fn leg(leg: &Leg, has_successor: bool, axis: &Axis) -> Markup {
 }
 
 /// A line that steps down at each loss, and breaks between legs.
-fn machines(chronicle: &Chronicle, axis: &Axis) -> Markup {
-    let counts = || chronicle.machines.iter().map(|&(_, count)| count);
+fn machines(timeline: &Timeline, axis: &Axis) -> Markup {
+    let counts = || timeline.machines.iter().map(|&(_, count)| count);
     let (Some(least), Some(most)) = (counts().min(), counts().max()) else { return html! {} };
     let height = |count: u32| 100.0 * f64::from(most - count) / f64::from((most - least).max(1));
     let mut path = String::new();
-    for leg in &chronicle.legs {
-        let steps = chronicle.machines.iter().filter(|(at, _)| (leg.began_ms..=leg.ended_ms).contains(at));
+    for leg in &timeline.legs {
+        let steps = timeline.machines.iter().filter(|(at, _)| (leg.began_ms..=leg.ended_ms).contains(at));
         for (index, &(at, count)) in steps.enumerate() {
             let (x, y) = (axis.percent(at), height(count));
             path += &if index == 0 { format!("M{x:.3} {y:.1}") } else { format!("H{x:.3}V{y:.1}") };

@@ -20,7 +20,7 @@ pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
         ranks: description.ranks,
         k: description.k,
         state: survey.view.state,
-        chronicle: &survey.chronicle(&job.history(&survey.view.events)),
+        timeline: &survey.timeline(&job.history(&survey.view.events)),
         waits: survey
             .answered
             .values()

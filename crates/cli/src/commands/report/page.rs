@@ -1,7 +1,7 @@
 //! The report's page: totals, the chart, and a row for each failure. `maud` escapes all that goes in.
 
 use super::chart::{self, chart};
-use crate::words::chronicle::{Chronicle, Failure, Outcome};
+use crate::words::timeline::{Failure, Outcome, Timeline};
 use crate::words::units::{date_and_time, duration, local, percent};
 use crate::words::{count, lateness, story};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -18,7 +18,7 @@ pub struct Page<'a> {
     pub ranks: u32,
     pub k: u32,
     pub state: JobState,
-    pub chronicle: &'a Chronicle,
+    pub timeline: &'a Timeline,
     /// Of the latest leg, on the machines that are left.
     pub waits: Waits,
     /// Of the latest incarnation of each rank.
@@ -28,8 +28,8 @@ pub struct Page<'a> {
 
 impl Page<'_> {
     pub fn html(&self) -> String {
-        let chronicle = self.chronicle;
-        let end = chronicle.legs.last().and_then(|leg| leg.end.as_ref());
+        let timeline = self.timeline;
+        let end = timeline.legs.last().and_then(|leg| leg.end.as_ref());
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -44,18 +44,18 @@ impl Page<'_> {
                     h1 { (self.name) " " span class={ "state " (self.state) } { (self.state) } }
                     p.faint {
                         code { (self.program) } ", " (count(self.ranks as usize, "rank")) ", k = " (self.k)
-                        @if let Some(leg) = chronicle.legs.first() { ". Started " (date_and_time(leg.began_ms)) }
+                        @if let Some(leg) = timeline.legs.first() { ". Started " (date_and_time(leg.began_ms)) }
                         @if let Some(end) = end { ". Exit code " (end.code) } "."
                     }
                     @if let Some(end) = end.filter(|end| !end.report.is_empty()) {
                         p.notice.halted[end.halted] { @if end.halted { b { "Halted: " } } (end.report) }
                     }
-                    @if chronicle.missing > 0 { p.notice {
-                        (count(chronicle.missing as usize, "event")) " from while no console was attached are left out."
+                    @if timeline.missing > 0 { p.notice {
+                        (count(timeline.missing as usize, "event")) " from while no console was attached are left out."
                     } }
                     (self.totals())
                     h2 { "Timeline" }
-                    (chart(chronicle))
+                    (chart(timeline))
                     (self.waits())
                     (self.delays())
                     (self.failures())
@@ -71,30 +71,27 @@ impl Page<'_> {
     }
 
     fn totals(&self) -> Markup {
-        let chronicle = self.chronicle;
+        let timeline = self.timeline;
         let total = |name: &str, value: String, remark: String| {
             html! { div { small { (name) } strong { (value) } small { (remark) } } }
         };
-        let survived = match (chronicle.survived().count(), chronicle.failures.len()) {
+        let survived = match (timeline.survived().count(), timeline.failures.len()) {
             (survived, all) if survived == all => all.to_string(),
             (survived, all) => format!("{survived} of {all}"),
         };
-        let toll = Some(chronicle.toll()).filter(|toll| !toll.is_empty());
-        let remarks = Vec::from_iter(toll.into_iter().chain(chronicle.others_by_outcome()));
-        let legs = if chronicle.legs.len() > 1 {
-            format!("in {} legs", chronicle.legs.len())
-        } else {
-            String::new()
-        };
+        let toll = Some(timeline.toll()).filter(|toll| !toll.is_empty());
+        let remarks = Vec::from_iter(toll.into_iter().chain(timeline.others_by_outcome()));
+        let legs =
+            if timeline.legs.len() > 1 { format!("in {} legs", timeline.legs.len()) } else { String::new() };
         html! { .totals {
-            (total("Ran for", duration(chronicle.ran_ms()), legs))
+            (total("Ran for", duration(timeline.ran_ms()), legs))
             (total("Failures survived", survived, remarks.join("; ")))
-            (total("Time lost", duration(chronicle.lost_ms()), format!("{} of the time", percent(chronicle.share_lost()))))
-            @if let Some(newest) = chronicle.archives.last() {
-                (total("Archives", chronicle.archives.len().to_string(), format!("newest {}", date_and_time(newest.unix_ms))))
+            (total("Time lost", duration(timeline.lost_ms()), format!("{} of the time", percent(timeline.share_lost()))))
+            @if let Some(newest) = timeline.archives.last() {
+                (total("Archives", timeline.archives.len().to_string(), format!("newest {}", date_and_time(newest.unix_ms))))
             }
-            @if chronicle.redone_ms() > 0 {
-                (total("Done again", duration(chronicle.redone_ms()), "after resuming from archives".into()))
+            @if timeline.redone_ms() > 0 {
+                (total("Done again", duration(timeline.redone_ms()), "after resuming from archives".into()))
             }
         } }
     }
@@ -112,7 +109,7 @@ impl Page<'_> {
                 span { "waiting for:" }
                 @for (name, share) in waits { span { i class=(name) {} (name) " " (percent(share)) } }
             }
-            @if self.chronicle.legs.len() > 1 || !self.chronicle.failures.is_empty() {
+            @if self.timeline.legs.len() > 1 || !self.timeline.failures.is_empty() {
                 p.faint { "In the latest leg, on the machines that were not lost." }
             }
         } }
@@ -152,7 +149,7 @@ impl Page<'_> {
     }
 
     fn failures(&self) -> Markup {
-        let (failures, scale_ms) = (&self.chronicle.failures, chart::scale_ms(self.chronicle));
+        let (failures, scale_ms) = (&self.timeline.failures, chart::scale_ms(self.timeline));
         let repeaters = repeaters(failures);
         html! { @if !failures.is_empty() {
             h2 { "Failures" }
@@ -173,9 +170,9 @@ impl Page<'_> {
     }
 
     fn others(&self) -> Markup {
-        html! { @if !self.chronicle.others.is_empty() {
+        html! { @if !self.timeline.others.is_empty() {
             h2 { "Other events" }
-            table { @for (event, line) in story::condense(&self.chronicle.others) {
+            table { @for (event, line) in story::condense(&self.timeline.others) {
                 tr { td.time { (date_and_time(event.unix_ms)) } td.text { (line) } }
             } }
         } }
@@ -223,8 +220,8 @@ fn repeaters(failures: &[Failure]) -> Vec<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::words::chronicle::Present;
-    use crate::words::chronicle::examples::{self, START, Story};
+    use crate::words::timeline::Present;
+    use crate::words::timeline::examples::{self, START, Story};
     use regrow_control::{Event, What};
 
     fn html(name: &str, events: &[Event], present: Present, state: JobState) -> String {
@@ -235,14 +232,14 @@ mod tests {
             checkpoints_us: 15,
             ..Waits::default()
         };
-        let chronicle = &Chronicle::of(events, present);
+        let timeline = &Timeline::of(events, present);
         Page {
             name,
             program: name,
             ranks: 4096,
             k: 3,
             state,
-            chronicle,
+            timeline,
             waits,
             lateness: &[],
             written_ms: START,

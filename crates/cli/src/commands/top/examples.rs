@@ -1,9 +1,9 @@
 //! Pictures for tests.
 
 use super::picture::{Condition, Logs, Machine, Picture, Rates, Recovery};
-use crate::words::chronicle::examples::{START, Story};
-use crate::words::chronicle::{Chronicle, Present};
 use crate::words::story;
+use crate::words::timeline::examples::{START, Story};
+use crate::words::timeline::{Present, Timeline};
 use regrow_control::JobState;
 use regrow_job::Waits;
 use std::time::Duration;
@@ -31,7 +31,7 @@ pub fn healthy(machines: u32, in_a_rack: u32) -> Picture {
         can_lose: 2,
         checkpoint_every: Duration::from_secs(30),
         machines: (0..machines).map(machine).collect(),
-        chronicle: Chronicle::of(&Story::start(machines).events, Present::RunningAt(START + 60_000)),
+        timeline: Timeline::of(&Story::start(machines).events, Present::RunningAt(START + 60_000)),
         ..Picture::default()
     }
 }
@@ -51,7 +51,7 @@ pub fn losing_a_rack() -> Picture {
             progress: 0.4,
             repairing: 900,
         },
-        chronicle: Chronicle::of(&story.events, Present::RunningAt(picture.taken_ms)),
+        timeline: Timeline::of(&story.events, Present::RunningAt(picture.taken_ms)),
         events: story::condense(&story.events)
             .into_iter()
             .map(|(event, line)| (event.unix_ms, line))

@@ -2,7 +2,7 @@
 
 use super::look::{BAD, BOLD, BUSY, DOUBTFUL, FAINT, GOOD, Look};
 use super::picture::{Condition, Picture, Recovery};
-use crate::words::chronicle::Outcome;
+use crate::words::timeline::Outcome;
 use crate::words::units::{duration, local, percent, quantity};
 use crate::words::{count, story};
 use bytesize::ByteSize;
@@ -59,8 +59,8 @@ fn title(picture: &Picture, width: usize) -> Line<'static> {
     if hosts > 0 {
         facts += &format!(" on {}", count(hosts, "machine"));
     }
-    if !picture.chronicle.legs.is_empty() {
-        facts += &format!(", for {}", duration(picture.chronicle.ran_ms()));
+    if !picture.timeline.legs.is_empty() {
+        facts += &format!(", for {}", duration(picture.timeline.ran_ms()));
     }
     let mut line = Line::from_iter([
         Span::styled(format!("{}  ", picture.name), BOLD),
@@ -110,16 +110,16 @@ fn can_lose(picture: &Picture) -> Spans {
     ]
 }
 
-fn failures(Picture { chronicle, .. }: &Picture) -> Option<Spans> {
-    chronicle.legs.first()?;
-    let text = match chronicle.failures.len() {
+fn failures(Picture { timeline, .. }: &Picture) -> Option<Spans> {
+    timeline.legs.first()?;
+    let text = match timeline.failures.len() {
         0 => "none".to_owned(),
         _ => format!(
             "{} survived{}; time lost {} ({})",
-            chronicle.survived().count(),
-            String::from_iter(chronicle.others_by_outcome().map(|others| format!(", {others}"))),
-            duration(chronicle.lost_ms()),
-            percent(chronicle.share_lost())
+            timeline.survived().count(),
+            String::from_iter(timeline.others_by_outcome().map(|others| format!(", {others}"))),
+            duration(timeline.lost_ms()),
+            percent(timeline.share_lost())
         ),
     };
     Some(vec![text.into()])
@@ -127,7 +127,7 @@ fn failures(Picture { chronicle, .. }: &Picture) -> Option<Spans> {
 
 fn recovery(picture: &Picture, look: Look, width: usize) -> Option<Spans> {
     let Recovery { ref ranks, restoring, replaying, progress, repairing } = picture.recovery;
-    let open = picture.chronicle.failures.last().filter(|failure| failure.outcome == Outcome::Open);
+    let open = picture.timeline.failures.last().filter(|failure| failure.outcome == Outcome::Open);
     let since = open.map_or(String::new(), |failure| format!(", {}", duration(failure.lost_ms())));
     if restoring + replaying == 0 {
         let text = match open {
@@ -235,7 +235,7 @@ fn checkpoint(picture: &Picture) -> Option<Spans> {
 }
 
 fn archive(picture: &Picture) -> Option<Spans> {
-    let newest = picture.archives.kept.last().or(picture.chronicle.archives.last()).map(|archive| {
+    let newest = picture.archives.kept.last().or(picture.timeline.archives.last()).map(|archive| {
         let age = duration(picture.taken_ms.saturating_sub(archive.unix_ms));
         format!("number {} is {age} old, {}", archive.number, ByteSize(archive.bytes))
     });

@@ -68,9 +68,9 @@ impl Watcher {
         // Opened afresh, so that it follows a job that has been resumed.
         let job = JobDir::open(&self.path)?;
         let survey = Survey::take(&job)?;
-        let chronicle = survey.chronicle(&job.history(&survey.view.events));
+        let timeline = survey.timeline(&job.history(&survey.view.events));
         let picture =
-            Picture::of(job.name(), job.description(), &survey, chronicle, &mut self.readings, now_ms());
+            Picture::of(job.name(), job.description(), &survey, timeline, &mut self.readings, now_ms());
 
         let pause = self.every.unwrap_or(LEAST_PAUSE.max(PAUSE_PER_MACHINE * picture.machines.len() as u32));
         self.pictures += 1;

@@ -2,9 +2,9 @@
 
 use crate::commands::status::{self, MachineStatus, RankStatus};
 use crate::contact::survey::Survey;
-use crate::words::chronicle::{Chronicle, Outcome};
 use crate::words::lateness::{self, Delay};
 use crate::words::story;
+use crate::words::timeline::{Outcome, Timeline};
 use regrow_control::JobState;
 use regrow_job::{Costs, Description, Lateness, Waits};
 use regrow_protocol::roster::{Archives, End};
@@ -38,7 +38,7 @@ pub struct Picture {
     pub stops: Vec<String>,
     /// The costliest since the last survey, or over the whole job once it has ended.
     pub delay: Option<Delay>,
-    pub chronicle: Chronicle,
+    pub timeline: Timeline,
     /// With their times, oldest first.
     pub events: Vec<(u64, String)>,
 }
@@ -110,14 +110,14 @@ impl Picture {
         name: String,
         job: &Description,
         survey: &Survey,
-        chronicle: Chronicle,
+        timeline: Timeline,
         readings: &mut Readings,
         taken_ms: u64,
     ) -> Picture {
         let (view, ranks) = (&survey.view, status::ranks(survey));
         let mut ranks_on = HashMap::<&str, Vec<_>>::new();
         ranks.iter().for_each(|rank| ranks_on.entry(rank.machine).or_default().push(rank));
-        let whole_leg = chronicle.legs.last().filter(|_| survey.end.is_some());
+        let whole_leg = timeline.legs.last().filter(|_| survey.end.is_some());
         let earlier = std::mem::take(readings);
         let machine = |status: MachineStatus| {
             let key = (status.name.to_owned(), status.pid);
@@ -167,10 +167,10 @@ impl Picture {
                 .map_or(job.first_interval(), |chosen| Duration::from_secs(chosen.ms / 1000)),
             archives: view.roster.archives.clone(),
             machines,
-            recovery: Recovery::of(survey, &ranks, &chronicle),
+            recovery: Recovery::of(survey, &ranks, &timeline),
             stops: status::stops(&ranks),
             delay,
-            chronicle,
+            timeline,
             events: story::condense(latest).into_iter().map(|(event, line)| (event.unix_ms, line)).collect(),
         }
     }
@@ -221,8 +221,8 @@ impl Rates {
 }
 
 impl Recovery {
-    fn of(survey: &Survey, all: &[RankStatus], chronicle: &Chronicle) -> Recovery {
-        let open = chronicle.failures.last().filter(|failure| failure.outcome == Outcome::Open);
+    fn of(survey: &Survey, all: &[RankStatus], timeline: &Timeline) -> Recovery {
+        let open = timeline.failures.last().filter(|failure| failure.outcome == Outcome::Open);
         let recovering = Vec::from_iter(all.iter().filter(|rank| rank.recovering));
         let mut ranks = open.map(|failure| failure.ranks.clone()).unwrap_or_default();
         ranks.extend(recovering.iter().map(|rank| rank.rank));

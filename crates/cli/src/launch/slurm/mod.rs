@@ -5,10 +5,10 @@
 
 mod allocation;
 mod commands;
-mod deputy;
 mod no_kill;
 mod nodes;
 mod returns;
+mod standby_launcher;
 mod step_log;
 mod task;
 

@@ -1,6 +1,6 @@
 //! What srun is asked to run on each node, as a command line.
 
-use super::{Allocation, deputy};
+use super::{Allocation, standby_launcher};
 use clap::Subcommand;
 use regrow_control::Founder;
 use rustix::fs::FileType;
@@ -15,7 +15,7 @@ pub enum Task {
         /// `NAME,ADDRESS,RACK` of each node that the job's description does not list
         newcomers: Vec<String>,
     },
-    Deputy(deputy::Orders),
+    StandbyLauncher(standby_launcher::Orders),
 }
 
 /// Closes this task's stdout and stderr towards srun, which then hangs up on its node.

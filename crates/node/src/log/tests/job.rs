@@ -59,7 +59,7 @@ pub struct Job {
     /// How often the disks have been used.
     pub reads: u64,
     pub spills: u64,
-    dice: u64,
+    rng: u64,
     last_step: u64,
     ledger: Ledger,
     machines: BTreeMap<MachineId, Machine>,
@@ -138,7 +138,7 @@ impl Job {
             refuses_captures: false,
             reads: 0,
             spills: 0,
-            dice: seed,
+            rng: seed,
             last_step: 1,
             ledger: Ledger::new(2, true),
             machines: (0..MACHINES).map(|index| (id(index), Machine::new(config(id(index))))).collect(),
@@ -161,8 +161,8 @@ impl Job {
     }
 
     pub fn roll(&mut self, sides: u64) -> u64 {
-        self.dice = self.dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        (self.dice >> 33) % sides
+        self.rng = self.rng.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.rng >> 33) % sides
     }
 
     pub fn restarts(&self) -> u32 {

@@ -35,7 +35,7 @@ enum WhenFull {
 
 /// A message on its way into the sender log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Sending {
+pub struct PendingSend {
     to: Rank,
     header: [u8; envelope::SIZE],
     appended: usize,
@@ -75,7 +75,7 @@ pub struct Engine<B> {
     /// Whether a send is waiting for room. Nothing else may be appended in the middle of it.
     is_sending: bool,
     /// Acknowledgements that have their receipt, and go into the log before anything else.
-    acknowledgements: VecDeque<Sending>,
+    acknowledgements: VecDeque<PendingSend>,
     /// How many of those precede the send that is under way.
     acknowledgements_ahead: usize,
     throttled: BTreeSet<Rank>,
@@ -140,20 +140,20 @@ impl<B: Buffer> Engine<B> {
         })
     }
 
-    pub fn start_send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Sending {
+    pub fn start_send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> PendingSend {
         let (Address { to, context, tag }, len) = (address, payload.len());
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
         (self.has_sent, self.has_only_passed) = (true, false);
         self.choices.note_send();
         let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode(payload);
-        Sending { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
+        PendingSend { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
     }
 
     /// Appends the message. No call but `poll_recall` may be made until this one has finished.
     pub fn poll_send(
         &mut self,
         port: &mut impl Port,
-        sending: &mut Sending,
+        sending: &mut PendingSend,
         payload: &[u8],
     ) -> Result<(), Stall> {
         if self.is_replaying_receipts() && self.replay_log.contradicts(self.sends) {
@@ -261,7 +261,7 @@ impl<B: Buffer> Engine<B> {
     }
 
     fn queue_acknowledgements(&mut self) {
-        self.acknowledgements.extend(self.mailbox.owed.drain(..).map(|(to, sequence)| Sending {
+        self.acknowledgements.extend(self.mailbox.owed.drain(..).map(|(to, sequence)| PendingSend {
             to,
             header: Header::Acknowledgement(sequence).encode(&[]),
             appended: 0,
@@ -335,7 +335,7 @@ fn slack(evidence: u32) -> u64 {
     2 * u64::from(evidence).pow(2)
 }
 
-impl Sending {
+impl PendingSend {
     /// Appends what there is room for, and says whether that was all.
     fn append(&mut self, port: &mut impl Port, payload: &[u8]) -> bool {
         let in_header = self.appended.min(envelope::SIZE);

@@ -1,6 +1,6 @@
 //! Lanes, on which a rank ships a stream by itself. This file is the daemon's part, and what lies between the ends.
 //!
-//! A real daemon opens lanes for busy streams, and closes them for a reason. This one does both whenever the dice
+//! A real daemon opens lanes for busy streams, and closes them for a reason. This one does both whenever the random numbers
 //! say so, and never tells one end what has become of the other.
 
 mod rank;
@@ -9,9 +9,9 @@ pub use rank::RankLanes;
 
 use super::world::{DaemonIo, hosted};
 use super::{Daemon, State};
-use crate::dice::Dice;
 use crate::env::{Env, trace};
 use crate::network::node;
+use crate::rng::Rng;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{Lanes, OutletState, Peer};
@@ -56,16 +56,16 @@ impl LaneSettings {
         ships_first: false,
     };
 
-    pub(crate) fn draw(dice: &mut Dice, log_size: usize) -> LaneSettings {
+    pub(crate) fn draw(rng: &mut Rng, log_size: usize) -> LaneSettings {
         LaneSettings {
-            opened: dice.pick(&[1, 1, 2, 8]),
-            setup: dice.micros(1, 10_000),
-            lifetime: dice.percent(70).then(|| dice.millis(2, 5000)),
-            credit: dice.scale(16, 2 * log_size.min(4096)) as u64,
-            forgotten: dice.pick(&[0, 0, 2, 30]),
-            neglect: if dice.one_in(2) { Duration::ZERO } else { dice.micros(100, 30_000) },
-            most_events: dice.scale(24, 400),
-            ships_first: dice.one_in(2),
+            opened: rng.pick(&[1, 1, 2, 8]),
+            setup: rng.micros(1, 10_000),
+            lifetime: rng.percent(70).then(|| rng.millis(2, 5000)),
+            credit: rng.scale(16, 2 * log_size.min(4096)) as u64,
+            forgotten: rng.pick(&[0, 0, 2, 30]),
+            neglect: if rng.one_in(2) { Duration::ZERO } else { rng.micros(100, 30_000) },
+            most_events: rng.scale(24, 400),
+            ships_first: rng.one_in(2),
         }
     }
 }
@@ -169,7 +169,7 @@ impl Daemon {
             Some(_) if settings.lifetime.is_none() => return,
             Some(_) => 16 * settings.opened,
         };
-        if env.dice.one_in(odds) {
+        if env.rng.one_in(odds) {
             let lane = Lane {
                 from,
                 to: process.incarnation_id,
@@ -186,7 +186,7 @@ impl Daemon {
                 committed: None,
                 is_inlet_closed: false,
             };
-            let delay = env.dice.up_to(settings.setup);
+            let delay = env.rng.up_to(settings.setup);
             tell(self.here.id, delay, Event::Open(Rc::new(RefCell::new(lane)), End::Inlet), env);
         }
     }
@@ -259,7 +259,7 @@ impl Daemon {
         let settings = env.scenario.lanes.expect("the job has lanes");
         let Lane { from, to, machines: [sender, _], .. } = *lane.borrow();
         // Otherwise the protocol has to refuse, if the stream has such an end already.
-        if settings.lifetime.is_some() && env.dice.one_in(2) {
+        if settings.lifetime.is_some() && env.rng.one_in(2) {
             self.close(lane, end, env);
         }
         let mut is_open = false;
@@ -283,14 +283,14 @@ impl Daemon {
             End::Inlet => ends.inlets.insert(from.rank, lane.clone()),
         };
         assert!(earlier.is_none(), "a stream has one open {end:?} at most");
-        let [learnt, handed_on] = [(); 2].map(|()| env.dice.up_to(settings.setup));
+        let [learnt, handed_on] = [(); 2].map(|()| env.rng.up_to(settings.setup));
         tell(self.here.id, learnt, Event::Learn(lane.clone(), end), env);
         match end {
             End::Inlet => tell(sender, handed_on, Event::Open(lane.clone(), End::Outlet), env),
             End::Outlet => env.count("lanes opened"),
         }
-        if let Some(lifetime) = settings.lifetime.filter(|_| !env.dice.one_in(4)) {
-            tell(self.here.id, env.dice.up_to(lifetime), Event::Close(lane.clone(), end), env);
+        if let Some(lifetime) = settings.lifetime.filter(|_| !env.rng.one_in(4)) {
+            tell(self.here.id, env.rng.up_to(lifetime), Event::Close(lane.clone(), end), env);
         }
     }
 
@@ -322,9 +322,9 @@ impl Lane {
         lane.outlet.shipped = at + bytes.len() as u64;
         lane.pieces.push_back((at, bytes));
         let ([_, receiver], latency) = (lane.machines, env.scenario.latency);
-        let mut delay = if lane.has_socket() { latency + env.dice.up_to(latency) } else { Duration::ZERO };
-        if env.dice.percent(env.network.weather.delayed) {
-            delay += env.dice.millis(5, 3000);
+        let mut delay = if lane.has_socket() { latency + env.rng.up_to(latency) } else { Duration::ZERO };
+        if env.rng.percent(env.network.weather.delayed) {
+            delay += env.rng.millis(5, 3000);
         }
         lane.last_arrival = lane.last_arrival.max(env.now + delay);
         tell(receiver, lane.last_arrival - env.now, Event::Arrive(shared.clone(), env.now), env);
@@ -339,8 +339,8 @@ impl Lane {
         let (at, stream) = (self.pieces[self.arrived].0, Destination::Rank(self.to.rank));
         let payload = Message::Payload { from: self.from, to: stream, at };
         self.is_broken = env.censor.as_ref().is_some_and(|censor| censor(from, to, &payload))
-            || !env.network.lets_through(from, to, sent, &mut env.dice)
-            || env.dice.percent(env.network.weather.lost) && env.dice.one_in(4);
+            || !env.network.lets_through(from, to, sent, &mut env.rng)
+            || env.rng.percent(env.network.weather.lost) && env.rng.one_in(4);
         if self.is_broken {
             env.count("lanes that lost their tail");
         } else {

@@ -3,8 +3,8 @@
 use super::{End, Event, Lane, Shared, tell};
 use crate::checkers::{Fact, Route};
 use crate::daemon::{Process, State};
-use crate::dice::Dice;
 use crate::env::Env;
+use crate::rng::Rng;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
 use regrow_protocol::machine::RankEvent;
@@ -31,7 +31,7 @@ pub struct RankLanes {
     /// What has been taken in this turn, and what else has happened in it.
     taken: Vec<(IncarnationId, Vec<u8>, u64)>,
     pub noteworthy: Vec<&'static str>,
-    pub dice: Dice,
+    pub rng: Rng,
 }
 
 impl RankLanes {
@@ -48,14 +48,14 @@ impl RankLanes {
             claimed: VecDeque::new(),
             taken: Vec::new(),
             noteworthy: Vec::new(),
-            dice: Dice::new(env.dice.any()),
+            rng: Rng::new(env.rng.any()),
         }
     }
 
     pub(super) fn learn(&mut self, lane: Shared, end: End) {
         let Lane { from, to, .. } = *lane.borrow();
         match end {
-            _ if lane.borrow().is_closed(end) && self.dice.one_in(2) => {}
+            _ if lane.borrow().is_closed(end) && self.rng.one_in(2) => {}
             End::Outlet => drop(self.outlets.insert(to.rank, (lane, Backlog::default()))),
             End::Inlet => drop(self.inlets.insert(from.rank, lane)),
         }
@@ -101,7 +101,7 @@ impl RankLanes {
     /// The next piece of some lane, if any fits and can be committed.
     pub fn take(&mut self) -> Option<(Rank, Vec<u8>, Mark)> {
         let mut sources = Vec::from_iter(self.inlets.keys().copied());
-        self.dice.shuffle(&mut sources);
+        self.rng.shuffle(&mut sources);
         sources.into_iter().find_map(|source| self.take_from(source))
     }
 
@@ -159,12 +159,12 @@ impl Process {
         let cleared = if is_ignored { EVERY_CLEARANCE } else { lanes.cleared };
         let (settings, before) = (env.scenario.lanes.expect("the job has lanes"), lanes.claimed.len());
         // A rank that is about to be stopped or descheduled cannot say that it will be away.
-        lanes.is_away = env.dice.one_in(2);
+        lanes.is_away = env.rng.one_in(2);
         lanes.outlets.retain(|&rank, (shared, backlog)| {
             let (lane, to) = (&mut *shared.borrow_mut(), Destination::Rank(rank));
             let Some(stream) = self.link.streams.get(&to) else { return true };
-            if !backlog.pieces.is_empty() && env.dice.percent(settings.forgotten) {
-                backlog.pieces.remove(env.dice.below(backlog.pieces.len()));
+            if !backlog.pieces.is_empty() && env.rng.percent(settings.forgotten) {
+                backlog.pieces.remove(env.rng.below(backlog.pieces.len()));
             }
             while let at = lane.outlet.claimed.max(lane.by_daemon)
                 && let Some(piece) = backlog.next(at, cleared)
@@ -200,7 +200,7 @@ impl Process {
             // A real rank moves this on only when it forgets something.
             lane.outlet.kept_from = match lanes.is_away {
                 true => u64::MAX,
-                false if env.dice.one_in(4) => start,
+                false if env.rng.one_in(4) => start,
                 false => start.min(lane.outlet.kept_from),
             };
             true
@@ -229,7 +229,7 @@ impl Process {
 
     fn put_later(&mut self, env: &mut Env) {
         let machine = self.link.lanes.as_ref().expect("the job has lanes").claimed[0].0.borrow().machines[0];
-        let delay = self.frozen_until.saturating_sub(env.now) + env.dice.up_to(env.scenario.reaction);
+        let delay = self.frozen_until.saturating_sub(env.now) + env.rng.up_to(env.scenario.reaction);
         tell(machine, delay, Event::Put(self.incarnation_id), env);
     }
 
@@ -239,7 +239,7 @@ impl Process {
         }
         let claimed = &mut self.link.lanes.as_mut().expect("the job has lanes").claimed;
         while env.now >= self.frozen_until
-            && !env.dice.one_in(8)
+            && !env.rng.one_in(8)
             && let Some((lane, at, bytes)) = claimed.pop_front()
         {
             Lane::put(&lane, at, bytes, env);

@@ -2,8 +2,8 @@
 
 use super::past::{Past, identify};
 use crate::identity::FileId;
-use crate::keeping::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state};
 use crate::record::{Key, Was, key_of_name};
+use crate::recording::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state};
 use crate::{Error, as_path, directory};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +23,7 @@ const LOADERS_WORDS: [&str; 6] = [
     "re-linking",
 ];
 
-/// What the marks of every shelf say, by the keys of files and of names.
+/// What the marks of every undo log say, by the keys of files and of names.
 #[derive(Default)]
 pub struct Shares {
     lengths: BTreeMap<Key, Share>,
@@ -108,7 +108,7 @@ fn is_made_by_system(path: &[u8]) -> bool {
         fs::File::open(as_path(path)).and_then(|it| it.read_exact_at(&mut magic, 0)).is_ok()
             && magic == *b"\x7fELF"
     };
-    is_core || crate::keeping::is_hidden(path)
+    is_core || crate::recording::is_hidden(path)
 }
 
 /// The files to which this process prints.
@@ -119,7 +119,7 @@ fn own_output() -> Vec<FileId> {
 impl Past {
     /// A file that has come back with another inode is a new one to the records, and all that it holds is the job's.
     pub fn mark_remade(&self) -> Result<(), Error> {
-        let marks = self.shelves[0].marks();
+        let marks = self.undo_logs[0].marks();
         for (old, file) in &self.files {
             for path in &file.names {
                 if let Some((_, id)) = identify(path)?.filter(|it| it.1 != old.file) {
@@ -186,7 +186,7 @@ impl Past {
             let remade = shares.remade.get(&key_of_share(id)).copied().unwrap_or(0);
             if needs_mark
                 && !shares.made.contains(&key)
-                && self.shelves.iter().all(|it| it.has(key) == Ok(false))
+                && self.undo_logs.iter().all(|it| it.has(key) == Ok(false))
             {
                 doubts.insert(format!(
                     "something other than the job seems to have made {shown}, which is set aside with the job's new directory"

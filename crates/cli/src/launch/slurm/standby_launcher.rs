@@ -2,7 +2,7 @@
 //!
 //! Under `--no-kill` Slurm may let such a job run on, and so does Regrow. But nobody would collect its
 //! output, hear that its time is nearly up, or give its nodes back when it ends. So a few nodes have a
-//! deputy each, and the first of those that Slurm still counts does all three.
+//! standby launcher each, and the first of those that Slurm still counts does all three.
 
 use super::Allocation;
 use super::commands::{Standing, ask, field};
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A job that loses a sixth of its nodes loses all of these, and the batch host, once in 8,000 times.
-const DEPUTIES: usize = 4;
+const STANDBY_LAUNCHERS: usize = 4;
 /// How long before the time limit the job is stopped. Slurm does not show what `--signal` asked for.
 const MARGIN: Duration = Duration::from_secs(15 * 60);
 /// The code of `regrow stop` when it has done so.
@@ -33,7 +33,7 @@ const STOPPED: i32 = 75;
 pub struct Orders {
     job: PathBuf,
     allocation: String,
-    /// The deputies, in the order in which they take over
+    /// The standby launchers, in the order in which they take over
     #[arg(required = true)]
     nodes: Vec<String>,
     /// The file that the launcher's own lines go to
@@ -42,20 +42,20 @@ pub struct Orders {
 }
 
 impl Allocation {
-    /// The step that runs the deputies, if this process is on a node that they could outlive.
-    pub fn deputies(&self, regrow: &Path, job: &Path, machines: &[Founder]) -> Option<Command> {
+    /// The step that runs the standby launchers, if this process is on a node that they could outlive.
+    pub fn standby_launchers(&self, regrow: &Path, job: &Path, machines: &[Founder]) -> Option<Command> {
         let this_node = self.this_node.as_deref()?;
         let others: Vec<&str> =
             machines.iter().map(|it| &*it.name).filter(|&name| name != this_node).collect();
         // Nodes that are far apart in the list are in different racks.
-        let count = others.len().min(DEPUTIES);
+        let count = others.len().min(STANDBY_LAUNCHERS);
         let nodes: Vec<&str> =
             (1..=count).rev().map(|part| others[part * others.len() / count - 1]).collect();
         if nodes.is_empty() {
             return None;
         }
         let mut srun = self.lasting_srun(&nodes);
-        srun.arg(regrow).args(["__slurm", "deputy"]).arg(job).arg(&self.name).args(nodes);
+        srun.arg(regrow).args(["__slurm", "standby-launcher"]).arg(job).arg(&self.name).args(nodes);
         if let Some(log) = fs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
             srun.arg("--batch-log").arg(log);
         }

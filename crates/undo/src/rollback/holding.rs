@@ -2,7 +2,7 @@
 
 use super::past::{File, Past};
 use crate::record::{BLOCK, Record, Times, Was, parent};
-use crate::shelf::read_at;
+use crate::undo_log::read_at;
 use crate::{Error, Undo, as_path, directory, step};
 use rustix::io::{Errno, Result};
 use std::os::unix::ffi::OsStrExt;
@@ -26,7 +26,7 @@ impl Past {
             let file = self.files.get_mut(&id).expect("it was listed");
             if is_copied {
                 file.places.clear();
-                file.blocks.retain(|_, shelf| *shelf == 0);
+                file.blocks.retain(|_, undo_log| *undo_log == 0);
                 file.whole = Some(0);
             }
             file.places.extend(is_held.then(|| held.as_os_str().as_bytes().to_vec()));
@@ -38,12 +38,12 @@ impl Past {
     }
 
     /// It will come back with another id. Earlier records know it by its old one, and make sense only together with
-    /// those that say how it was lost. So these go on the cut's own shelf, which stays.
+    /// those that say how it was lost. So these go on the cut's own undo log, which stays.
     fn copy(&self, file: &File) -> Result<()> {
-        let (shelf, id) = (&self.shelves[0], file.original.id);
-        shelf.create()?;
-        shelf.put(&Record::File(file.original.clone()), [])?;
-        shelf.sync(&[])?;
+        let (undo_log, id) = (&self.undo_logs[0], file.original.id);
+        undo_log.create()?;
+        undo_log.put(&Record::File(file.original.clone()), [])?;
+        undo_log.sync(&[])?;
         if file.whole != Some(0) {
             let opened =
                 file.places.first().map(|place| directory::open_unnoticed(as_path(place))).transpose()?;
@@ -51,8 +51,8 @@ impl Past {
                 Some(opened) if !file.has_block(index) => read_at(opened, index * BLOCK, BLOCK),
                 _ => self.block(file, index),
             };
-            shelf.put(&Record::Whole(id), file.blocks_from(0).map(block))?;
-            shelf.sync(&[])?;
+            undo_log.put(&Record::Whole(id), file.blocks_from(0).map(block))?;
+            undo_log.sync(&[])?;
         }
         for path in file.names.iter().filter(|path| self.names.contains_key(*path)) {
             // Whoever finds the name's record takes its directory's time to be kept too.
@@ -63,10 +63,10 @@ impl Past {
                 _ => None,
             };
             if let Some(times) = self.modified.get(parent(path)).copied().or(of_its_own) {
-                shelf.put(&Record::Modified(parent(path).to_vec(), times), [])?;
+                undo_log.put(&Record::Modified(parent(path).to_vec(), times), [])?;
             }
-            shelf.put(&Record::Name(path.clone(), Was::File(id)), [])?;
+            undo_log.put(&Record::Name(path.clone(), Was::File(id)), [])?;
         }
-        shelf.sync(&[])
+        undo_log.sync(&[])
     }
 }

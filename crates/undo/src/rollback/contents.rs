@@ -3,7 +3,7 @@
 use super::Rolling;
 use super::past::File;
 use crate::record::BLOCK;
-use crate::shelf::read_at;
+use crate::undo_log::read_at;
 use crate::{Error, as_path, step};
 use std::fs::{self, OpenOptions, Permissions};
 use std::io;

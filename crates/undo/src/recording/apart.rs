@@ -1,4 +1,4 @@
-//! Runs the keeper where the program cannot notice it: in a short-lived thread with descriptors and a umask of its own.
+//! Runs the recorder where the program cannot notice it: in a short-lived thread with descriptors and a umask of its own.
 //!
 //! Among the program's descriptors it would take numbers that other threads were to get, or find none left. And closing
 //! any descriptor of a file drops the locks that were taken through the same table.
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 static LATEST: AtomicI32 = AtomicI32::new(0);
 
 /// Whether this is such a thread, in which a descriptor's number does not mean what it does to the program.
-pub fn is_keepers_thread() -> bool {
+pub fn is_recorders_thread() -> bool {
     let latest = LATEST.load(Relaxed);
     latest != 0 && latest == rustix::thread::gettid().as_raw_pid()
 }

@@ -20,7 +20,7 @@ const VIEWS: &str = "views";
 const COMMITTED: &str = "committed";
 
 #[derive(Clone, Debug)]
-pub struct Farewell {
+pub struct ExitRecord {
     /// The name of the machine that is leaving.
     pub machine: String,
     pub view: View,
@@ -34,17 +34,17 @@ pub struct Farewell {
     pub committed: bool,
 }
 
-impl Farewell {
+impl ExitRecord {
     /// The `machine` of a console that has given up because nobody answered it.
     pub const UNANSWERED: &str = "unanswered console";
 
     /// Its writer may have been the one that was cut off, so it says nothing to whoever gets an answer from the job.
     pub fn is_from_silence(&self) -> bool {
-        !self.committed && self.machine == Farewell::UNANSWERED
+        !self.committed && self.machine == ExitRecord::UNANSWERED
     }
 }
 
-/// A farewell without its view.
+/// An exit record without its view.
 #[derive(Serialize, Deserialize)]
 struct Note {
     job: u64,
@@ -57,7 +57,7 @@ struct Note {
 }
 
 impl Note {
-    /// Greater for a farewell that knows better. It also names the view.
+    /// Greater for an exit record that knows better. It also names the view.
     fn authority(&self) -> (bool, u64) {
         (self.committed, self.version)
     }
@@ -68,9 +68,9 @@ impl Note {
 }
 
 impl JobDir {
-    /// Writes the farewell atomically. It is synced when this returns.
-    pub fn say_farewell(&self, farewell: &Farewell) -> io::Result<()> {
-        let Farewell { machine, view, ranks, costs, end, committed } = farewell;
+    /// Writes the exit record atomically. It is synced when this returns.
+    pub fn write_exit_record(&self, exit_record: &ExitRecord) -> io::Result<()> {
+        let ExitRecord { machine, view, ranks, costs, end, committed } = exit_record;
         let note = Note {
             job: self.description().id,
             machine: machine.clone(),
@@ -96,7 +96,7 @@ impl JobDir {
         committed.find_map(|name| self.own_note(&directory.join(name))).map(|note| note.end)
     }
 
-    /// Whether the job may have ended with 0, though [`JobDir::last_farewell`] does not say so. That leaves out what it cannot read.
+    /// Whether the job may have ended with 0, though [`JobDir::last_exit_record`] does not say so. That leaves out what it cannot read.
     pub fn may_have_finished(&self) -> bool {
         let id = format!(".{:016x}.", self.description().id);
         let is_end = |name: &str| name.contains(&id) && name.ends_with(COMMITTED);
@@ -109,17 +109,17 @@ impl JobDir {
         may_have_ended && self.committed_end().is_none_or(|end| end.code == 0)
     }
 
-    /// The farewell that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
-    pub fn last_farewell(&self) -> Option<Farewell> {
+    /// The exit record that knows best, a committed one before any other, with every daemon's `ranks` and `costs`.
+    pub fn last_exit_record(&self) -> Option<ExitRecord> {
         let directory = self.leg_path().join(NOTES);
         let mut notes: Vec<Note> =
             files::published(&directory).filter_map(|name| self.own_note(&directory.join(name))).collect();
         // Of two that knew the same roster, a daemon's says why the job ended, and a console's guess does not.
-        notes.sort_by_key(|note| (note.authority(), note.machine != Farewell::UNANSWERED));
+        notes.sort_by_key(|note| (note.authority(), note.machine != ExitRecord::UNANSWERED));
         let views = self.leg_path().join(VIEWS);
         let (best, view) =
             notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
-        Some(Farewell {
+        Some(ExitRecord {
             machine: best.machine.clone(),
             view,
             ranks: notes.iter().flat_map(|note| note.ranks.iter().cloned()).collect(),

@@ -1,5 +1,5 @@
 //! A view is as large as the job, and all machines have much the same one. So a daemon tells a client
-//! only the headline, and the client asks one of them for the view if that is news.
+//! only the summary, and the client asks one of them for the view if that is news.
 
 use regrow_control::{Standing, View};
 use regrow_protocol::roster::End;
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Headline {
+pub struct ViewSummary {
     /// The roster's.
     pub version: u64,
     pub has_quorum: bool,
@@ -20,11 +20,11 @@ pub struct Headline {
     pub standing: Standing,
 }
 
-impl Headline {
-    pub fn of(view: &View) -> Headline {
+impl ViewSummary {
+    pub fn of(view: &View) -> ViewSummary {
         let mut rest = DefaultHasher::new();
         (&view.suspects, view.can_lose, view.state).hash(&mut rest);
-        Headline {
+        ViewSummary {
             version: view.roster.version,
             has_quorum: view.has_quorum,
             events: view.events.last().map_or(0, |event| event.number),
@@ -40,7 +40,7 @@ impl Headline {
     }
 
     /// Whether its view is worth having, for one who has the view of `known`.
-    pub fn is_news_to(&self, known: &Headline) -> bool {
+    pub fn is_news_to(&self, known: &ViewSummary) -> bool {
         self.freshness() > known.freshness()
             || (self.freshness() == known.freshness() && self.rest != known.rest)
     }

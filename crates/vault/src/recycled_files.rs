@@ -1,19 +1,19 @@
 //! The files of superseded copies, kept to be written over.
 //!
 //! A rank's next checkpoint is about as large as its last. Writing over a file saves freeing and
-//! allocating all of its pages and blocks. With one blank for each rank, a store needs no more room than
+//! allocating all of its pages and blocks. With one recycled file for each rank, a store needs no more room than
 //! it did while both copies were held.
 
-use crate::shelf::Name;
+use crate::store_dir::Name;
 use regrow_protocol::Rank;
 use std::collections::HashMap;
 use std::sync::Mutex;
 
 /// Deleting may wait for the disk, so no name is dropped under the lock.
 #[derive(Default)]
-pub struct Blanks(Mutex<HashMap<Rank, Name>>);
+pub struct RecycledFiles(Mutex<HashMap<Rank, Name>>);
 
-impl Blanks {
+impl RecycledFiles {
     pub fn keep(&self, rank: Rank, name: Name) {
         let older = self.0.lock().unwrap().insert(rank, name);
         drop(older);

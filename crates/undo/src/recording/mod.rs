@@ -1,9 +1,9 @@
 //! Makes the records that a change needs, before it is made.
 //!
-//! Each is made by looking, and then putting what was seen on the shelf. If another process has changed the thing
+//! Each is made by looking, and then putting what was seen on the undo log. If another process has changed the thing
 //! in between, or long before, then its record was there first, and stands. So a record is always of the cut.
 //!
-//! The keeper only reads the program's files, so nothing about them shows that there is an archive. What would be lost
+//! The recorder only reads the program's files, so nothing about them shows that there is an archive. What would be lost
 //! is copied. It runs in the middle of a program's system call, and goes nowhere near the C library's files or `errno`.
 
 pub(crate) mod apart;
@@ -20,24 +20,24 @@ pub use names::Move;
 pub use shares::Length;
 
 use crate::record::{Id, Key, Record, Was};
-use crate::shelf::Shelf;
+use crate::undo_log::UndoLog;
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 
-/// Bounds the memory of a program that changes ever more files. Whatever is forgotten is on the shelf.
+/// Bounds the memory of a program that changes ever more files. Whatever is forgotten is on the undo log.
 const MOST_REMEMBERED: usize = 1 << 14;
 
 /// One process's part in keeping the records of one cut. It holds no descriptor, and only remembers what is on the
-/// shelf. So it may be forked or dropped at any time. After an error, or on another machine, it must be dropped.
+/// undo log. So it may be forked or dropped at any time. After an error, or on another machine, it must be dropped.
 #[derive(Default)]
-pub struct Keeper {
-    shelf: Shelf,
+pub struct UndoRecorder {
+    undo_log: UndoLog,
     spans_hosts: bool,
     may_be_remote: bool,
-    has_created_shelf: bool,
+    has_created_undo_log: bool,
     /// Whether the change in hand depends on a record that may not last yet.
     owes_sync: bool,
     untallied: Vec<Key>,
@@ -56,7 +56,7 @@ pub struct Keeper {
     marked: BTreeSet<(Key, i32)>,
     /// Tells its marks from those of others. Zero until it is needed.
     identity: Key,
-    /// The thread that is about to make the change. A forked child has its parent's keeper, and threads may share one.
+    /// The thread that is about to make the change. A forked child has its parent's recorder, and threads may share one.
     thread: i32,
     has_noted_own_disk: bool,
     is_own: Option<Box<Check>>,
@@ -65,30 +65,34 @@ pub struct Keeper {
 /// Is given a path that leads to a directory, and fails unless that is the job's.
 type Check = dyn Fn(&[u8]) -> Result<()> + Send + Sync;
 
-impl Keeper {
+impl UndoRecorder {
     /// `directory` is [`Undo::directory`](crate::Undo::directory). `spans_hosts` says whether the job has disks that
     /// a roll-back could not reach.
-    pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> Keeper {
-        Keeper { shelf: Shelf::new(crate::as_path(directory), cut), spans_hosts, ..Keeper::default() }
+    pub fn new(directory: &[u8], cut: u64, spans_hosts: bool) -> UndoRecorder {
+        UndoRecorder {
+            undo_log: UndoLog::new(crate::as_path(directory), cut),
+            spans_hosts,
+            ..UndoRecorder::default()
+        }
     }
 
     /// Says whether a job of one computer may be resumed from another, and then run on the first again.
-    pub fn remote(self, may_be_remote: bool) -> Keeper {
-        Keeper { may_be_remote, ..self }
+    pub fn remote(self, may_be_remote: bool) -> UndoRecorder {
+        UndoRecorder { may_be_remote, ..self }
     }
 
-    /// Has each use of the shelf begin with `is_own`. Another job's directory may have taken the place of this one's.
-    pub fn checking(self, is_own: impl Fn(&[u8]) -> Result<()> + Send + Sync + 'static) -> Keeper {
-        Keeper { is_own: Some(Box::new(is_own)), ..self }
+    /// Has each use of the undo log begin with `is_own`. Another job's directory may have taken the place of this one's.
+    pub fn checking(self, is_own: impl Fn(&[u8]) -> Result<()> + Send + Sync + 'static) -> UndoRecorder {
+        UndoRecorder { is_own: Some(Box::new(is_own)), ..self }
     }
 
     pub fn cut(&self) -> u64 {
-        self.shelf.cut
+        self.undo_log.cut
     }
 
     /// Something is about to be done that cannot be taken back. `what` continues "after the archive".
     pub fn before_unseen(&mut self, what: String) -> Result<()> {
-        self.durably(|keeper| keeper.note_unseen(what))
+        self.durably(|recorder| recorder.note_unseen(what))
     }
 
     fn note_unseen(&mut self, what: String) -> Result<()> {
@@ -96,7 +100,7 @@ impl Keeper {
     }
 
     /// Runs `keep` apart from the program, and makes sure that all the records which it made or relied on will last.
-    fn durably(&mut self, keep: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
+    fn durably(&mut self, keep: impl FnOnce(&mut UndoRecorder) -> Result<()>) -> Result<()> {
         if self.names.len() + self.files.len().max(self.shares.len()) + self.present.len() + self.marked.len()
             > MOST_REMEMBERED
         {
@@ -104,36 +108,36 @@ impl Keeper {
         }
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {
-            self.in_own_directory(|keeper| {
-                if !keeper.has_created_shelf {
-                    keeper.shelf.create()?;
-                    keeper.has_created_shelf = true;
+            self.in_own_directory(|recorder| {
+                if !recorder.has_created_undo_log {
+                    recorder.undo_log.create()?;
+                    recorder.has_created_undo_log = true;
                 }
-                keep(keeper)?;
-                keeper.sync()
+                keep(recorder)?;
+                recorder.sync()
             })
         })
     }
 
-    /// `work` reaches the shelf through the very directory that was checked, whatever takes its name meanwhile.
-    fn in_own_directory(&mut self, work: impl FnOnce(&mut Keeper) -> Result<()>) -> Result<()> {
-        let Some((is_own, job)) = self.is_own.as_ref().zip(self.shelf.path.ancestors().nth(2)) else {
+    /// `work` reaches the undo log through the very directory that was checked, whatever takes its name meanwhile.
+    fn in_own_directory(&mut self, work: impl FnOnce(&mut UndoRecorder) -> Result<()>) -> Result<()> {
+        let Some((is_own, job)) = self.is_own.as_ref().zip(self.undo_log.path.ancestors().nth(2)) else {
             return work(self);
         };
         let directory = fs::open(job, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         let pinned = through(directory.as_fd());
         is_own(pinned.as_os_str().as_bytes())?;
-        let below = self.shelf.path.strip_prefix(job).expect("it is an ancestor");
+        let below = self.undo_log.path.strip_prefix(job).expect("it is an ancestor");
         let path = pinned.join(below);
-        let named = std::mem::replace(&mut self.shelf.path, path);
+        let named = std::mem::replace(&mut self.undo_log.path, path);
         let result = work(self);
-        self.shelf.path = named;
+        self.undo_log.path = named;
         result
     }
 
     fn sync(&mut self) -> Result<()> {
         if std::mem::take(&mut self.owes_sync) {
-            self.shelf.sync(&std::mem::take(&mut self.untallied))?;
+            self.undo_log.sync(&std::mem::take(&mut self.untallied))?;
         }
         Ok(())
     }
@@ -143,7 +147,7 @@ impl Keeper {
     }
 
     fn has_key(&mut self, key: Key) -> Result<bool> {
-        if !self.present.contains(&key) && self.shelf.has(key)? {
+        if !self.present.contains(&key) && self.undo_log.has(key)? {
             self.present.insert(key);
             self.owes_sync = true;
         }
@@ -151,14 +155,14 @@ impl Keeper {
     }
 
     fn get(&mut self, key: Key) -> Result<Option<Record>> {
-        let found = self.shelf.open(key)?;
+        let found = self.undo_log.open(key)?;
         self.owes_sync |= found.is_some();
         found.map(|stored| stored.verify()).transpose()
     }
 
     /// Says whether this record is the one that stands.
     fn put(&mut self, record: &Record, blocks: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<bool> {
-        let stands = self.shelf.put(record, blocks)?;
+        let stands = self.undo_log.put(record, blocks)?;
         self.owes_sync = true;
         self.present.insert(record.key());
         self.untallied.extend(stands.then(|| record.key()));

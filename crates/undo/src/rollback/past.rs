@@ -5,7 +5,7 @@
 use super::shares::Shares;
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, Original, Record, Times, Was, ancestors, key_of_file, key_of_name};
-use crate::shelf::Shelf;
+use crate::undo_log::UndoLog;
 use crate::{Error, Undo, as_path};
 use rustix::fs::FileType;
 use rustix::io::Errno;
@@ -22,7 +22,7 @@ pub struct Name {
 
 pub struct File {
     pub original: Original,
-    /// The first shelf that has all of it.
+    /// The first undo log that has all of it.
     pub whole: Option<usize>,
     /// The first that has each block, up to that one.
     pub blocks: BTreeMap<u64, usize>,
@@ -34,7 +34,7 @@ pub struct File {
 
 pub struct Past {
     /// That of the cut itself is first, even if it has yet to be made.
-    pub shelves: Vec<Shelf>,
+    pub undo_logs: Vec<UndoLog>,
     pub names: BTreeMap<Vec<u8>, Name>,
     /// Those that were there at the cut.
     pub files: BTreeMap<Id, File>,
@@ -55,8 +55,8 @@ pub struct Past {
 
 /// What is at `path`, which is not followed if it is a symbolic link.
 pub fn identify(path: &[u8]) -> Result<Option<(FileType, FileId)>, Error> {
-    let identify = |seen: crate::keeping::Seen| Ok((seen.kind, FileId::of(seen.file.as_fd())?));
-    crate::keeping::look(path)
+    let identify = |seen: crate::recording::Seen| Ok((seen.kind, FileId::of(seen.file.as_fd())?));
+    crate::recording::look(path)
         .and_then(|seen| seen.map(identify).transpose())
         .map_err(Error::io("look at", as_path(path)))
 }
@@ -89,15 +89,15 @@ impl File {
 impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
-        let shelves = cuts.map(|cut| undo.shelf(cut)).collect();
+        let undo_logs = cuts.map(|cut| undo.undo_log(cut)).collect();
         let (names, files, entered, modified, mounts, remote, unseen, shares, spared) = Default::default();
         let mut past =
-            Past { shelves, names, files, entered, modified, mounts, remote, unseen, shares, spared };
+            Past { undo_logs, names, files, entered, modified, mounts, remote, unseen, shares, spared };
         past.shares.is_interrupted = undo.bound(crate::NEWEST)?.is_some();
-        (0..past.shelves.len()).try_for_each(|shelf| past.add(shelf))?;
+        (0..past.undo_logs.len()).try_for_each(|undo_log| past.add(undo_log))?;
         for (path, name) in &past.names {
             let Was::File(id) = name.was else { continue };
-            let record = past.shelves[0].path_of(key_of_file(id));
+            let record = past.undo_logs[0].path_of(key_of_file(id));
             let file =
                 past.files.get_mut(&id).ok_or(Error::Damaged { record, file: Some(as_path(path).into()) })?;
             file.names.insert(path.clone());
@@ -134,14 +134,14 @@ impl Past {
     }
 
     fn add(&mut self, index: usize) -> Result<(), Error> {
-        let shelf = self.shelves[index].clone();
-        self.shares.read(&shelf.marks())?;
+        let undo_log = self.undo_logs[index].clone();
+        self.shares.read(&undo_log.marks())?;
         let (mut records, mut damaged) = (Vec::new(), None);
-        for key in shelf.keys()? {
-            match shelf.open(key).and_then(|stored| stored.ok_or(Errno::BADMSG)?.verify()) {
+        for key in undo_log.keys()? {
+            match undo_log.open(key).and_then(|stored| stored.ok_or(Errno::BADMSG)?.verify()) {
                 Ok(record) => records.push(record),
                 Err(Errno::BADMSG) => damaged = Some(key),
-                Err(errno) => return Err(Error::io("read", shelf.path_of(key))(errno)),
+                Err(errno) => return Err(Error::io("read", undo_log.path_of(key))(errno)),
             }
         }
         // Directories come before what is in them, and names and files before what is said of them.
@@ -170,7 +170,7 @@ impl Past {
                         places,
                     });
                     if !file.can_grow_from(len) {
-                        self.unseen.insert(crate::keeping::cut_short(&file.original.path));
+                        self.unseen.insert(crate::recording::cut_short(&file.original.path));
                     }
                 }
                 // The power may have failed before the file's own record lasted. Then it was not changed either.
@@ -217,23 +217,23 @@ impl Past {
     }
 
     /// Names the file that a record was about, if the others show that.
-    fn damage(&self, shelf: usize, key: Key) -> Error {
+    fn damage(&self, undo_log: usize, key: Key) -> Error {
         let is_about = |file: &&File| {
             let Original { id, ref path, .. } = file.original;
             [key_of_name(path), Record::Whole(id).key()].contains(&key)
                 || file.blocks_from(0).any(|index| Record::Block(id, index).key() == key)
         };
         let file = self.files.values().find(is_about).map(|file| as_path(&file.original.path).into());
-        Error::Damaged { record: self.shelves[shelf].path_of(key), file }
+        Error::Damaged { record: self.undo_logs[undo_log].path_of(key), file }
     }
 
     /// What the file held there at the cut. A record must have it.
     pub fn block(&self, file: &File, index: u64) -> rustix::io::Result<Vec<u8>> {
-        let (shelf, record, within) = match (file.blocks.get(&index), file.whole) {
-            (Some(&shelf), _) => (shelf, Record::Block(file.original.id, index), 0),
+        let (undo_log, record, within) = match (file.blocks.get(&index), file.whole) {
+            (Some(&undo_log), _) => (undo_log, Record::Block(file.original.id, index), 0),
             (None, whole) => (whole.ok_or(Errno::BADMSG)?, Record::Whole(file.original.id), index),
         };
-        let mut bytes = self.shelves[shelf].open(record.key())?.ok_or(Errno::BADMSG)?.block(within)?;
+        let mut bytes = self.undo_logs[undo_log].open(record.key())?.ok_or(Errno::BADMSG)?.block(within)?;
         bytes.resize((file.original.len - index * BLOCK).min(BLOCK) as usize, 0);
         Ok(bytes)
     }

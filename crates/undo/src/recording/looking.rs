@@ -1,6 +1,6 @@
 //! What a path or a descriptor is, in terms that every machine shares.
 
-use super::Keeper;
+use super::UndoRecorder;
 use crate::as_path;
 use crate::directory::{list, open_unnoticed};
 use crate::identity::{FileId, is_on_own_disk, is_own_disk, true_size};
@@ -23,7 +23,7 @@ impl At<'_> {
         status.ok().map(|it| FileType::from_raw_mode(it.stx_mode.into()))
     }
 
-    /// What leads to the same place from the keeper's thread.
+    /// What leads to the same place from the recorder's thread.
     pub(super) fn path(self) -> Vec<u8> {
         let directory = format!("/proc/self/fd/{}", self.0.as_raw_fd()).into_bytes();
         match (self.1, self.1.strip_prefix(b"/proc/thread-self/")) {
@@ -161,7 +161,7 @@ impl Volume {
     }
 }
 
-impl Keeper {
+impl UndoRecorder {
     /// Absolute, and without symbolic links before its last part. `None` if no name can be changed there.
     pub(super) fn resolve(&mut self, path: &[u8]) -> Result<Option<Vec<u8>>> {
         let Some(end) = path.iter().rposition(|&byte| byte != b'/') else { return Ok(None) };
@@ -220,7 +220,7 @@ impl Keeper {
         // GlusterFS calls a file stale when it is asked this of one that is open and has lost its last name.
         let kind = crate::identity::system_of(seen.file.as_fd())
             .or_else(|errno| fs::statfs(top.ok_or(errno)?).map(|it| it.f_type))?;
-        let is_with_job = is_on_device(self.shelf.path.as_os_str().as_bytes())?;
+        let is_with_job = is_on_device(self.undo_log.path.as_os_str().as_bytes())?;
         let is_kernel =
             [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP2_SUPER_MAGIC].contains(&kind);
         let reach = match is_kernel
@@ -235,7 +235,7 @@ impl Keeper {
         if let Some(top) = top.filter(|_| is_other_server) {
             self.note(&crate::record::Record::Mounted(top.to_vec()))?;
         }
-        let outlasts_marks = is_other_server && is_own_disk(fs::statfs(&self.shelf.path)?.f_type);
+        let outlasts_marks = is_other_server && is_own_disk(fs::statfs(&self.undo_log.path)?.f_type);
         let volume = Volume { id, kind, reach, outlasts_marks };
         self.volumes.insert(seen.device, volume);
         Ok(volume)

@@ -21,7 +21,7 @@ struct Job {
     run: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
-pub struct Crew {
+pub struct ThreadPool {
     name: &'static str,
     priority: Priority,
     threads_per_party: usize,
@@ -35,9 +35,9 @@ struct State {
     waiting: VecDeque<Job>,
 }
 
-impl Crew {
-    pub fn new(name: &'static str, priority: Priority, threads_per_party: usize) -> Arc<Crew> {
-        Arc::new(Crew { name, priority, threads_per_party, state: Mutex::default() })
+impl ThreadPool {
+    pub fn new(name: &'static str, priority: Priority, threads_per_party: usize) -> Arc<ThreadPool> {
+        Arc::new(ThreadPool { name, priority, threads_per_party, state: Mutex::default() })
     }
 
     pub fn submit(self: &Arc<Self>, party: Party, job: impl FnOnce(io::Result<()>) + Send + 'static) {
@@ -56,8 +56,8 @@ impl Crew {
         if state.threads == MAX_THREADS || !self.has_room(&state, party) {
             return state.waiting.retain(|job| job.party != party || (job.is_wanted)());
         }
-        let crew = Arc::clone(self);
-        match thread::Builder::new().name(self.name.into()).spawn(move || crew.work()) {
+        let thread_pool = Arc::clone(self);
+        match thread::Builder::new().name(self.name.into()).spawn(move || thread_pool.work()) {
             Ok(_) => state.threads += 1,
             Err(error) => {
                 let job = state.waiting.pop_back().expect("it was pushed under this lock");
@@ -104,17 +104,17 @@ mod tests {
 
     #[test]
     fn jobs_that_are_no_longer_wanted_do_not_pile_up_behind_one_that_hangs() {
-        let (crew, (started, has_started)) = (Crew::new("test", Priority::Normal, 1), channel());
+        let (thread_pool, (started, has_started)) = (ThreadPool::new("test", Priority::Normal, 1), channel());
         let (release, released) = channel::<()>();
         let (ran, has_run) = channel();
-        crew.submit(None, move |_| {
+        thread_pool.submit(None, move |_| {
             started.send(()).unwrap();
             released.recv().unwrap_err();
         });
         has_started.recv().unwrap();
         for number in 0..100 {
             let ran = ran.clone();
-            crew.submit_while(None, move || number == 50, move |_| ran.send(number).unwrap());
+            thread_pool.submit_while(None, move || number == 50, move |_| ran.send(number).unwrap());
         }
         drop((ran, release));
         assert_eq!(has_run.iter().collect::<Vec<_>>(), [50]);

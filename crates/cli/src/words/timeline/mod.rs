@@ -15,7 +15,7 @@ use regrow_protocol::roster::{Archived, End, Stop, StoppedBy};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
-pub struct Chronicle {
+pub struct Timeline {
     pub legs: Vec<Leg>,
     /// In order, and never overlapping.
     pub failures: Vec<Failure>,
@@ -46,9 +46,9 @@ pub enum Present<'a> {
     Unknown,
 }
 
-impl Chronicle {
-    pub fn of(events: &[Event], present: Present) -> Chronicle {
-        let (mut chronicle, mut number, mut greatest) = (Chronicle::default(), 0, 0);
+impl Timeline {
+    pub fn of(events: &[Event], present: Present) -> Timeline {
+        let (mut timeline, mut number, mut greatest) = (Timeline::default(), 0, 0);
         for event in events {
             // A leg numbers its events from the end of whichever history it found, which may be an earlier leg's.
             let is_resume = matches!(event.what, What::Resumed { .. });
@@ -56,28 +56,28 @@ impl Chronicle {
             (number, greatest) = (event.number, greatest.max(event.number));
             if missing > 0 {
                 // The job went on, so whatever was open was survived.
-                chronicle.missing += missing;
-                chronicle.awaiting_files.clear();
-                chronicle.close_failure(Outcome::Survived);
+                timeline.missing += missing;
+                timeline.awaiting_files.clear();
+                timeline.close_failure(Outcome::Survived);
             } else if is_resume {
-                chronicle.note_unexplained_end();
+                timeline.note_unexplained_end();
             }
-            chronicle.follow_file_waits(event);
-            chronicle.add(event);
+            timeline.follow_file_waits(event);
+            timeline.add(event);
         }
-        match (chronicle.legs.last_mut().filter(|leg| leg.end.is_none()), present) {
+        match (timeline.legs.last_mut().filter(|leg| leg.end.is_none()), present) {
             (Some(leg), Present::RunningAt(now_ms)) => {
                 leg.ended_ms = leg.ended_ms.max(now_ms);
-                chronicle.extend_file_wait(now_ms);
-                chronicle.close_failure(Outcome::Open);
+                timeline.extend_file_wait(now_ms);
+                timeline.close_failure(Outcome::Open);
             }
-            (Some(_), Present::Ended(end)) => chronicle.end_leg(end),
-            _ => chronicle.close_failure(Outcome::Fatal),
+            (Some(_), Present::Ended(end)) => timeline.end_leg(end),
+            _ => timeline.close_failure(Outcome::Fatal),
         }
-        chronicle
+        timeline
             .failures
-            .retain(|failure| !chronicle.legs.iter().any(|leg| leg.was_ended_by(failure, present)));
-        chronicle
+            .retain(|failure| !timeline.legs.iter().any(|leg| leg.was_ended_by(failure, present)));
+        timeline
     }
 
     pub fn ran_ms(&self) -> u64 {
@@ -346,10 +346,10 @@ mod tests {
 
     #[test]
     fn time_is_lost_from_the_onset_until_the_last_rank_has_caught_up() {
-        let chronicle = Chronicle::of(&examples::half_a_minute(), Present::Unknown);
-        let [failure] = &chronicle.failures[..] else { panic!("{chronicle:?}") };
+        let timeline = Timeline::of(&examples::half_a_minute(), Present::Unknown);
+        let [failure] = &timeline.failures[..] else { panic!("{timeline:?}") };
         assert_eq!((failure.phases(), failure.outcome), ([3000, 1000, 2000], Outcome::Survived));
-        assert_eq!((failure.title(), chronicle.ran_ms()), ("m1 lost".into(), 30_000));
+        assert_eq!((failure.title(), timeline.ran_ms()), ("m1 lost".into(), 30_000));
     }
 
     #[test]
@@ -360,9 +360,9 @@ mod tests {
         story.wait(20_000).lose(1..2).wait(1000).catch_up(8..16).wait(14_000).tell(stopped(0));
         story.wait(1000).tell(stopped(1)).wait(60_000).tell(What::RankContinued { rank: 0 });
         story.wait(5000).tell(What::RankContinued { rank: 1 }).wait(9000).end(0);
-        let chronicle = Chronicle::of(&story.events, Present::Unknown);
-        assert_eq!((chronicle.file_wait_ms(), chronicle.lost_ms()), (80_000, 84_000));
-        assert!(chronicle.summary()[2].starts_with("1 min 20 s of that was spent waiting for a file server"));
+        let timeline = Timeline::of(&story.events, Present::Unknown);
+        assert_eq!((timeline.file_wait_ms(), timeline.lost_ms()), (80_000, 84_000));
+        assert!(timeline.summary()[2].starts_with("1 min 20 s of that was spent waiting for a file server"));
     }
 
     #[test]
@@ -378,8 +378,8 @@ mod tests {
             .wait(500)
             .catch_up(40..41);
         story.wait(60_000).lose_spare("m9");
-        let chronicle = Chronicle::of(&story.events, Present::Unknown);
-        let told = Vec::from_iter(chronicle.failures.iter().map(|it| (it.title(), it.lost_ms())));
+        let timeline = Timeline::of(&story.events, Present::Unknown);
+        let told = Vec::from_iter(timeline.failures.iter().map(|it| (it.title(), it.lost_ms())));
         assert_eq!(told, [("m1 lost; rank 40 crashed".into(), 5000), ("m9 lost".into(), 0)]);
     }
 
@@ -387,7 +387,7 @@ mod tests {
     fn a_failure_is_survived_only_once_its_ranks_have_caught_up() {
         let mut story = Story::start(8);
         let fate = |events: &[Event], present| {
-            let failure = &Chronicle::of(events, present).failures[0];
+            let failure = &Timeline::of(events, present).failures[0];
             (failure.outcome, failure.lost_ms())
         };
         story.wait(10_000).lose(1..2);
@@ -412,9 +412,9 @@ mod tests {
             .resume(8)
             .wait(1000)
             .end(0);
-        let chronicle = Chronicle::of(&story.events, Present::Unknown);
-        assert_eq!((chronicle.legs.len(), chronicle.ran_ms(), chronicle.redone_ms()), (3, 78_100, 3000));
-        assert_eq!(chronicle.lost_ms(), 4000);
+        let timeline = Timeline::of(&story.events, Present::Unknown);
+        assert_eq!((timeline.legs.len(), timeline.ran_ms(), timeline.redone_ms()), (3, 78_100, 3000));
+        assert_eq!(timeline.lost_ms(), 4000);
     }
 
     #[test]
@@ -422,7 +422,7 @@ mod tests {
         let failures = |then: fn(&mut Story) -> &mut Story, present| {
             let mut story = Story::start(8);
             then(story.wait(20_000).archive().terminate(3).wait(20));
-            Chronicle::of(&story.events, present).failures.len()
+            Timeline::of(&story.events, present).failures.len()
         };
         let (ended, running) = (Present::Unknown, Present::RunningAt(START + 21_000));
         assert_eq!(failures(|story| story.end(143), ended), 0);
@@ -437,7 +437,7 @@ mod tests {
         assert_eq!(failures(|story| story.crash(4).end(143), ended), 1);
 
         let daemon_first =
-            |story: &mut Story| Chronicle::of(&story.lose(1..2).wait(20).end(143).events, ended);
+            |story: &mut Story| Timeline::of(&story.lose(1..2).wait(20).end(143).events, ended);
         assert!(daemon_first(Story::start(8).wait(20_000).signal("m1")).failures.is_empty());
         assert_eq!(daemon_first(Story::start(8).wait(20_000)).failures.len(), 1);
     }
@@ -447,9 +447,9 @@ mod tests {
         let events = examples::three_weeks();
         for skipped in (0..events.len() - 40).step_by(37) {
             let rest = [&events[..skipped], &events[skipped + 20..]].concat();
-            let chronicle = Chronicle::of(&rest, Present::Unknown);
-            assert_eq!(chronicle.missing, 20);
-            assert!(chronicle.failures.windows(2).all(|pair| pair[0].ended_ms <= pair[1].began_ms));
+            let timeline = Timeline::of(&rest, Present::Unknown);
+            assert_eq!(timeline.missing, 20);
+            assert!(timeline.failures.windows(2).all(|pair| pair[0].ended_ms <= pair[1].began_ms));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The records of what files held. An append needs only the old length, and a file made since the cut needs nothing.
 
-use super::Keeper;
+use super::UndoRecorder;
 use super::looking::{At, Reach, Seen, follow, glance, look, through};
 use super::names::Fate;
 use super::shares::Length;
@@ -10,7 +10,7 @@ use crate::directory::open_unnoticed;
 use crate::identity::bypass_nfs_cache;
 use crate::record::{BLOCK, Id, Original, Record, Was, key_of_file, parent};
 use crate::search::{MOST_ENTRIES, outwards};
-use crate::shelf::read_at;
+use crate::undo_log::read_at;
 use rustix::fs::FileType;
 use rustix::io::{Errno, Result};
 use std::ops::Range;
@@ -37,7 +37,7 @@ pub fn cut_short(path: &[u8]) -> String {
     format!("{} was cut short before what it held could be kept", as_path(path).display())
 }
 
-impl Keeper {
+impl UndoRecorder {
     /// The bytes in `range` are about to be written, or cut off if it has no end. With an empty one, the attributes change.
     pub fn before_writing(&mut self, file: BorrowedFd, range: Range<u64>) -> Result<()> {
         self.before_changing(file, range.clone(), Length::after(&range))
@@ -69,7 +69,7 @@ impl Keeper {
             Err(Errno::BADF) => Ok(()),
             Ok((kind, ..)) if !kind.is_file() && !kind.is_dir() => Ok(()),
             Ok((FileType::RegularFile, device, _)) if is_kept(device) == Some(true) => Ok(()),
-            _ => self.durably(|keeper| keeper.keep_change(follow(&At(file, b"").path())?, range, length)),
+            _ => self.durably(|recorder| recorder.keep_change(follow(&At(file, b"").path())?, range, length)),
         }
     }
 
@@ -78,20 +78,21 @@ impl Keeper {
         if matches!(at.kind(), Some(FileType::CharacterDevice | FileType::Socket)) {
             return Ok(());
         }
-        self.durably(|keeper| {
+        self.durably(|recorder| {
             if !range.is_empty() {
-                keeper.at_names([at], Keeper::follow_links, |keeper, [path]| keeper.meet_at(path))?;
+                recorder
+                    .at_names([at], UndoRecorder::follow_links, |recorder, [path]| recorder.meet_at(path))?;
             }
-            keeper.keep_change(follow(&at.path())?, range.clone(), Length::after(&range))?;
+            recorder.keep_change(follow(&at.path())?, range.clone(), Length::after(&range))?;
             // By the time of the call the path may lead to another file. The next write will then find that short.
-            keeper.files.clear();
+            recorder.files.clear();
             Ok(())
         })
     }
 
     /// The attributes of what `at` names are about to change, even if that is a symbolic link.
     pub fn before_touching(&mut self, at: At) -> Result<()> {
-        self.durably(|keeper| keeper.keep_change(look(&at.path())?, 0..0, Length::Same))
+        self.durably(|recorder| recorder.keep_change(look(&at.path())?, 0..0, Length::Same))
     }
 
     fn keep_change(&mut self, seen: Option<Seen>, range: Range<u64>, length: Length) -> Result<()> {
@@ -154,7 +155,7 @@ impl Keeper {
         let mut now = seen.status()?.map_or(len, |status| status.stx_size);
         if now < len {
             now = seen.true_status()?.map_or(len, |status| status.stx_size);
-            super::refresh(&self.shelf.path)?;
+            super::refresh(&self.undo_log.path)?;
         }
         if (now < len || range == ALL || !blocks.is_empty()) && self.has(&Record::Whole(id))? {
             return Ok(Some(id));
@@ -200,7 +201,7 @@ impl Keeper {
         let is_path_true = seen.is_at(&path)?;
         let is_under_new_name = is_path_true && self.was_at(&path)?.is_some_and(|was| was != Was::File(id));
         if is_under_new_name {
-            super::refresh(&self.shelf.path)?;
+            super::refresh(&self.undo_log.path)?;
         }
         let record = match self.get(key_of_file(id))? {
             Some(record) => record,

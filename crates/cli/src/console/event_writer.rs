@@ -2,7 +2,7 @@
 //!
 //! The job does not depend on this. What cannot be written is tried again with the next event.
 
-use crate::words::chronicle::{Chronicle, Present};
+use crate::words::timeline::{Present, Timeline};
 use crate::words::units::now_ms;
 use regrow_control::{Event, View, What};
 use regrow_job::JobDir;
@@ -10,7 +10,7 @@ use regrow_protocol::roster::End;
 use std::time::Duration;
 
 #[derive(Default)]
-pub struct Annals {
+pub struct EventWriter {
     /// The numbers of the last event that has been written, and of the last that has been tried.
     kept: u64,
     tried: u64,
@@ -18,7 +18,7 @@ pub struct Annals {
     is_witness: bool,
 }
 
-impl Annals {
+impl EventWriter {
     pub fn follow(&mut self, job: &JobDir, view: &View) {
         self.is_witness |= view.has_quorum && view.roster.end.is_none();
         let Some(last) = view.events.last().filter(|last| last.number > self.tried) else { return };
@@ -30,7 +30,7 @@ impl Annals {
     }
 
     /// `view` is the last that anyone had, and a quorum has been `unheard` for so long.
-    pub fn close(&mut self, job: &JobDir, view: &View, end: &End, unheard: Duration) -> Chronicle {
+    pub fn close(&mut self, job: &JobDir, view: &View, end: &End, unheard: Duration) -> Timeline {
         let mut events = view.events.to_vec();
         // An end that nobody decided is in no daemon's history, and nor is the silence that led to it.
         if let Some(last) = view.events.last().filter(|_| self.is_witness && view.roster.end.is_none()) {
@@ -48,7 +48,7 @@ impl Annals {
         if self.is_witness {
             self.follow(job, &view);
         }
-        Chronicle::of(&job.history(&view.events), Present::Ended(end))
+        Timeline::of(&job.history(&view.events), Present::Ended(end))
     }
 }
 

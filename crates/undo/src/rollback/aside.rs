@@ -3,7 +3,7 @@
 //! Each roll-back has a numbered directory in `JOB/set-aside`, with a list of where each thing came from.
 
 use crate::record::BLOCK;
-use crate::shelf::read_at;
+use crate::undo_log::read_at;
 use crate::{Error, step, sync};
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;

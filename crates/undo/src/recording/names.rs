@@ -3,7 +3,7 @@
 //! Moving a directory counts as moving everything in it. That is slow for a large one, and it is what lets a record be
 //! found by its path alone, with no history of renames to put in order.
 
-use super::Keeper;
+use super::UndoRecorder;
 use super::contents::ALL;
 use super::looking::{At, Reach, follow, found, look};
 use super::shares::{BROUGHT, Length, MADE};
@@ -34,18 +34,18 @@ pub enum Fate {
     Removed,
 }
 
-type Resolve = fn(&mut Keeper, &[u8]) -> Result<Option<Vec<u8>>>;
+type Resolve = fn(&mut UndoRecorder, &[u8]) -> Result<Option<Vec<u8>>>;
 
 /// A name that the job tries for in vain may be somebody else's by the time of a roll-back.
 fn may_change(path: &[u8]) -> bool {
     !matches!(fs::access(parent(path), Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
 }
 
-impl Keeper {
+impl UndoRecorder {
     /// A name is about to be made, unless it exists.
     pub fn before_making(&mut self, at: At) -> Result<()> {
-        self.durably(|keeper| {
-            keeper.at_names([at], Keeper::resolve, |keeper, [path]| keeper.keep_making(path))
+        self.durably(|recorder| {
+            recorder.at_names([at], UndoRecorder::resolve, |recorder, [path]| recorder.keep_making(path))
         })
     }
 
@@ -54,59 +54,59 @@ impl Keeper {
         if at.kind().is_some() {
             return Ok(());
         }
-        self.durably(|keeper| {
-            keeper.at_names([at], Keeper::follow_links, |keeper, [path]| keeper.keep_making(path))
+        self.durably(|recorder| {
+            recorder.at_names([at], UndoRecorder::follow_links, |recorder, [path]| recorder.keep_making(path))
         })
     }
 
     /// A file is about to be given a second name, under which it must not be taken for a new one.
     pub fn before_linking(&mut self, from: At, to: At) -> Result<()> {
-        self.durably(|keeper| {
-            keeper.at_names([to], Keeper::resolve, |keeper, [to]| {
+        self.durably(|recorder| {
+            recorder.at_names([to], UndoRecorder::resolve, |recorder, [to]| {
                 if let Some(seen) = look(&from.path())?.filter(|_| !from.1.is_empty()) {
-                    keeper.keep_special(&seen)?;
+                    recorder.keep_special(&seen)?;
                 }
                 if let Some(seen) = follow(&from.path())?
-                    && keeper.reach_of(to)? == Reach::Within
-                    && keeper.volume(&seen)?.reach == Reach::Within
+                    && recorder.reach_of(to)? == Reach::Within
+                    && recorder.volume(&seen)?.reach == Reach::Within
                 {
-                    match keeper.keep_range(&seen, 0..0)? {
-                        Some(id) => keeper.note(&Record::Moved(id, to.to_vec()))?,
+                    match recorder.keep_range(&seen, 0..0)? {
+                        Some(id) => recorder.note(&Record::Moved(id, to.to_vec()))?,
                         None => {
-                            keeper.mark_as_new(&seen)?;
+                            recorder.mark_as_new(&seen)?;
                             // It may have been filled, unseen, while it had no name.
                             if let Some(status) = seen.status()?.filter(|it| it.stx_nlink == 0) {
-                                keeper.keep_with_share(&seen, 0..0, Length::Plus(status.stx_size))?;
+                                recorder.keep_with_share(&seen, 0..0, Length::Plus(status.stx_size))?;
                             }
                         }
                     }
                 }
-                keeper.keep_making(to)
+                recorder.keep_making(to)
             })
         })
     }
 
     pub fn before_removing(&mut self, at: At) -> Result<()> {
-        self.durably(|keeper| {
-            keeper.at_names([at], Keeper::resolve, |keeper, [path]| {
-                keeper.meet_at(path)?;
+        self.durably(|recorder| {
+            recorder.at_names([at], UndoRecorder::resolve, |recorder, [path]| {
+                recorder.meet_at(path)?;
                 let Some(seen) = look(path)?.filter(|_| may_change(path)) else { return Ok(()) };
-                keeper.keep_range(&seen, ALL)?;
-                keeper.keep_if_shared(&seen)?;
-                keeper.keep_name(path, Fate::Removed)
+                recorder.keep_range(&seen, ALL)?;
+                recorder.keep_if_shared(&seen)?;
+                recorder.keep_name(path, Fate::Removed)
             })
         })
     }
 
     pub fn before_moving(&mut self, from: At, to: At, how: Move) -> Result<()> {
-        self.durably(|keeper| {
-            keeper.at_names([from, to], Keeper::resolve, |keeper, [from, to]| {
+        self.durably(|recorder| {
+            recorder.at_names([from, to], UndoRecorder::resolve, |recorder, [from, to]| {
                 // Between file systems it will fail.
-                if keeper.reach_of(from)? != keeper.reach_of(to)? || !may_change(to) {
+                if recorder.reach_of(from)? != recorder.reach_of(to)? || !may_change(to) {
                     return Ok(());
                 }
-                keeper.keep_move(from, to, how)?;
-                if how == Move::Exchanging { keeper.keep_move(to, from, how) } else { Ok(()) }
+                recorder.keep_move(from, to, how)?;
+                if how == Move::Exchanging { recorder.keep_move(to, from, how) } else { Ok(()) }
             })
         })
     }
@@ -116,7 +116,7 @@ impl Keeper {
         &mut self,
         names: [At; N],
         resolve: Resolve,
-        mut keep: impl FnMut(&mut Keeper, [&[u8]; N]) -> Result<()>,
+        mut keep: impl FnMut(&mut UndoRecorder, [&[u8]; N]) -> Result<()>,
     ) -> Result<()> {
         let mut kept = Vec::new();
         loop {
@@ -278,7 +278,7 @@ impl Keeper {
         let Some(status) = seen.map(|it| it.status()).transpose()?.flatten() else { return Ok(()) };
         let modified = (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
         let times = Times { modified, changed: Changed::of(&status), names: digest_of_names(directory)? };
-        super::refresh(&self.shelf.path)?;
+        super::refresh(&self.undo_log.path)?;
         if self.was_at(directory)?.is_none() {
             self.put(&Record::Modified(directory.to_vec(), times), [])?;
         }
@@ -295,11 +295,11 @@ impl Keeper {
             return Ok(());
         }
         let record = Record::OnComputer(path.to_vec(), crate::computer());
-        match (self.shelf.has(record.key())?, exists, fate) {
-            (true, _, Fate::Removed) => found(fs::unlink(self.shelf.path_of(record.key()))).map(drop),
+        match (self.undo_log.has(record.key())?, exists, fate) {
+            (true, _, Fate::Removed) => found(fs::unlink(self.undo_log.path_of(record.key()))).map(drop),
             (false, false, Fate::Made) => {
                 self.owes_sync = true;
-                self.shelf.put(&record, []).map(drop)
+                self.undo_log.put(&record, []).map(drop)
             }
             _ => Ok(()),
         }
@@ -313,10 +313,10 @@ impl Keeper {
             return Ok(());
         }
         let computer =
-            crate::shelf::read_at(open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)?;
+            crate::undo_log::read_at(open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)?;
         let stray = Record::Stray(path.to_vec(), computer);
-        match (self.shelf.has(stray.key())?, exists, fate) {
-            (true, _, Fate::Removed) => found(fs::unlink(self.shelf.path_of(stray.key()))).map(drop),
+        match (self.undo_log.has(stray.key())?, exists, fate) {
+            (true, _, Fate::Removed) => found(fs::unlink(self.undo_log.path_of(stray.key()))).map(drop),
             (false, true, _) => {
                 self.has_noted_own_disk = true;
                 self.note_unseen(format!(
@@ -326,7 +326,7 @@ impl Keeper {
             }
             (false, false, Fate::Made) => {
                 self.owes_sync = true;
-                self.shelf.put(&stray, []).map(drop)
+                self.undo_log.put(&stray, []).map(drop)
             }
             _ => Ok(()),
         }

@@ -14,7 +14,7 @@ const STRIDE: u64 = 1 << 20;
 /// kernel throttle every writer on the machine, the ranks included.
 const MAX_DIRTY: u64 = 16 << 20;
 
-pub struct Pen<'a> {
+pub struct BlockWriter<'a> {
     file: &'a File,
     /// Only for a file in memory. On a disk, a mapping would turn errors into signals.
     mapped: Option<Mapped<'a>>,
@@ -24,10 +24,10 @@ pub struct Pen<'a> {
     pub end: u64,
 }
 
-impl Pen<'_> {
-    pub fn new(file: &File, length: u64) -> io::Result<Pen<'_>> {
+impl BlockWriter<'_> {
+    pub fn new(file: &File, length: u64) -> io::Result<BlockWriter<'_>> {
         let mapped = is_in_memory(file)?.then(|| Mapped::new(file, length).ok()).flatten();
-        Ok(Pen { file, mapped, backed: file.metadata()?.blocks() * 512, end: 0 })
+        Ok(BlockWriter { file, mapped, backed: file.metadata()?.blocks() * 512, end: 0 })
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {

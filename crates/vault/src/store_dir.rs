@@ -6,9 +6,9 @@
 //! a file that was swapped for an old one fails like any other damage.
 
 use crate::Failure;
-use crate::blanks::Blanks;
 use crate::block::{BLOCK, Block, Blocks};
-use crate::pen::Pen;
+use crate::block_writer::BlockWriter;
+use crate::recycled_files::RecycledFiles;
 use crate::room::reserve;
 use crate::tails::{Pieces, TailReader};
 use regrow_compress::Codec;
@@ -40,7 +40,7 @@ const SWEEPERS: usize = 8;
 /// What a read that passes by the page cache must be aligned to, in memory and in the file.
 const SECTOR: usize = 4096;
 
-pub struct Shelf {
+pub struct StoreDir {
     path: PathBuf,
     /// Locked for as long as the vault is open. It is replaced if somebody deletes it.
     directory: Mutex<Arc<File>>,
@@ -48,24 +48,24 @@ pub struct Shelf {
     /// whose directory has been moved away never names a file of the one that has taken its place.
     serial: AtomicU64,
     closed: AtomicBool,
-    pub blanks: Blanks,
+    pub recycled_files: RecycledFiles,
 }
 
-impl Shelf {
-    pub fn open(path: &Path) -> io::Result<Shelf> {
-        let shelf = Shelf {
+impl StoreDir {
+    pub fn open(path: &Path) -> io::Result<StoreDir> {
+        let store_dir = StoreDir {
             path: path.into(),
             directory: Mutex::new(claim(path)?),
             serial: (RandomState::new().hash_one(0) >> 16).into(),
             closed: false.into(),
-            blanks: Blanks::default(),
+            recycled_files: RecycledFiles::default(),
         };
         // A directory with other things in it is not ours to change. Our files are private anyway.
-        if shelf.sweep()? == 0 {
-            shelf.directory().set_permissions(Permissions::from_mode(0o700))?;
+        if store_dir.sweep()? == 0 {
+            store_dir.directory().set_permissions(Permissions::from_mode(0o700))?;
         }
-        shelf.create(NO_CHECKPOINT)?;
-        Ok(shelf)
+        store_dir.create(NO_CHECKPOINT)?;
+        Ok(store_dir)
     }
 
     pub fn close(&self) {
@@ -88,7 +88,14 @@ impl Shelf {
         };
         also();
         let (path, directory) = (path.into(), Mutex::new(directory));
-        Shelf { path, directory, serial: 0.into(), closed: false.into(), blanks: Blanks::default() }.close();
+        StoreDir {
+            path,
+            directory,
+            serial: 0.into(),
+            closed: false.into(),
+            recycled_files: RecycledFiles::default(),
+        }
+        .close();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -143,7 +150,8 @@ impl Shelf {
     /// Makes room for a checkpoint, so that a full disk fails before anything is sent.
     /// Nobody knows yet how well it will compress.
     pub fn begin(&self, id: CheckpointId, length: u64) -> Result<Partial<'_>, Failure> {
-        let reused = self.blanks.take(id.rank).and_then(|blank| self.reuse(blank, id, length).ok());
+        let reused =
+            self.recycled_files.take(id.rank).and_then(|recycled| self.reuse(recycled, id, length).ok());
         self.make_room(reused.map_or_else(|| self.create(id), Ok), length, COMPLETE)
     }
 
@@ -170,9 +178,13 @@ impl Shelf {
     ) -> Result<Partial<'_>, Failure> {
         let (file, name) = created.map_err(Failure::Write)?;
         reserve(&file, length)
-            .or_else(|error| if self.blanks.delete(|_| true) { reserve(&file, length) } else { Err(error) })
+            .or_else(
+                |error| {
+                    if self.recycled_files.delete(|_| true) { reserve(&file, length) } else { Err(error) }
+                },
+            )
             .map_err(Failure::Write)?;
-        Ok(Partial { shelf: self, file, name, extension })
+        Ok(Partial { store_dir: self, file, name, extension })
     }
 
     fn reuse(&self, mut name: Name, id: CheckpointId, length: u64) -> io::Result<(File, Name)> {
@@ -252,7 +264,7 @@ impl Drop for Name {
 
 /// A file that is not a copy yet.
 pub struct Partial<'a> {
-    shelf: &'a Shelf,
+    store_dir: &'a StoreDir,
     file: File,
     name: Name,
     /// What its name will end in.
@@ -263,17 +275,17 @@ impl Partial<'_> {
     /// The only way to make a [`Synced`].
     pub fn fill(mut self, mut blocks: impl Blocks) -> Result<Synced, Failure> {
         let (length, mut checksums, mut starts) = (blocks.length(), Vec::new(), vec![0]);
-        let mut pen = Pen::new(&self.file, length).map_err(Failure::Write)?;
+        let mut block_writer = BlockWriter::new(&self.file, length).map_err(Failure::Write)?;
         blocks.pour(|block, _| {
-            if self.shelf.is_closed() {
+            if self.store_dir.is_closed() {
                 return Err(Failure::Abandoned);
             }
             checksums.push(block.checksum);
-            pen.append(block.bytes).map(|()| starts.push(pen.end)).map_err(Failure::Write)
+            block_writer.append(block.bytes).map(|()| starts.push(block_writer.end)).map_err(Failure::Write)
         })?;
-        let end = pen.end;
+        let end = block_writer.end;
         // Its source need not wait for the disk.
-        drop((blocks, pen));
+        drop((blocks, block_writer));
         if end < length {
             self.file.set_len(end).map_err(Failure::Write)?;
         }
@@ -292,7 +304,7 @@ impl Partial<'_> {
     fn sync(&mut self) -> io::Result<()> {
         self.file.sync_all()?;
         self.name.change_to(self.name.0.with_extension(self.extension))?;
-        self.shelf.directory().sync_all()
+        self.store_dir.directory().sync_all()
     }
 }
 

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const HEADER: usize = 12;
 
 #[derive(Clone, Default)]
-pub struct Shelf {
+pub struct UndoLog {
     pub cut: u64,
     pub path: PathBuf,
 }
@@ -86,9 +86,9 @@ impl Stored {
     }
 }
 
-impl Shelf {
-    pub fn new(directory: &Path, cut: u64) -> Shelf {
-        Shelf { cut, path: directory.join(cut.to_string()) }
+impl UndoLog {
+    pub fn new(directory: &Path, cut: u64) -> UndoLog {
+        UndoLog { cut, path: directory.join(cut.to_string()) }
     }
 
     pub fn path_of(&self, key: Key) -> PathBuf {
@@ -100,13 +100,13 @@ impl Shelf {
         self.path.join("marks")
     }
 
-    /// One is beside the shelf. The other stays when the directory of shelves is emptied, or an older one takes its place.
+    /// One is beside the undo log. The other stays when the directory of undo logs is emptied, or an older one takes its place.
     fn tallies(&self) -> [PathBuf; 2] {
         let job = self.path.ancestors().nth(2).unwrap_or(&self.path);
         [self.path.with_extension("tally"), job.join(TALLIES).join(self.cut.to_string())]
     }
 
-    /// Makes the shelf, unless another has, and makes sure that it lasts.
+    /// Makes the undo log, unless another has, and makes sure that it lasts.
     pub fn create(&self) -> Result<()> {
         for level in [self.path.parent().unwrap_or(&self.path), &self.path] {
             step()?;
@@ -139,7 +139,7 @@ impl Shelf {
         Ok(Some(Stored { record, file, start }))
     }
 
-    /// Says whether this record is the one that stands. It lasts only after [`Shelf::sync`].
+    /// Says whether this record is the one that stands. It lasts only after [`UndoLog::sync`].
     pub fn put(&self, record: &Record, blocks: impl IntoIterator<Item = Result<Vec<u8>>>) -> Result<bool> {
         let draft = self.path_of(random_key()?).with_extension("draft");
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -157,7 +157,7 @@ impl Shelf {
             step()?;
             // Those who have seen that the whole file is kept write to it freely, so the block may be of no cut.
             if let &Record::Block(id, _) = record {
-                crate::keeping::refresh(&self.path)?;
+                crate::recording::refresh(&self.path)?;
                 if self.has(Record::Whole(id).key())? {
                     return Err(Errno::EXIST);
                 }
@@ -173,7 +173,7 @@ impl Shelf {
         }
     }
 
-    /// Makes every record on the shelf last, whoever put it there, and then tallies those that the caller did.
+    /// Makes every record on the undo log last, whoever put it there, and then tallies those that the caller did.
     /// Only the beginning of a tally is synced, and appends to it may collide. It only ever says too little.
     pub fn sync(&self, put: &[Key]) -> Result<()> {
         step()?;
@@ -219,7 +219,7 @@ impl Shelf {
         Ok(keys)
     }
 
-    /// Takes the shelf away in one step, since some of its records make no sense without the others.
+    /// Takes the undo log away in one step, since some of its records make no sense without the others.
     pub fn remove(&self) -> std::result::Result<(), Error> {
         let (directory, bin) = (self.path.parent().unwrap_or(&self.path), self.path.with_file_name("bin"));
         let remove = || {

@@ -1,10 +1,10 @@
 //! The lines with which a job ends.
 
-use super::{Chronicle, Failure, Outcome};
+use super::{Failure, Outcome, Timeline};
 use crate::words::count;
 use crate::words::units::{duration, percent};
 
-impl Chronicle {
+impl Timeline {
     /// Empty for a job that never started.
     pub fn summary(&self) -> Vec<String> {
         if self.legs.is_empty() {
@@ -87,13 +87,13 @@ impl Chronicle {
 
 #[cfg(test)]
 mod tests {
-    use crate::words::chronicle::examples::{self, START, Story};
-    use crate::words::chronicle::{Chronicle, Present};
+    use crate::words::timeline::examples::{self, START, Story};
+    use crate::words::timeline::{Present, Timeline};
     use regrow_control::What;
 
     #[test]
     fn a_summary_says_what_was_survived_and_what_it_cost() {
-        let summary = |events: &[_]| Chronicle::of(events, Present::Unknown).summary();
+        let summary = |events: &[_]| Timeline::of(events, Present::Unknown).summary();
         assert_eq!(
             summary(&Story::start(8).wait(90_000).end(0).events),
             ["summary: ran for 1 min 30 s, with no failures"]
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn what_fails_again_within_one_recovery_counts_again() {
         let toll = |then: fn(&mut Story) -> &mut Story| {
-            Chronicle::of(&then(Story::start(8).wait(20_000)).wait(9000).end(0).events, Present::Unknown)
+            Timeline::of(&then(Story::start(8).wait(20_000)).wait(9000).end(0).events, Present::Unknown)
                 .toll()
         };
         assert_eq!(toll(|story| story.lose(1..2).wait(500).lose(1..2).catch_up(8..16)), "2 machines lost");
@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn every_failure_is_counted_once_by_what_became_of_it() {
         let fate = |then: fn(&mut Story) -> &mut Story| {
-            Chronicle::of(&then(Story::start(8).wait(20_000).archive()).events, Present::Unknown).fate()
+            Timeline::of(&then(Story::start(8).wait(20_000).archive()).events, Present::Unknown).fate()
         };
         let interrupted = ", and was ended while it was recovering from 1 failure";
         assert_eq!(fate(|story| story.lose(1..2).wait(500).end(143)), interrupted);

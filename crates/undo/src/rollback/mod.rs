@@ -72,9 +72,9 @@ impl Undo {
             // A link may have been refused where one was expected.
             let doubts = past.check(self, on_doubt)?;
             report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past)? };
-            past.shelves[1..].iter().rev().try_for_each(crate::shelf::Shelf::remove)?;
+            past.undo_logs[1..].iter().rev().try_for_each(crate::undo_log::UndoLog::remove)?;
             // Those who left them are gone. One that stays costs only a needless copy.
-            let _ = std::fs::remove_dir_all(past.shelves[0].marks());
+            let _ = std::fs::remove_dir_all(past.undo_logs[0].marks());
             past.mark_remade()?;
         }
         let let_go = || {

@@ -14,7 +14,7 @@ const RETELL_MS: u64 = 5000;
 const TELL_OF_NO_QUORUM: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Narrator {
+pub struct EventFormatter {
     /// The number of the last event told.
     told: u64,
     held_since: Option<Time>,
@@ -32,10 +32,10 @@ pub struct Narrator {
     has_no_quorum: bool,
 }
 
-impl Narrator {
+impl EventFormatter {
     /// One that says nothing of `earlier` events.
-    pub fn after(earlier: &[Event]) -> Narrator {
-        Narrator { told: earlier.last().map_or(0, |event| event.number), ..Narrator::default() }
+    pub fn after(earlier: &[Event]) -> EventFormatter {
+        EventFormatter { told: earlier.last().map_or(0, |event| event.number), ..EventFormatter::default() }
     }
 
     /// Like [`tell`](Self::tell), but a rack is lost in several decisions, so it waits a little for the rest.
@@ -168,19 +168,19 @@ mod tests {
 
     #[test]
     fn a_quorum_that_goes_and_comes_back_is_told_once_each_way() {
-        let mut narrator = Narrator::default();
-        let told =
-            [1, 3, 0, 11, 12, 0, 1].map(|s| narrator.follow_quorum(Duration::from_secs(s), 0).is_some());
+        let mut event_formatter = EventFormatter::default();
+        let told = [1, 3, 0, 11, 12, 0, 1]
+            .map(|s| event_formatter.follow_quorum(Duration::from_secs(s), 0).is_some());
         assert_eq!(told, [false, false, false, true, false, true, false]);
     }
 
     #[test]
     fn a_lost_rack_is_told_in_four_lines() {
-        let (mut narrator, events) = (Narrator::default(), story::tests::loss_of(32));
+        let (mut event_formatter, events) = (EventFormatter::default(), story::tests::loss_of(32));
         let mut follow = |told: usize, suspects: &[MachineId]| {
             let (events, suspects) =
                 (events[..told].to_vec().into(), BTreeSet::from_iter(suspects.to_vec()).into());
-            narrator.follow(&View { events, suspects, ..View::default() }, Time::ZERO)
+            event_formatter.follow(&View { events, suspects, ..View::default() }, Time::ZERO)
         };
         let lines = [follow(1, &[]), follow(181, &[MachineId(1)]), follow(events.len(), &[])].concat();
         assert_eq!(lines.len(), 4, "{lines:?}");
@@ -188,12 +188,12 @@ mod tests {
 
     #[test]
     fn the_ranks_that_one_file_server_stops_are_told_in_one_line() {
-        let (by, mut narrator) = (StoppedBy::FileSystem, Narrator::default());
+        let (by, mut event_formatter) = (StoppedBy::FileSystem, EventFormatter::default());
         let stopped = |rank| What::RankStopped { rank, machine: format!("m{}", rank / 8), pid: 7, by };
         let events =
             (1..).zip(0..512).map(|(number, rank)| Event { number, unix_ms: number, what: stopped(rank) });
         let mut follow = |told, now| {
-            narrator.follow(
+            event_formatter.follow(
                 &View { events: Vec::from_iter(events.clone().take(told)).into(), ..View::default() },
                 now,
             )
@@ -226,8 +226,9 @@ mod tests {
         let events: Vec<_> =
             (1..).zip(story).map(|(number, what)| Event { number, unix_ms: unix_ms(number), what }).collect();
 
-        let mut narrator = Narrator::default();
-        let lines = [&events[..12], &events[..3], &events[5..]].map(|view| narrator.tell(view)).concat();
+        let mut event_formatter = EventFormatter::default();
+        let lines =
+            [&events[..12], &events[..3], &events[5..]].map(|view| event_formatter.tell(view)).concat();
         assert_eq!(lines.len(), 4, "{lines:?}");
         assert_eq!(
             lines[1..3],

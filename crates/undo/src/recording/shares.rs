@@ -11,7 +11,7 @@
 //!
 //! Each comes before its change, so they may say too much. A lost one leaves a roll-back with a refusal, or a looser count.
 
-use super::Keeper;
+use super::UndoRecorder;
 use super::looking::{Reach, Seen, found, glance};
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, digest, key_of_name};
@@ -174,12 +174,12 @@ fn cached_len(file: BorrowedFd) -> Result<u64> {
     Ok(fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE)?.stx_size)
 }
 
-impl Keeper {
+impl UndoRecorder {
     /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
     pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
         let Some((key, kind)) = loading(errors) else { return Ok(()) };
         let path = || fs::readlink(At(errors, b"").path(), Vec::new());
-        self.durably(|keeper| keeper.mark(key, &kind, path()?.as_bytes()).map(drop))
+        self.durably(|recorder| recorder.mark(key, &kind, path()?.as_bytes()).map(drop))
     }
 
     /// It has started. The mark stays if the file's length has changed.
@@ -188,7 +188,7 @@ impl Keeper {
     }
 
     /// Says whether the change is counted now. This needs no descriptor, so it fails where a mark must be made or synced.
-    /// So it does if a fork of this keeper has renamed the mark. The next mark then counts only what follows.
+    /// So it does if a fork of this recorder has renamed the mark. The next mark then counts only what follows.
     pub(super) fn add_to_share(
         &mut self,
         id: Id,
@@ -220,11 +220,11 @@ impl Keeper {
         }
         if !self.add_to_share(id, seen.file.as_fd(), start, length, true) {
             let share = Share::default().after(start, length, cached_len(seen.file.as_fd())?);
-            let token = crate::shelf::random_key()?;
+            let token = crate::undo_log::random_key()?;
             self.mark(key_of_share(id.file), &share.name(token), b"-")?;
             self.shares.insert(id, Some((token, share)));
         }
-        if volume.outlasts_marks { directory::sync(&self.shelf.marks()) } else { Ok(()) }
+        if volume.outlasts_marks { directory::sync(&self.undo_log.marks()) } else { Ok(()) }
     }
 
     /// Any other change to the same state shows that a truncation has not been made.

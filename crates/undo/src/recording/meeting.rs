@@ -14,7 +14,7 @@
 //!
 //! Marks are symbolic links, which are made whole in one step. They matter only to the living, and are never synced.
 
-use super::Keeper;
+use super::UndoRecorder;
 use super::contents::ALL;
 use super::looking::{Reach, Seen, look, refresh};
 use crate::record::{Id, Key, digest, key_of_name};
@@ -30,7 +30,7 @@ fn slot_and_text(id: Id) -> (Key, Vec<u8>) {
     ((id.file.inode % SLOTS).into(), format!("{:032x}", digest(&id)).into_bytes())
 }
 
-impl Keeper {
+impl UndoRecorder {
     /// Call before looking at a name that is about to lose its file, or at a file that is changed by its name.
     pub(super) fn meet_at(&mut self, path: &[u8]) -> Result<()> {
         let key = key_of_name(path);
@@ -39,7 +39,7 @@ impl Keeper {
         }
         self.marked.insert((key, self.thread));
         if self.identity == 0 {
-            self.identity = crate::shelf::random_key()?;
+            self.identity = crate::undo_log::random_key()?;
         }
         let me = format!("{:032x}.{}", self.identity, self.thread).into_bytes();
         if self.mark(key, "first", &me)? || self.read_mark(key, "first")?.is_some_and(|first| first == me) {
@@ -53,7 +53,7 @@ impl Keeper {
     /// A file of the cut is about to go from one name to the other.
     pub(super) fn announce(&mut self, file: &Seen, from: &[u8], to: &[u8]) -> Result<()> {
         let key = key_of_name(to);
-        let is_alone = |keeper: &Keeper| keeper.read_mark(key, "shared").map(|mark| mark.is_none());
+        let is_alone = |recorder: &UndoRecorder| recorder.read_mark(key, "shared").map(|mark| mark.is_none());
         if is_alone(self)? {
             let _ = fs::unlink(self.path_of_mark(key, "source"));
             self.mark(key, "source", from)?;
@@ -71,7 +71,7 @@ impl Keeper {
         if self.mark(slot, "new", &text)? || self.read_mark(slot, "new")?.as_ref() == Some(&text) {
             return Ok(());
         }
-        let draft = crate::shelf::random_key()?;
+        let draft = crate::undo_log::random_key()?;
         self.mark(draft, "draft", &text)?;
         fs::rename(self.path_of_mark(draft, "draft"), self.path_of_mark(slot, "new"))
     }
@@ -82,7 +82,7 @@ impl Keeper {
     }
 
     pub(super) fn path_of_mark(&self, key: Key, kind: &str) -> PathBuf {
-        self.shelf.marks().join(format!("{key:032x}.{kind}"))
+        self.undo_log.marks().join(format!("{key:032x}.{kind}"))
     }
 
     /// Says whether it is new.
@@ -94,7 +94,7 @@ impl Keeper {
     }
 
     fn read_mark(&self, key: Key, kind: &str) -> Result<Option<Vec<u8>>> {
-        refresh(&self.shelf.marks())?;
+        refresh(&self.undo_log.marks())?;
         match fs::readlink(self.path_of_mark(key, kind), Vec::new()) {
             Err(Errno::NOENT | Errno::STALE) => Ok(None),
             text => Ok(Some(text?.into_bytes())),
