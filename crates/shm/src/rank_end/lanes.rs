@@ -1,0 +1,87 @@
+//! Taking lanes from the daemon, and shipping on them.
+
+use super::RankEnd;
+use crate::lane::{self, Grant, LaneMemory, OutgoingLanes, Role, Socket};
+use crate::layout::Mapping;
+use crate::record::Record;
+use crate::sync;
+use regrow_protocol::lane::Clearance;
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+impl RankEnd {
+    /// Ships all that may leave on lanes. Call before each wait or poll.
+    #[inline]
+    pub fn ship(&mut self) {
+        if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
+            self.change_lanes();
+        }
+        if self.sending.is_stirred() {
+            self.ship_from_log(OutgoingLanes::ship_all);
+        }
+    }
+
+    /// The rank reads its log only in here, and no page loses its memory meanwhile. See [`DaemonEnd::release`](crate::DaemonEnd::release).
+    #[inline]
+    pub(super) fn ship_from_log(&mut self, ship: impl FnOnce(&mut OutgoingLanes, &Mapping, Clearance)) {
+        self.header().from_rank.is_shipping.store(1, Relaxed);
+        sync::fence(SeqCst);
+        self.follow_releases();
+        let cleared = self.cleared();
+        ship(&mut self.sending, &self.mapping, cleared);
+        self.header().from_rank.is_shipping.store(0, Release);
+    }
+
+    #[inline]
+    pub(super) fn follow_releases(&mut self) {
+        let releases = self.header().from_daemon.releases.load(Relaxed);
+        if std::mem::replace(&mut self.releases, releases) != releases {
+            self.is_urgent |= self.sending.forget_all();
+        }
+    }
+
+    /// Call before each poll. A wait does this by itself.
+    #[inline]
+    pub fn read_sockets(&mut self) {
+        self.receiving.read_sockets();
+    }
+
+    #[inline]
+    pub(super) fn cleared(&self) -> Clearance {
+        let [holds, forecasts] = &self.header().from_daemon.cleared;
+        match self.setup.protected {
+            true => Clearance { holds: holds.load(Acquire), forecasts: forecasts.load(Acquire) },
+            false => Clearance { holds: u64::MAX, forecasts: u64::MAX },
+        }
+    }
+
+    #[cold]
+    pub(super) fn change_lanes(&mut self) {
+        self.lane_changes = self.header().from_daemon.lane_changes.load(Acquire);
+        loop {
+            // The daemon retires a lane before it grants the one that replaces it.
+            let granted = lane::receive_grant();
+            self.sending.drop_retired();
+            self.receiving.drop_retired();
+            let Some(granted) = granted else { return };
+            if granted.and_then(|granted| self.add_lane(granted)).is_none() {
+                self.tell(&Record::RefusedLane);
+            }
+        }
+    }
+
+    fn add_lane(&mut self, (Grant { role, doorbells }, memory, socket): lane::Granted) -> Option<()> {
+        let others = self.sending.memories().chain(self.receiving.memories());
+        let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
+        let taken = self.sending.sockets().chain(self.receiving.sockets()).map(Socket::number);
+        let socket = socket.map(|socket| Socket::install(socket, taken).ok_or(())).transpose().ok()?;
+        match role {
+            Role::Sender(to) => self.sending.add(memory, &to, socket, doorbells),
+            Role::Receiver { source, stream } => {
+                memory.protect_outlets().ok()?;
+                self.receiving.add(memory, source, stream, socket, doorbells)
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,86 @@
+//! What a rank tells its daemon, and when it wakes it.
+
+use super::RankEnd;
+use crate::layout::Header;
+use crate::record::Record;
+use crate::sync;
+use crate::tally::Counted;
+use regrow_protocol::lateness::Awaited;
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
+
+/// The daemon is woken once this many records have waited for it.
+const MOST_UNHURRIED: u32 = 16 << 10;
+
+impl RankEnd {
+    /// Puts a record in the outbox, waiting for room. A short one allocates nothing.
+    pub fn tell(&mut self, record: &Record) {
+        self.mention(record);
+        self.is_urgent = true;
+    }
+
+    /// The same, for a record that can wait for the daemon's next tick.
+    pub(super) fn mention(&mut self, record: &Record) {
+        let only = if let Record::Appended { to, .. } = *record { Some(Counted::BytesFor(to)) } else { None };
+        if self.is_muted {
+            return;
+        }
+        while let Some(reading) = self.counters.next_to_repeat(&self.mapping.header().counters, only) {
+            self.push(&Record::Counter(reading));
+        }
+        self.push(record);
+    }
+
+    #[inline]
+    pub(crate) fn count(&mut self, counted: Counted, amount: u32) -> bool {
+        self.counters.add(&self.mapping.header().counters, counted, amount)
+    }
+
+    fn push(&mut self, record: &Record) {
+        self.unhurried += 1;
+        self.is_urgent |= self.unhurried >= MOST_UNHURRIED;
+        self.scratch.clear();
+        postcard::to_io(record, &mut self.scratch).expect("a Vec accepts every write");
+        while !self.outbox.push([&self.scratch]) {
+            self.is_urgent = true;
+            self.wake_daemon();
+            // The daemon leaves the outbox alone while the rank is far ahead of its loggers.
+            self.header().waits[Awaited::Receipts].start(crate::clock());
+            let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+            self.header().waits[Awaited::Receipts].stop(crate::clock());
+        }
+    }
+
+    /// Wakes the daemon, if it sleeps and there is anything urgent for it.
+    #[inline]
+    pub fn wake_daemon(&mut self) {
+        self.has_stamped = false;
+        if std::mem::take(&mut self.has_taken) && !self.is_urgent {
+            // As with a doorbell: either the daemon sees the room when it dozes, or we see its flag.
+            sync::fence(SeqCst);
+            self.is_urgent = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
+        }
+        if std::mem::take(&mut self.is_urgent) {
+            self.unhurried = 0;
+            let Header { from_rank, daemon_doorbell, .. } = self.header();
+            from_rank.urgent.store(from_rank.urgent.load(Relaxed).wrapping_add(1), Release);
+            if daemon_doorbell.ring() {
+                sync::wake_daemon();
+            }
+        }
+    }
+
+    /// Call before returning to the program, or sleeping. Leaves to the daemon whatever could not be shipped.
+    #[inline]
+    pub fn leave(&mut self) {
+        self.set_away(self.sending.is_stuck());
+        self.wake_daemon();
+    }
+
+    #[inline]
+    pub(super) fn set_away(&mut self, is_away: bool) {
+        if std::mem::replace(&mut self.is_away, is_away) != is_away {
+            self.header().from_rank.is_away.store(is_away.into(), Release);
+            self.is_urgent |= is_away;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What the protocol's engine calls: taking pieces, appending to the sender log, and reporting receipts.
+
+use super::RankEnd;
+use crate::holds::Hold;
+use crate::layout::{MAPPED_AHEAD, Mapping, Setup};
+use crate::record::{Record, split_piece};
+use crate::ring::footprint;
+use crate::tally::Counted;
+use regrow_protocol::lane::Clearance;
+use regrow_protocol::lateness::{Occasion, Reason};
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::receipt::{Receipt, is_glance};
+use regrow_protocol::{Mark, Rank};
+use rustix::process::{Resource, getrlimit};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
+
+/// The daemon is woken once this few empty pages are left.
+const FEW_PAGES: u64 = 32;
+
+impl RankEnd {
+    /// Gives the reason, and has the daemon time the hold. That wakes nobody.
+    #[cold]
+    fn note_held(&mut self, needs: Clearance, cleared: Clearance) -> Reason {
+        let (reason, is_first) = self.reasons.explain(needs, cleared);
+        if is_first {
+            self.mention(&Record::Held(Hold { reason, needs, since: self.header().moment() }));
+        }
+        reason
+    }
+}
+
+/// Call when the rank begins a page. If the mapping cannot keep ahead, the daemon is told to give no page beyond it.
+#[inline]
+fn map_ahead(mapping: &mut Mapping, setup: &Setup, page: u32) {
+    let page_size = setup.page_size as usize;
+    let (begun, whole) = ((page as usize + 1) * page_size, setup.pages as usize * page_size);
+    if whole.min(begun + MAPPED_AHEAD) <= mapping.log_len()
+        || mapping.header().from_rank.most_pages.load(Relaxed) != 0
+    {
+        return;
+    }
+    let wanted = whole.min(begun + 2 * MAPPED_AHEAD);
+    // Most of the address space is left to the program. But each stream may have a page open, which is never freed.
+    let share = getrlimit(Resource::As).current.map_or(usize::MAX, |limit| limit as usize / 4);
+    if wanted > share.max(4 * setup.ranks as usize * page_size) || !mapping.grow(wanted) {
+        mapping.header().from_rank.most_pages.store((mapping.log_len() / page_size) as u32, Release);
+    }
+}
+
+impl Port for RankEnd {
+    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+        while let Some((record, next)) = self.inbox.peek().expect(CORRUPT) {
+            let (source, bytes, end) = split_piece(record).expect(CORRUPT);
+            self.has_taken = true;
+            if let Some(fresh) = self.receiving.merger.trim(source, bytes, end) {
+                let consumed = consume(source, fresh, end);
+                self.inbox.advance(next);
+                return Some(consumed);
+            }
+            self.inbox.advance(next);
+        }
+        self.receiving.take(consume)
+    }
+
+    fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
+        let (mut appended, mut held_for) = (0, None);
+        self.needs_page = false;
+        self.end_polling();
+        // These bytes may be stuck too, and then `leave` would find nothing new to say.
+        self.is_urgent |= self.is_away;
+        if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
+            self.change_lanes();
+        }
+        // An earlier release need not keep these bytes off their lane.
+        self.follow_releases();
+        let page_size = self.setup.page_size as usize;
+        while parts.iter().any(|part| !part.is_empty()) {
+            let empty_page = || {
+                self.empty_pages.refresh();
+                self.is_urgent |= self.empty_pages.unread() < FEW_PAGES * footprint(size_of::<u32>()) as u64;
+                let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
+                let page = page.expect(CORRUPT)?;
+                map_ahead(&mut self.mapping, &self.setup, page);
+                self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
+                Some(page)
+            };
+            let len = parts[0].len() + parts[1].len();
+            let is_same_run = self.runs[to as usize].room().len > 0;
+            let Some(span) = self.cutter.place(&mut self.runs[to as usize], len, empty_page) else {
+                self.needs_page = true;
+                break;
+            };
+            let (hold, needs) = self.gate.before_append(to);
+            if let Some(hold) = hold.filter(|_| self.setup.protected) {
+                self.reasons.note_hold();
+                self.tell(&Record::Report(hold));
+            }
+            let cleared = self.cleared();
+            if !cleared.covers(needs) {
+                held_for = Some(self.note_held(needs, cleared));
+            }
+            let start = span.page as usize * page_size + span.offset as usize;
+            let (mut at, end) = (start, start + span.len as usize);
+            for part in &mut parts {
+                let (now, later) = part.split_at(part.len().min(end - at));
+                // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
+                unsafe { self.mapping.log(at, now.len()).copy_from_nonoverlapping(now.as_ptr(), now.len()) };
+                at += now.len();
+                *part = later;
+            }
+            appended += span.len as usize;
+            let has_lane = self.sending.append(to, start..end, needs);
+            self.is_urgent |= !has_lane;
+            let is_whole = parts.iter().all(|part| part.is_empty());
+            if has_lane {
+                self.ship_from_log(|sending, log, cleared| sending.ship_latest(to, is_whole, log, cleared));
+            }
+            if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
+                self.mention(&Record::Appended { to, span });
+            }
+            if !is_whole && self.is_urgent {
+                self.wake_daemon();
+            }
+        }
+        if let Some(reason) = held_for.filter(|_| !self.needs_page) {
+            self.header().counts.note_held_send(reason);
+        }
+        appended
+    }
+
+    fn report(&mut self, report: Report) {
+        if let Report::Receipt(_) | Report::Foreseen { .. } = report {
+            if !self.setup.protected {
+                return;
+            }
+            self.has_unsaved = true;
+        }
+        // A daemon that a reading woke would take the rank's core inside the very interval that the program is timing.
+        // The other two come before a reading's receipt. Whatever has to wait for any of them wakes the daemon.
+        let can_wait = match report {
+            Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
+            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
+            _ => false,
+        };
+        if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
+            self.reasons.note_receipt();
+            if can_wait {
+                self.has_stamped = false;
+                self.mention(&Record::Stamp(None));
+            } else if !std::mem::replace(&mut self.has_stamped, true) {
+                self.tell(&Record::Stamp(Some(crate::clock())));
+            }
+        }
+        self.gate.note_report(&report);
+        self.receiving.note_report(&report);
+        match report {
+            Report::Foreseen { forecasts, deliveries } => {
+                let is_same = std::mem::replace(&mut self.forecasts, forecasts) == forecasts;
+                if !(is_same
+                    && deliveries <= u16::MAX.into()
+                    && self.count(Counted::ForeseenDeliveries, deliveries as u32))
+                {
+                    self.mention(&Record::Report(report));
+                }
+            }
+            Report::Needs { source, .. } if self.receiving.has_lane_from(source) => {
+                self.mention(&Record::Report(report))
+            }
+            _ if can_wait => self.mention(&Record::Report(report)),
+            _ => self.tell(&Record::Report(report)),
+        }
+    }
+
+    fn missed(&mut self, call: u64) {
+        self.has_unsaved = true;
+        if !self.is_muted {
+            self.header().from_rank.missed.store(call, Release);
+        }
+    }
+
+    #[inline]
+    fn explain(&mut self, occasion: Occasion) {
+        if self.setup.protected {
+            self.reasons.note(occasion, &self.mapping.header().counts);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+use super::RankEnd;
+use crate::DaemonEnd;
+use crate::lane::{IncomingLanes, LaneMemory};
+use crate::layout::Setup;
+use crate::record::Record;
+use regrow_protocol::ORIGIN;
+use regrow_protocol::lane::Clearance;
+use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::receipt::Receipt;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
+    let setup = Setup {
+        rank: 0,
+        incarnation,
+        ranks: 3,
+        protected: true,
+        is_resumed: false,
+        daemon: 0,
+        machine: String::new(),
+        created: Duration::ZERO,
+        page_size,
+        pages: 8,
+        first_placement: Default::default(),
+    };
+    let (daemon, files) = DaemonEnd::create(&setup).unwrap();
+    (daemon, RankEnd::of(files.link.as_fd()).unwrap())
+}
+
+#[test]
+fn a_muted_process_leaves_the_outbox_to_the_rank() {
+    let (mut daemon, mut rank) = link(0, 4096);
+    rank.missed(7);
+    rank.set_muted(true);
+    rank.missed(8);
+    rank.tell(&Record::Exiting);
+    assert_eq!(rank.take_over(), 7);
+    rank.tell(&Record::Finalized);
+    daemon.look();
+    assert!(matches!(daemon.next_record(&mut Default::default()), Ok(Some(Record::Finalized))));
+}
+
+#[test]
+fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
+    let (mut daemon, mut sender) = link(0, 4096);
+    let (memory, file) = LaneMemory::create().unwrap();
+    let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
+    let outlet = memory.outlet(0);
+    outlet.open(ORIGIN);
+    daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
+    sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
+    assert!(daemon.give_page(0) && daemon.give_page(1));
+    // The receiver has given no credit, so this stays in the log. The daemon spills it, and needs the memory.
+    assert_eq!(sender.append(1, [&[7; 4096], &[]]), 4096);
+    assert!(daemon.release(&[0]));
+
+    let mut receiver = IncomingLanes::new(3);
+    receiver.add(open(), 0, 0, None, Vec::new());
+    sender.ship();
+    assert!(!receiver.has_mail());
+    assert_eq!(outlet.state().kept_from, ORIGIN + 4096);
+
+    outlet.note_shipped_by_daemon(ORIGIN + 4096);
+    assert_eq!(sender.append(1, [&[7; 100], &[]]), 100);
+    assert_eq!(outlet.state().shipped, ORIGIN + 4196);
+}
+
+#[test]
+fn a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it() {
+    let (mut daemon, mut rank) = link(0, 4096);
+    assert!((0..8).all(|page| daemon.give_page(page)));
+    let reading = Receipt::Decided { call: 2, outcome: regrow_protocol::receipt::Outcome::Number(5) };
+    for receipt in [Receipt::Sent(Default::default()), Receipt::Missed { through: 1 }, reading] {
+        rank.report(Report::Receipt(receipt));
+    }
+    rank.leave();
+    assert!(!daemon.has_urgent_news());
+    rank.append(1, [&[7; 8], &[]]);
+    rank.leave();
+    assert!(daemon.has_urgent_news());
+}
+
+#[test]
+fn no_page_loses_its_memory_while_the_rank_ships() {
+    let (mut daemon, mut rank) = link(0, 4096);
+    assert!(daemon.give_page(0));
+    rank.append(1, [&[7; 4096], &[]]);
+    rank.ship_from_log(|_, log, _| assert!(!daemon.release(&[0]) && log.written(0..4096) == [7; 4096]));
+    assert!(daemon.release(&[0]) && rank.mapping.written(0..4096) == [0; 4096]);
+}
+
+#[test]
+fn a_small_page_takes_no_neighbour_with_it() {
+    let (mut daemon, mut rank) = link(0, 1024);
+    assert!((0..4).all(|page| daemon.give_page(page)));
+    rank.append(1, [&[7; 4096], &[]]);
+    assert!(daemon.release(&[0]) && rank.mapping.written(1024..4096) == [7; 3072]);
+}
+
+#[test]
+fn a_hold_follows_a_restarted_ranks_first_bytes_for_a_receiver_even_if_they_had_to_wait_for_a_page() {
+    let (mut daemon, mut rank) = link(1, 4096);
+    assert_eq!(rank.append(1, [b"first", &[]]), 0);
+    assert!(daemon.give_page(0) && daemon.give_page(1));
+    assert_eq!([1, 2].map(|to| rank.append(to, [b"first", &[]])), [5; 2]);
+
+    daemon.look();
+    let records = Vec::from_iter(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));
+    let first = records.iter().position(|it| matches!(it, Record::Appended { to: 1, .. })).unwrap();
+    assert!(matches!(records[first + 1], Record::Report(Report::Hold(_))), "{records:?}");
+}

@@ -1,0 +1,127 @@
+//! How a rank waits and polls, and times that.
+
+use super::RankEnd;
+use crate::doorbell::ASLEEP;
+use crate::spin::Pause;
+use crate::sync;
+use regrow_protocol::lateness::Awaited;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// A rank counts as waiting from this many missed polls in a row. One is how a program helps its messages along.
+const POLLS_OF_A_WAIT: u32 = 2;
+
+impl RankEnd {
+    /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
+    #[inline]
+    pub(super) fn has_mail(&mut self) -> bool {
+        self.ship();
+        self.receiving.has_mail() || self.inbox.refresh() || {
+            self.receiving.read_sockets();
+            self.receiving.has_mail()
+        }
+    }
+
+    /// Waits for something that could let a pending call go on, or for a capture to be wanted and
+    /// the [`clock`](crate::clock) to have reached `capture_from`.
+    pub fn wait(&mut self, capture_from: Duration) {
+        self.wait_unless(capture_from, || false);
+    }
+
+    /// The same, or until `is_wanted`. The thread that makes that true must keep calling [`wake_self`].
+    pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
+        self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
+            end.has_mail()
+                || end.needs_page && end.empty_pages.refresh()
+                || end.is_capture_wanted() && crate::clock() >= capture_from
+                || is_wanted()
+        });
+    }
+
+    /// Holds out for a forecast outcome: waits for mail or for a capture, and says whether either has come by `deadline`.
+    pub fn hold_out(&mut self, deadline: Duration, capture_from: Duration) -> bool {
+        let is_ready =
+            |end: &mut RankEnd| end.has_mail() || end.is_capture_wanted() && crate::clock() >= capture_from;
+        crate::clock() < deadline && self.wait_at_most(deadline, Awaited::Choice, is_ready)
+    }
+
+    pub fn note_held_out_in_vain(&self, time: Duration) {
+        self.header().counts.in_vain.add(time.as_nanos() as u64);
+    }
+
+    /// Call after each poll.
+    #[inline]
+    pub fn note_poll(&mut self, has_missed: bool) {
+        if !has_missed {
+            return self.end_polling();
+        }
+        self.vain_polls = self.vain_polls.saturating_add(1);
+        if self.vain_polls == POLLS_OF_A_WAIT {
+            self.header().waits[Awaited::Poll].start(crate::clock());
+        }
+    }
+
+    #[inline]
+    pub(super) fn end_polling(&mut self) {
+        if std::mem::take(&mut self.vain_polls) >= POLLS_OF_A_WAIT {
+            self.header().waits[Awaited::Poll].stop(crate::clock());
+        }
+    }
+
+    pub(super) fn wait_until(&mut self, awaited: Awaited, is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.wait_at_most(Duration::MAX, awaited, is_ready);
+    }
+
+    fn wait_at_most(
+        &mut self,
+        deadline: Duration,
+        awaited: Awaited,
+        is_ready: impl FnMut(&mut RankEnd) -> bool,
+    ) -> bool {
+        let serves_lanes = matches!(awaited, Awaited::Message | Awaited::Choice | Awaited::Page);
+        self.end_polling();
+        self.set_away(!serves_lanes && self.sending.is_stuck());
+        self.wake_daemon();
+        let began = crate::clock();
+        self.header().waits[awaited].start(began);
+        let is_in_time = self.spin_then_sleep(began, deadline, serves_lanes, is_ready);
+        self.header().waits[awaited].stop(crate::clock());
+        is_in_time
+    }
+
+    fn spin_then_sleep(
+        &mut self,
+        began: Duration,
+        deadline: Duration,
+        serves_lanes: bool,
+        mut is_ready: impl FnMut(&mut RankEnd) -> bool,
+    ) -> bool {
+        let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
+        while !is_ready(self) {
+            let now = crate::clock();
+            if now >= deadline {
+                return false;
+            }
+            match self.spin.pause(began, now, spin) {
+                Pause::Spin => std::hint::spin_loop(),
+                Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
+            }
+        }
+        true
+    }
+
+    fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        self.leave();
+        self.header().rank_doorbell.doze();
+        self.receiving.doze();
+        let lane_changes = self.lane_changes;
+        // A lane that is new since then would not wake it.
+        if !is_ready(self) && self.lane_changes == lane_changes {
+            let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
+            sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, most, sockets);
+        }
+        self.header().rank_doorbell.rise();
+        self.receiving.rise();
+    }
+}
