@@ -20,6 +20,7 @@ mod grant;
 mod memory;
 mod receiving;
 mod sending;
+mod wire;
 
 #[cfg(all(test, loom))]
 pub(crate) use ends::Inlet;

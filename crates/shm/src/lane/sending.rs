@@ -1,51 +1,35 @@
 //! The lanes on which a rank ships, straight from the pages of its sender log.
 
-use super::batching::Batching;
-use super::frame::{Frame, HEADER, LONGEST_PIECE};
+use super::frame::LONGEST_PIECE;
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, cost};
+use super::wire::ring::copy_to_ring;
+use super::wire::tcp::Connection;
 use crate::Address;
 use crate::layout::Mapping;
 use crate::ring::Writer;
 use regrow_protocol::Rank;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
-use std::io::IoSlice;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Acquire;
 
 /// A batch of this many bytes gains nothing by growing, and its receiver can start on it.
 const FULL_BATCH: usize = 48 << 10;
 /// A stream that is further behind than this is left to the daemon.
 const MOST_PIECES: usize = 4096;
-const MOST_FRAMES_IN_A_WRITE: usize = 64;
 
 /// A place is an offset in the sender log.
-struct Stream {
-    index: usize,
+pub struct Stream {
+    pub index: usize,
     /// The position of this incarnation's first byte.
     origin: u64,
-    backlog: Backlog<usize>,
-    credit: u64,
+    pub backlog: Backlog<usize>,
+    pub credit: u64,
     spent: u64,
 }
 
 enum Way {
     Rings(Vec<(Writer, Address)>),
     Socket(Box<Connection>),
-}
-
-struct Connection {
-    socket: Socket,
-    batching: Batching,
-    /// The bytes that have been appended since the last write.
-    batched: usize,
-    /// The frames of the write that is being put together, with their bytes' places in the log.
-    frames: Vec<([u8; HEADER], Range<usize>)>,
-    /// What the socket did not take of the last write.
-    unwritten: Vec<u8>,
-    unread_credit: Vec<u8>,
 }
 
 struct Lane {
@@ -103,14 +87,7 @@ impl OutgoingLanes {
             streams.push(Stream { index, origin, backlog: Backlog::default(), credit: 0, spent: 0 });
         }
         let way = match socket {
-            Some(socket) => Way::Socket(Box::new(Connection {
-                socket,
-                batching: Batching::new(),
-                batched: 0,
-                frames: Vec::new(),
-                unwritten: Vec::new(),
-                unread_credit: Vec::new(),
-            })),
+            Some(socket) => Way::Socket(Box::new(Connection::new(socket))),
             // SAFETY: the memory is kept beside the rings, and this rank is their sender.
             None => Way::Rings(
                 (0..).zip(doorbells).map(|(at, it)| (unsafe { memory.ring(at) }.writer(), it)).collect(),
@@ -255,7 +232,7 @@ impl Stream {
 
     /// Claims the next bytes that may leave, and gives their position and their place in the log.
     #[inline]
-    fn claim(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Range<usize>)> {
+    pub fn claim(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Range<usize>)> {
         let outlet = memory.outlet(self.index);
         let Some(at) = outlet.next() else {
             self.backlog.pieces.clear();
@@ -271,7 +248,7 @@ impl Stream {
         Some((at, start..start + len))
     }
 
-    fn is_short_of_credit(&self) -> bool {
+    pub fn is_short_of_credit(&self) -> bool {
         self.credit < self.spent + FIRST_CREDIT / 2
     }
 }
@@ -296,103 +273,5 @@ impl Lane {
             }
         };
         self.is_busy = is_stuck || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
-    }
-}
-
-#[inline]
-fn copy_to_ring(
-    stream: &mut Stream,
-    ring: &mut Writer,
-    receiver: &Address,
-    memory: &LaneMemory,
-    log: &Mapping,
-    cleared: Clearance,
-) {
-    let shared = memory.stream(stream.index);
-    if stream.is_short_of_credit() {
-        stream.credit = shared.credit().load(Acquire);
-    }
-    while let Some((at, place)) = stream.claim(memory, cleared) {
-        let frame = Frame { stream: stream.index, position: at, bytes: log.written(place) };
-        if !ring.push([&frame.header(), frame.bytes]) {
-            memory.outlet(stream.index).close();
-            return memory.note_broken();
-        }
-        memory.outlet(stream.index).note_shipped();
-        if shared.receiver.ring() {
-            crate::sync::wake_rank(receiver, crate::fd::inherited(crate::fd::WAKE));
-        }
-    }
-}
-
-impl Connection {
-    fn ship(
-        &mut self,
-        streams: &mut [Stream],
-        memory: &LaneMemory,
-        log: &Mapping,
-        cleared: Clearance,
-    ) -> Result<(), Errno> {
-        self.batched = 0;
-        if streams.iter().any(|stream| stream.is_short_of_credit() && !stream.backlog.pieces.is_empty()) {
-            self.read_credit(streams)?;
-        }
-        if !self.unwritten.is_empty() {
-            let written = write(&self.socket, &[IoSlice::new(&self.unwritten)])?;
-            self.unwritten.drain(..written);
-        }
-        while self.unwritten.is_empty() {
-            streams.iter().for_each(|stream| memory.outlet(stream.index).note_shipped());
-            self.frames.clear();
-            for stream in streams.iter_mut() {
-                while self.frames.len() < MOST_FRAMES_IN_A_WRITE
-                    && let Some((position, place)) = stream.claim(memory, cleared)
-                {
-                    let frame = Frame { stream: stream.index, position, bytes: log.written(place.clone()) };
-                    self.frames.push((frame.header(), place));
-                }
-            }
-            if self.frames.is_empty() {
-                break;
-            }
-            let mut slices = [IoSlice::new(&[]); 2 * MOST_FRAMES_IN_A_WRITE];
-            let mut slices = &mut slices[..2 * self.frames.len()];
-            for (pair, (header, place)) in slices.as_chunks_mut().0.iter_mut().zip(&self.frames) {
-                *pair = [header, log.written(place.clone())].map(IoSlice::new);
-            }
-            let written = write(&self.socket, slices)?;
-            IoSlice::advance_slices(&mut slices, written);
-            slices.iter().for_each(|slice| self.unwritten.extend_from_slice(slice));
-        }
-        Ok(())
-    }
-
-    fn read_credit(&mut self, streams: &mut [Stream]) -> Result<(), Errno> {
-        let mut bytes = [0; 64 * HEADER];
-        match rustix::net::recv(&self.socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((0, _)) => return Err(Errno::PIPE),
-            Ok((len, _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
-            Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
-            Err(errno) => return Err(errno),
-        }
-        let mut rest = &self.unread_credit[..];
-        while let Some(frame) = Frame::split_off(&mut rest, super::MOST_STREAMS).map_err(|_| Errno::BADMSG)? {
-            let stream = streams.iter_mut().find(|stream| stream.index == frame.stream);
-            stream.into_iter().for_each(|stream| stream.credit = frame.position);
-        }
-        self.unread_credit.drain(..self.unread_credit.len() - rest.len());
-        Ok(())
-    }
-}
-
-fn write(socket: &Socket, slices: &[IoSlice]) -> Result<usize, Errno> {
-    match rustix::net::sendmsg(
-        socket,
-        slices,
-        &mut Default::default(),
-        SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-    ) {
-        Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-        result => result,
     }
 }

@@ -1,0 +1,4 @@
+//! The ways by which the frames of a lane leave a rank.
+
+pub mod ring;
+pub mod tcp;
