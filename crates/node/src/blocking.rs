@@ -121,8 +121,8 @@ impl Job {
         self.0.description()
     }
 
-    pub fn patience(&self) -> Duration {
-        crate::checkpoint::patience(self.description())
+    pub fn disk_timeout(&self) -> Duration {
+        crate::timeouts::disk_timeout(self.description())
     }
 
     pub fn path(&self) -> &Path {

@@ -6,8 +6,7 @@
 
 use crate::blocking::Blocking;
 use crate::log::{Block, Extents, LargeFile, Log, Page, Place};
-use crate::rank_process::private_memory;
-use regrow_job::Description;
+use crate::memfd::private_memory;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_vault::{Checksums, Source, Stretch, with_patience};
@@ -23,12 +22,6 @@ const ALIGNMENT: usize = 4096;
 const MAX_MANIFEST: u64 = 64 << 20;
 /// How much of an image is read at once.
 const CHUNK: u64 = 1 << 20;
-
-/// How long the store may take over one call for a checkpoint. A job on one machine has no other to turn to, and would halt.
-pub fn patience(job: &Description) -> Duration {
-    let patience = crate::watchdog::patience(job.failure_timeout);
-    if job.hosts.len() > 1 { patience } else { patience.max(job.wait_for_machines) }
-}
 
 /// A checkpoint that is being deposited.
 pub struct Pinned {

@@ -368,7 +368,7 @@ impl Vaults for DaemonIo<'_> {
             manifest.image_len,
             manifest.bytes()
         );
-        let (now, patience) = (self.state.clock.now(), self.state.job.patience());
+        let (now, patience) = (self.state.clock.now(), self.state.job.disk_timeout());
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
             rank_process.image_len = manifest.image_len;

@@ -231,7 +231,7 @@ fn is_outlived(
 ) -> io::Result<bool> {
     let (job, name) = (event_loop.state.job.clone(), event_loop.state.name.clone());
     let known = event_loop.view.events.clone();
-    let patience = crate::watchdog::patience(job.description().failure_timeout);
+    let patience = crate::timeouts::call_timeout(job.description().failure_timeout);
     let has_joined = event_loop.view.roster.version > 0;
     let looking = event_loop.state.workers.run("lookout", move |blocking| {
         let job = job.directory(blocking);
@@ -252,7 +252,7 @@ fn write_exit_record(
     signal: &AtomicUsize,
 ) -> io::Result<i32> {
     let description = event_loop.state.job.description();
-    let patience = crate::watchdog::patience(description.failure_timeout);
+    let patience = crate::timeouts::call_timeout(description.failure_timeout);
     let deadline = Instant::now() + patience.max(description.wait_for_machines);
     // A console that is still there has had its chance.
     serve_until(event_loop, deadline, signal, EventLoop::leave_output)?;

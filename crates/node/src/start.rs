@@ -105,7 +105,7 @@ pub fn start(
     let claimed = store.parent().map_or(Ok(()), regrow_job::claim_store);
     claimed.map_err(|cause| StartError::Store(io::Error::other(cause)))?;
     let (notify_of_vault, directory) = (notify.clone(), store.clone());
-    let patience = crate::checkpoint::patience(job.description());
+    let patience = crate::timeouts::disk_timeout(job.description());
     let vault = Vault::open(&store, credentials.clone(), move |event| {
         notify_of_vault(Notice::of_vault(event, me, &directory, patience))
     })

@@ -11,9 +11,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// Far longer than a working disk takes over one call, and than a loaded machine leaves a thread waiting.
-const LEAST_PATIENCE: Duration = Duration::from_secs(15);
-const FAILURE_TIMEOUTS: u32 = 5;
 /// For another thread to write to the log why.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 const HALTED: i32 = 70;
@@ -42,13 +39,10 @@ pub fn watch_this_thread(failure_timeout: Duration) -> io::Result<Watchdog> {
         0 => {}
         code => return Err(io::Error::from_raw_os_error(code)),
     }
-    crate::blocking::spawn("watchdog", move |blocking| watch(clock, patience(failure_timeout), blocking))
-        .map(|_| Watchdog(()))
-}
-
-/// How long one call may take before it is taken to be stuck.
-pub fn patience(failure_timeout: Duration) -> Duration {
-    LEAST_PATIENCE.max(failure_timeout * FAILURE_TIMEOUTS)
+    crate::blocking::spawn("watchdog", move |blocking| {
+        watch(clock, crate::timeouts::call_timeout(failure_timeout), blocking)
+    })
+    .map(|_| Watchdog(()))
 }
 
 #[derive(Default)]
@@ -105,6 +99,7 @@ fn read(clock: libc::clockid_t) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timeouts::LEAST_PATIENCE;
 
     /// The verdict on an event loop that uses `share` of a core, and ends a tick once in `looks_per_tick`.
     fn verdict(share: f64, looks_per_tick: u32) -> Option<&'static str> {

@@ -5,7 +5,8 @@ use crate::blocking::Blocking;
 use crate::checkpoint::Fetched;
 use crate::log::LargeFile;
 use crate::member::Member;
-use crate::rank_process::{GIVEN_UP_AFTER, private_memory};
+use crate::memfd::private_memory;
+use crate::rank_process::GIVEN_UP_AFTER;
 use regrow_job::{Index, JobDir, RankState};
 use regrow_protocol::machine::Manifest;
 use regrow_protocol::roster::{Archived, Proposal, Step};
@@ -89,7 +90,7 @@ impl Desk {
 
     pub fn load(&self, incarnation_id: IncarnationId, _: &Blocking) {
         let archive = self.job.origin().expect("only a resumed job loads");
-        let patience = crate::checkpoint::patience(self.job.description());
+        let patience = crate::timeouts::disk_timeout(self.job.description());
         let source = archive.clone();
         let read = move |sink: &mut Sink| Ok(source.read_part(incarnation_id.rank, sink)?.state.number);
         let loaded = copy(read, self.store.clone(), patience, GIVEN_UP_AFTER);

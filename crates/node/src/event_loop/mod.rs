@@ -105,7 +105,7 @@ impl EventLoop {
         self.clients.tick(&self.view, now);
         self.state.most_logger_bytes = self.state.most_logger_bytes.max(self.machine.logger_bytes());
         let interval = self.state.job.description().first_interval();
-        let patience = crate::watchdog::patience(self.state.job.description().failure_timeout);
+        let patience = crate::timeouts::call_timeout(self.state.job.description().failure_timeout);
         for rank_process in self.state.rank_processes.values_mut() {
             rank_process.pacing.end_rest();
             rank_process

@@ -18,9 +18,10 @@ use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::gauges::Gauges;
 use crate::held_time::HeldTime;
-use crate::lanes::Ends;
+use crate::lanes::ends::Ends;
 use crate::left_output::LeftOutput;
 use crate::log::{Budget, LargeFile, Log, Spiller};
+use crate::memfd::private_memory;
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
 use crate::time_to_saved::Unsaved;
@@ -36,7 +37,6 @@ use regrow_protocol::{Destination, IncarnationId, Mark, Rank, Time};
 use regrow_shm::{Board, DaemonEnd, Setup};
 use regrow_undo::outage::outlast;
 use regrow_vault::Vault;
-use rustix::fs::{MemfdFlags, Mode};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
@@ -451,10 +451,4 @@ fn drop_stale_caches(
         *seconds = Some(undo.noted_seconds()?);
     }
     Ok(seconds.clone().unwrap_or_default())
-}
-
-pub fn private_memory(name: &str) -> io::Result<File> {
-    let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?;
-    rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
-    Ok(file.into())
 }

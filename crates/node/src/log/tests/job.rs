@@ -4,7 +4,7 @@ use super::program::{Program, State};
 use crate::blocking::{Blocking, Work, Workers};
 use crate::checkpoint::{Fetched, Pinned};
 use crate::log::{Budget, LargeFile, Log, Spiller};
-use crate::rank_process::private_memory;
+use crate::memfd::private_memory;
 use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, Peer, RankEvent,

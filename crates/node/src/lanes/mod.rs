@@ -4,13 +4,16 @@
 //! receivers, and the daemon there answers with those that it has given the lane. After that the socket is the ranks'.
 //! The protocol may close any end at any time. That, or anything else that is wrong, retires the whole lane.
 
+pub mod ends;
+
 use crate::blocking::Pending;
 use crate::daemon_state::{DaemonIo, DaemonState};
+use ends::{BUSY, End, Ends};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
 use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_shm::lane::{
-    Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Outlet, Role, Stream,
+    Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role,
 };
 use regrow_transport::{Channel, Connection, Credentials};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -21,8 +24,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A stream is busy once this much has been appended to it without a lane, within a [`PERIOD`] or two.
-const BUSY: u32 = 16;
 const PERIOD: Duration = Duration::from_secs(2);
 /// A lane that has carried nothing for this long makes room for others. So one that found no room waits as long.
 const IDLE: Duration = Duration::from_secs(20);
@@ -36,21 +37,6 @@ const STUCK: u32 = 3;
 
 /// The sender, and the receivers that it asks for. The answer lists those that have the lane, or none if there is no room.
 type Request = (IncarnationId, Vec<IncarnationId>);
-
-/// One stream of a lane.
-pub struct End(Arc<LaneMemory>, usize);
-
-/// A rank's part in the lanes.
-#[derive(Default)]
-pub struct Ends {
-    pub outlets: BTreeMap<Rank, End>,
-    inlets: BTreeMap<Rank, End>,
-    /// The appends to each receiver that has no outlet. They are halved in each period.
-    appends: BTreeMap<Rank, u32>,
-    busy: Vec<Rank>,
-    /// For how many more periods it gets no lane.
-    unfit_for: u64,
-}
 
 struct Lane {
     from: IncarnationId,
@@ -80,46 +66,6 @@ pub struct Lanes {
     period_began: Time,
     /// How many lanes may have sockets.
     most_sockets: usize,
-}
-
-impl End {
-    fn stream(&self) -> &Stream {
-        self.0.stream(self.1)
-    }
-
-    fn outlet(&self) -> &Outlet {
-        self.0.outlet(self.1)
-    }
-
-    pub fn note_shipped_by_daemon(&self, end: u64) {
-        self.outlet().note_shipped_by_daemon(end);
-    }
-}
-
-impl Ends {
-    pub fn note_append(&mut self, to: Rank) {
-        let count = self.appends.entry(to).or_default();
-        *count += 1;
-        if *count == BUSY {
-            self.busy.push(to);
-        }
-    }
-
-    /// The rank could not take a lane. Left open, that would delay each message until its daemon gave up on the sender.
-    pub fn note_refusal(&mut self) {
-        self.unfit_for = IDLE.as_secs() / PERIOD.as_secs();
-        self.give_up();
-    }
-
-    fn give_up(&self) {
-        self.outlets.values().chain(self.inlets.values()).for_each(|end| end.0.note_broken());
-    }
-}
-
-impl Drop for Ends {
-    fn drop(&mut self) {
-        self.give_up();
-    }
 }
 
 impl Lanes {
