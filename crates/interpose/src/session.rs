@@ -140,7 +140,7 @@ impl Session<'_> {
     }
 
     pub(crate) fn diverge(&mut self, how: &str) -> ! {
-        self.recorder.halt(regrow_protocol::machine::diverged(how))
+        self.recorder.halt(regrow_protocol::halt::diverged(how))
     }
 
     /// Tells the user of the first case of each `kind`.

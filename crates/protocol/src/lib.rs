@@ -7,6 +7,7 @@
 
 mod first_placement;
 pub mod forecast;
+pub mod halt;
 mod ids;
 pub mod lane;
 pub mod lateness;

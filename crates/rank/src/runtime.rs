@@ -9,7 +9,7 @@ use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::recorder::Recorder;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait};
-use regrow_protocol::machine::diverged;
+use regrow_protocol::halt::diverged;
 use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};

@@ -21,7 +21,7 @@ use crate::Session;
 use crate::outage::patiently;
 use crate::syscall::{Returned, Syscall, borrow};
 use libc::{F_SETFL, O_CREAT, O_NOATIME, O_TRUNC, SYS_fcntl, SYS_pwrite64};
-use regrow_protocol::machine::MAY_BE_WRONG;
+use regrow_protocol::halt::MAY_BE_WRONG;
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::identity::FileId;
 use rustix::fs::{OFlags, Timespec};

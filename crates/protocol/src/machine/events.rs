@@ -66,18 +66,3 @@ pub struct RankStatus {
     pub deliveries: u64,
     pub receipts_saved: u64,
 }
-
-/// In a reason to halt, it keeps the report from saying that nothing wrong was written.
-pub const MAY_BE_WRONG: &str = "so the file may be wrong";
-
-/// Begins each reason of [`diverged`].
-pub const DIVERGED: &str = "its replay diverged";
-
-/// The reason to halt with, when replay does not repeat the first execution.
-pub fn diverged(how: &str) -> String {
-    format!(
-        "its replay diverged: {how}. The program, or a script around it, depends on something that \
-         Regrow does not record, such as threads that race, a hardware random number or uninitialised memory. \
-         docs/limits.md lists these"
-    )
-}

@@ -26,7 +26,7 @@ mod window;
 mod world;
 
 pub use archiving::Task;
-pub use events::{DIVERGED, MAY_BE_WRONG, RankEvent, RankStatus, VaultEvent, diverged};
+pub use events::{RankEvent, RankStatus, VaultEvent};
 pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
 pub use standstill::{HAS_WAITED, STANDSTILL};

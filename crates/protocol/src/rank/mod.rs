@@ -108,7 +108,7 @@ impl Stall {
     pub fn reason(self) -> String {
         match self {
             Stall::Pending => unreachable!("this call waits for nothing"),
-            Stall::Diverged(how) => crate::machine::diverged(how),
+            Stall::Diverged(how) => crate::halt::diverged(how),
             Stall::Damaged(source) => report_damaged_message(source),
         }
     }

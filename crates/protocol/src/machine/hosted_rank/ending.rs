@@ -1,8 +1,9 @@
 //! How an incarnation ends: by an exit, which is reported once its output is safe, or by a halt.
 
 use super::{Held, HostedRank};
+use crate::halt::diverged;
 use crate::machine::sender_log::DivergedAt;
-use crate::machine::{Context, Exit, World, diverged};
+use crate::machine::{Context, Exit, World};
 use crate::roster::{Circumstance, Finish, Proposal};
 use crate::{Destination, Time};
 use std::time::Duration;
