@@ -16,6 +16,7 @@ mod datatype;
 mod entry_lock;
 mod environment;
 mod error;
+mod exports;
 mod global;
 mod group;
 mod handle;

@@ -146,7 +146,7 @@ pub fn check_late_loads() {
     if roots.contains(&None) {
         return CHECKED.store(u64::MAX, Relaxed);
     }
-    let is_call = |name| str::from_utf8(name).ok().and_then(super::exports::unwrapped).is_some();
+    let is_call = |name| str::from_utf8(name).ok().and_then(crate::exports::unwrapped).is_some();
     for (index, object) in objects.iter().enumerate() {
         let is_layer =
             !object.is_mpi && object.passes_calls_on && object.functions.iter().any(|it| is_call(it.0));
@@ -226,7 +226,7 @@ unsafe fn for_a_layer(handle: *mut c_void, name: &CStr, caller: usize, look_up: 
     let early = LAYERS.get().is_none().then(layers);
     let layers = early.as_ref().or(LAYERS.get())?;
     let index = layers.iter().position(|it| it.place.contains(&caller)).filter(|&it| !layers[it].is_ahead)?;
-    let own = || super::exports::unwrapped(name.to_str().ok()?);
+    let own = || crate::exports::unwrapped(name.to_str().ok()?);
     if handle == RTLD_NEXT {
         // SAFETY: the caller's name.
         let plain =
