@@ -66,6 +66,8 @@ pub struct Description {
     pub failure_timeout: Duration,
     /// False for no log, receipts or checkpoints.
     pub protection: bool,
+    #[serde(default)]
+    pub receipts: regrow_protocol::carry::Mode,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
     /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.

@@ -39,6 +39,7 @@ fn description() -> Description {
         metrics_port: None,
         home: None,
         input: Default::default(),
+        receipts: Default::default(),
         encrypt: false,
         trusted: Vec::new(),
     }

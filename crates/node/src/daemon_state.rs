@@ -280,7 +280,9 @@ impl RankProcesses for DaemonIo<'_> {
         let fetched = state.fetched.remove(&incarnation_id.rank);
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
         let undo = regrow_undo::Undo::in_job(state.job.path());
+        let job = state.job.description();
         let spawn_config = SpawnConfig {
+            carrying: regrow_protocol::carry::Settings::new(job.receipts, job.k, state.me, &state.roster),
             undo: undo.directory(),
             ranks_here: own_disks::ranks_here(state.me, &state.roster),
             writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),

@@ -5,6 +5,7 @@
 //! checkpoints and recovers ranks. The library, the daemon and the simulator drive the same code.
 #![forbid(unsafe_code)]
 
+pub mod carry;
 mod first_placement;
 pub mod forecast;
 pub mod halt;

@@ -14,6 +14,7 @@ pub fn setup() -> Setup {
         ranks: 4,
         first_placement: Default::default(),
         protected: true,
+        carrying: Default::default(),
         is_resumed: false,
         daemon: 0,
         machine: String::new(),

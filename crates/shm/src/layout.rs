@@ -52,6 +52,7 @@ pub struct Setup {
     pub ranks: u32,
     pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
+    pub carrying: regrow_protocol::carry::Settings,
     /// Whether this is the first incarnation since the job was resumed.
     pub is_resumed: bool,
     pub machine: String,

@@ -5,6 +5,7 @@ mod values;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
+use regrow_protocol::carry::Mode;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use values::{duration, size, variable};
@@ -297,6 +298,12 @@ pub struct JobOptions {
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
+    // Only for timing each mechanism by itself: `daemon` and `loggers` make a send wait for the receipts of clock readings
+    // and polls, which `carry` sends along with it. See journal/carrying.md.
+    #[arg(long, hide = true, env = "REGROW_RECEIPTS",
+          value_parser = PossibleValuesParser::new(["daemon", "loggers", "carry"])
+              .try_map(|word| serde_json::from_value::<Mode>(word.into())))]
+    pub receipts: Option<Mode>,
     // Gains nothing now. It made clocks tick, which was removed because timers' totals came out wrong, so there is no
     // reason to give it. See journal/bug-timers-under-ticks.md.
     /// Has no effect, since clocks are always exact. It is accepted so that older scripts go on working

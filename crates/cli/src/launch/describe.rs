@@ -100,6 +100,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         wait_for_machines: options.wait_for_machines,
         failure_timeout: options.failure_timeout,
         protection: options.protection,
+        receipts: options.receipts.unwrap_or_default(),
         encrypt: options.encrypt,
         trusted: trusted(&options.trusted)?,
         resumed: None,

@@ -67,6 +67,7 @@ pub struct SpawnConfig<'a> {
     /// See [`Board::pause`].
     pub pause: [u64; 2],
     pub ranks_here: u64,
+    pub carrying: regrow_protocol::carry::Settings,
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
     pub workers: &'a Workers,
@@ -159,6 +160,7 @@ impl RankProcess {
             ranks: job.ranks,
             first_placement: job.first_placement.clone(),
             protected: job.protection,
+            carrying: spawn_config.carrying,
             is_resumed: job.resumed.is_some() && incarnation_id.incarnation == 1,
             machine: spawn_config.machine.to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),

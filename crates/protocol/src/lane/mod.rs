@@ -76,6 +76,11 @@ impl Gate {
         self.must_hold = true;
     }
 
+    /// The observations since the last append [cannot be carried](crate::carry::Carrier::must_hold).
+    pub fn demand_hold(&mut self) {
+        self.must_hold = true;
+    }
+
     /// Call before each append, once it is certain that a byte will be written. Says what must be reported first, and
     /// what those bytes need.
     #[inline]

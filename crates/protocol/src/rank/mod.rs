@@ -152,7 +152,10 @@ pub enum Report {
         end: u64,
     },
     /// What is appended after this may take a lane only once the daemon has [cleared](crate::lane::Clearance) this number.
+    /// All receipts before it must be saved by then, and all that the rank has [kept](crate::carry) must be safe.
     Hold(u64),
+    /// The receipt of an observation. To the daemon it is like any other, but on a lane it may be [carried](crate::carry).
+    Carried(Receipt),
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.

@@ -22,6 +22,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             ranks: 1,
             first_placement: Default::default(),
             protected: true,
+            carrying: Default::default(),
             is_resumed: false,
             daemon: 0,
             machine: String::new(),

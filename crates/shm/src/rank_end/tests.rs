@@ -16,6 +16,7 @@ fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
         incarnation,
         ranks: 3,
         protected: true,
+        carrying: Default::default(),
         is_resumed: false,
         daemon: 0,
         machine: String::new(),

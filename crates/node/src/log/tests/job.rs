@@ -401,6 +401,7 @@ impl RankProcesses for World {
             ranks: shape.ranks,
             first_placement: Default::default(),
             protected: true,
+            carrying: Default::default(),
             is_resumed: false,
             machine: String::new(),
             created: Duration::ZERO,

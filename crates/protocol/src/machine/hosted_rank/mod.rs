@@ -276,9 +276,10 @@ impl HostedRank {
         let Some(event) = self.moving.admit(event) else { return };
         self.is_past_output |= self.on_new_ground
             && match &event {
-                RankEvent::Report(Report::Receipt(Receipt::Decided { call, .. })) => {
-                    !crate::receipt::is_glance(*call)
-                }
+                RankEvent::Report(
+                    Report::Receipt(Receipt::Decided { call, .. })
+                    | Report::Carried(Receipt::Decided { call, .. }),
+                ) => !crate::receipt::is_glance(*call),
                 RankEvent::Report(Report::Receipt(receipt)) => matches!(receipt, Receipt::Delivery { .. }),
                 RankEvent::Report(Report::Foreseen { .. }) | RankEvent::Deliveries(_) => true,
                 _ => false,
@@ -313,7 +314,7 @@ impl HostedRank {
 
     fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
         match report {
-            Report::Receipt(receipt) => {
+            Report::Receipt(receipt) | Report::Carried(receipt) => {
                 if cx.config.protected {
                     self.receipt_replicator.append(&receipt);
                 }

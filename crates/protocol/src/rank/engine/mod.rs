@@ -54,6 +54,8 @@ pub struct Engine<B> {
     /// Whether replay ended at a look outside, and all such looks since have been passed, with no send.
     has_only_passed: bool,
     timing: Timing,
+    /// Whether the receipts of observations are reported as [carried](Report::Carried).
+    is_carrying: bool,
     evidence: u32,
     named: Named,
     cycles: Cycles,
@@ -64,6 +66,8 @@ pub struct Engine<B> {
     missed: Option<Call>,
     /// Whether that run includes a call that was passed, of which the daemon knows nothing.
     has_passed: bool,
+    /// Whether it includes a call that is no observation.
+    has_missed_other: bool,
     /// The latest poll that has been told that it missed. Both the rank and its daemon may record that.
     told_of_miss: Call,
     skipped_glances: Vec<(Call, Outcome)>,
@@ -94,6 +98,7 @@ impl<B: Buffer> Engine<B> {
             owes_new_ground: false,
             has_only_passed: false,
             timing: Timing::After,
+            is_carrying: false,
             evidence: EVIDENCE,
             named: Named::new(),
             cycles: Cycles::new(),
@@ -102,6 +107,7 @@ impl<B: Buffer> Engine<B> {
             call: ORIGIN,
             missed: None,
             has_passed: false,
+            has_missed_other: false,
             told_of_miss: 0,
             skipped_glances: Vec::new(),
             probed: None,
@@ -118,6 +124,11 @@ impl<B: Buffer> Engine<B> {
 
     pub fn with_timing(self, timing: Timing) -> Self {
         Engine { timing, ..self }
+    }
+
+    /// For a driver that has a [`Carrier`](crate::carry::Carrier).
+    pub fn with_carrying(self, is_carrying: bool) -> Self {
+        Engine { is_carrying, ..self }
     }
 
     /// Forecasts on less evidence than is wise, so that a short test has many that go wrong.

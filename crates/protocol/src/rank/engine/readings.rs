@@ -47,14 +47,23 @@ impl<B: Buffer> Engine<B> {
 
     pub fn note(&mut self, port: &mut impl Port, found: Option<Outcome>) {
         let reason = if is_glance(self.call) { Reason::Clock } else { Reason::File };
-        self.note_for(Occasion::Other(reason), port, found);
+        self.note_for(Occasion::Other(reason), is_glance(self.call), port, found);
     }
 
-    pub(super) fn note_for(&mut self, occasion: Occasion, port: &mut impl Port, found: Option<Outcome>) {
+    pub(super) fn note_for(
+        &mut self,
+        occasion: Occasion,
+        is_observation: bool,
+        port: &mut impl Port,
+        found: Option<Outcome>,
+    ) {
         port.explain(occasion);
         self.has_only_passed &= is_glance(self.call);
+        self.has_missed_other |= found.is_none() && !is_observation;
         match found {
-            Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
+            Some(outcome) => {
+                self.record_as(port, Receipt::Decided { call: self.call, outcome }, is_observation)
+            }
             None => self.miss(port),
         }
     }
@@ -105,5 +114,6 @@ impl<B: Buffer> Engine<B> {
     /// A miss that timing did not decide, so that nothing need wait for it to be saved.
     pub fn pass(&mut self) {
         (self.missed, self.has_passed) = (Some(self.call), true);
+        self.has_missed_other |= !is_glance(self.call);
     }
 }

@@ -128,13 +128,22 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub(super) fn record(&mut self, port: &mut impl Port, receipt: Receipt) {
+        self.record_as(port, receipt, false);
+    }
+
+    pub(super) fn record_as(&mut self, port: &mut impl Port, receipt: Receipt, is_observation: bool) {
         // A miss that is still unrecorded came after the latest send.
         if std::mem::take(&mut self.has_sent) {
-            port.report(Report::Receipt(Receipt::Sent(self.sends)));
+            port.report(self.report_of(Receipt::Sent(self.sends), is_observation));
         }
         self.record_misses(port);
         self.report_reliance(port);
-        port.report(Report::Receipt(receipt));
+        port.report(self.report_of(receipt, is_observation));
+    }
+
+    #[inline]
+    pub(super) fn report_of(&self, receipt: Receipt, is_observation: bool) -> Report {
+        if is_observation && self.is_carrying { Report::Carried(receipt) } else { Report::Receipt(receipt) }
     }
 
     pub(super) fn miss(&mut self, port: &mut impl Port) {
@@ -154,7 +163,8 @@ impl<B: Buffer> Engine<B> {
     pub(super) fn record_misses(&mut self, port: &mut impl Port) {
         self.has_passed = false;
         if let Some(through) = self.missed.take() {
-            port.report(Report::Receipt(Receipt::Missed { through }));
+            let is_observation = !std::mem::take(&mut self.has_missed_other);
+            port.report(self.report_of(Receipt::Missed { through }, is_observation));
         }
     }
 }

@@ -1,0 +1,316 @@
+//! All that a rank decides about carrying. Its driver only moves the bytes.
+
+use super::table::{OWN, Slot, Table};
+use super::{Entry, Malformed, Mode, Safe, Settings, frame};
+use crate::IncarnationId;
+use crate::lane::Clearance;
+use crate::rank::Report;
+use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+
+/// An entry that has become safe goes on as a bare mark, to streams that are no more than this many growths behind.
+const MARKS_REMEMBERED: usize = 256;
+
+/// One growth of a row of the table.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Growth {
+    slot: Slot,
+    range: Range<u64>,
+    /// Where its record begins in the ring. The rank's own have none.
+    record: u64,
+}
+
+/// Buffers that are used again, and are no part of the state.
+#[derive(Clone, Debug, Default)]
+struct Scratch {
+    frame: Vec<u8>,
+    /// The cursors between which that leads, and whether it can be sent.
+    framed: Option<(Range<u64>, bool)>,
+    /// For each slot, the number of the latest frame that it is in.
+    latest_frames: Vec<u64>,
+    frames: u64,
+    news: Vec<u8>,
+    /// Each entry with news: its slot, and how far it begins from the end of its frame.
+    staged: Vec<(Slot, usize)>,
+}
+
+/// There is one for each incarnation. It must see each report that reaches the daemon, and each append.
+///
+/// A *cursor* counts the table's growths, and so says what a stream has had. That of a new lane's stream is zero.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Carrier {
+    settings: Settings,
+    table: Table,
+    growths: VecDeque<Growth>,
+    /// How many came before those. They are safe.
+    forgotten: u64,
+    /// Each growth before this cursor is safe, or is the rank's own.
+    safe_in_ring: u64,
+    ring_end: u64,
+    told: Safe,
+    /// Where the receipt of the latest observation ends, if there has been one since the last append.
+    observed: Option<u64>,
+    /// How far the rank's own receipts are to be carried, once the appends that need so much are cleared.
+    due: VecDeque<(Clearance, u64)>,
+    scratch: Scratch,
+}
+
+impl Carrier {
+    pub fn new(own: IncarnationId, ranks: u32, settings: Settings) -> Carrier {
+        Carrier {
+            settings,
+            table: Table::new(own, ranks),
+            growths: VecDeque::new(),
+            forgotten: 0,
+            safe_in_ring: 0,
+            ring_end: 0,
+            told: Safe::default(),
+            observed: None,
+            due: VecDeque::new(),
+            scratch: Scratch::default(),
+        }
+    }
+
+    /// The job has come to have enough racks to survive the loss of one.
+    pub fn span_racks(&mut self) {
+        self.settings.spans_racks = true;
+    }
+
+    /// Where the receipts that the rank has made end.
+    #[inline]
+    pub fn made(&self) -> u64 {
+        self.table[OWN].filled()
+    }
+
+    /// Drops the rank's own receipts, and goes on from `made`. What depends on them then waits until they are saved.
+    pub fn skip_to(&mut self, made: u64) {
+        self.table[OWN].start = made;
+        self.table[OWN].bytes.clear();
+    }
+
+    /// Call with each report, which must have reached the daemon before the next frame is made.
+    #[inline]
+    pub fn note_report(&mut self, report: &Report) {
+        let (Report::Receipt(receipt) | Report::Carried(receipt)) = report else { return };
+        let own = &mut self.table[OWN];
+        if self.settings.mode != Mode::Daemon {
+            own.trim();
+            receipt.encode(&mut own.bytes);
+        }
+        let made = own.filled();
+        if made - own.start.max(own.end) > self.settings.bounds.frame {
+            self.skip_to(made);
+        }
+        if matches!(report, Report::Carried(_)) && receipt.holds_sends() {
+            self.observed = Some(made);
+        }
+    }
+
+    /// Whether the next append has to wait for the observations before it after all.
+    #[inline]
+    pub fn must_hold(&self) -> bool {
+        let (Some(observed), own) = (self.observed, &self.table[OWN]) else { return false };
+        let from = self.due.back().map_or(0, |due| due.1).max(own.end);
+        let is_too_much = observed > from && (from < own.start || observed - from > self.settings.bounds.own);
+        self.settings.mode != Mode::Carry || self.settings.replicas > 1 && is_too_much
+    }
+
+    /// Call with what each append needs.
+    #[inline]
+    pub fn note_append(&mut self, needs: Clearance) {
+        // With k = 1 a receipt is safe as soon as the daemon can read it.
+        if let Some(observed) = self.observed.take()
+            && self.settings.mode == Mode::Carry
+            && self.settings.replicas > 1
+        {
+            self.due.pop_back_if(|due| due.0 == needs);
+            self.due.push_back((needs, observed));
+        }
+    }
+
+    /// Call with the daemon's latest word, having read the clearance first.
+    #[inline]
+    pub fn follow(&mut self, safe: Safe) {
+        if std::mem::replace(&mut self.told, safe) != safe {
+            self.note_told();
+        }
+    }
+
+    #[cold]
+    fn note_told(&mut self) {
+        let saved = self.told.saved.min(self.made());
+        self.table[OWN].note_safe(saved);
+        while self.due.pop_front_if(|due| due.1 <= saved).is_some() {}
+        let unsafe_ones = self.growths.range((self.safe_in_ring - self.forgotten) as usize..);
+        for growth in unsafe_ones.filter(|it| it.slot != OWN).take_while(|it| it.record < self.told.kept) {
+            self.table[growth.slot].note_safe(growth.range.end);
+        }
+        self.forget_safe();
+    }
+
+    /// The cursor of a stream that has had the latest frame.
+    #[inline]
+    pub fn cursor(&self) -> u64 {
+        self.forgotten + self.growths.len() as u64
+    }
+
+    /// What must go before any cleared bytes of a stream with this cursor, which may be nothing.
+    /// `None` if that is too much. Those bytes must then wait until more is safe.
+    #[inline]
+    pub fn frame(&mut self, cursor: u64, cleared: Clearance) -> Option<&[u8]> {
+        while let Some((_, end)) = self.due.pop_front_if(|due| cleared.covers(due.0)) {
+            self.grow(OWN, end, 0);
+        }
+        let span = cursor..self.cursor();
+        if span.is_empty() {
+            return Some(&[]);
+        }
+        let fits = match &self.scratch.framed {
+            Some((framed, fits)) if *framed == span => *fits,
+            _ => self.make_frame(cursor).is_some(),
+        };
+        self.scratch.framed = Some((span, fits));
+        fits.then_some(&self.scratch.frame)
+    }
+
+    fn make_frame(&mut self, cursor: u64) -> Option<()> {
+        let Scratch { frame, latest_frames, frames, .. } = &mut self.scratch;
+        frame::begin(self.settings.holder, frame);
+        *frames += 1;
+        for growth in self.growths.range(cursor.saturating_sub(self.forgotten) as usize..) {
+            if latest_frames.len() <= growth.slot as usize {
+                latest_frames.resize(growth.slot as usize + 1, 0);
+            }
+            if std::mem::replace(&mut latest_frames[growth.slot as usize], *frames) == *frames {
+                continue;
+            }
+            let (entry, holders) = self.table[growth.slot].entry(growth.range.start)?;
+            if entry.bytes.len() as u64 > self.settings.bounds.frame {
+                return None;
+            }
+            entry.encode_with(holders, frame);
+            if frame.len() as u64 > self.settings.bounds.frame {
+                return None;
+            }
+        }
+        if frame.len() == frame::HEADER {
+            frame.clear();
+        }
+        Some(())
+    }
+
+    /// Has the next frames carry all the receipts that the rank has made, for its loggers. False if some have been dropped.
+    pub fn join_all(&mut self) -> bool {
+        let own = &self.table[OWN];
+        let has_all = own.start <= own.safe;
+        if has_all {
+            self.grow(OWN, own.filled(), 0);
+        }
+        has_all
+    }
+
+    /// Enough loggers have all that the frames up to this cursor carried.
+    pub fn note_logged(&mut self, cursor: u64) {
+        for growth in self.growths.range(..cursor.saturating_sub(self.forgotten) as usize) {
+            self.table[growth.slot].note_safe(growth.range.end);
+        }
+        self.forget_safe();
+    }
+
+    /// Reads a frame, which must follow all earlier ones of its stream, and gives the entries that are news.
+    ///
+    /// If there are any, write them to the ring as one record, which counts only if the inlet then admits it. Only if
+    /// it does, call [`keep`](Self::keep) and go on with that stream.
+    #[inline]
+    pub fn stage(&mut self, frame: &[u8]) -> Result<&[u8], Malformed> {
+        let Scratch { news, staged, .. } = &mut self.scratch;
+        news.clear();
+        staged.clear();
+        let (sender, mut list) = frame::split(frame)?;
+        while let from_end @ 1.. = list.len() {
+            let (entry, holders) = Entry::split_off(&mut list).ok_or(Malformed)?;
+            let Some(slot) = self.table.slot_of(entry.origin) else { continue };
+            let row = &mut self.table[slot];
+            if entry.end() <= row.safe {
+                continue;
+            } else if entry.at > row.end.max(entry.safe) || slot == OWN && entry.end() > row.filled() {
+                return Err(Malformed);
+            }
+            row.note_safe(entry.safe);
+            if entry.end() > row.end && slot != OWN {
+                let bytes = &entry.bytes[(row.end - entry.at) as usize..];
+                Entry { safe: row.safe, at: row.end, bytes, ..entry }.encode(news);
+                row.stage(bytes);
+                staged.push((slot, from_end));
+            } else if (row.safe + 1..=row.end).contains(&entry.end()) {
+                row.count(entry.end(), sender, holders, &self.settings);
+            }
+        }
+        if staged.is_empty() {
+            self.forget_safe();
+        }
+        Ok(&self.scratch.news)
+    }
+
+    /// The news in `frame`, which was the last to be staged, is at `record` in the ring. So this machine holds it.
+    #[inline]
+    pub fn keep(&mut self, frame: &[u8], record: Range<u64>) {
+        let (sender, _) = frame::split(frame).expect("it was staged");
+        for index in 0..self.scratch.staged.len() {
+            let (slot, from_end) = self.scratch.staged[index];
+            let (entry, holders) =
+                Entry::split_off(&mut &frame[frame.len() - from_end..]).expect("it was staged");
+            if entry.end() == self.table[slot].filled() && self.grow(slot, entry.end(), record.start) {
+                self.table[slot].count(entry.end(), sender, holders, &self.settings);
+            }
+        }
+        self.ring_end = record.end;
+        self.forget_safe();
+    }
+
+    /// All in the ring before this position is safe.
+    #[inline]
+    pub fn unsafe_from(&self) -> u64 {
+        let first = self.growths.get((self.safe_in_ring - self.forgotten) as usize);
+        first.map_or(self.ring_end, |growth| growth.record)
+    }
+
+    #[inline]
+    fn grow(&mut self, slot: Slot, end: u64, record: u64) -> bool {
+        let range = self.table[slot].end..end;
+        let is_more = !range.is_empty();
+        if is_more {
+            self.safe_in_ring += u64::from(slot == OWN && self.safe_in_ring == self.cursor());
+            self.table[slot].extend_to(end);
+            self.growths.push_back(Growth { slot, range, record });
+        }
+        is_more
+    }
+
+    #[inline]
+    fn forget_safe(&mut self) {
+        let is_safe = |growth: &Growth| growth.range.end <= self.table[growth.slot].safe;
+        while let Some(growth) = self.growths.get((self.safe_in_ring - self.forgotten) as usize)
+            && (growth.slot == OWN || is_safe(growth))
+        {
+            self.safe_in_ring += 1;
+        }
+        while self.growths.len() > MARKS_REMEMBERED && self.growths.pop_front_if(|it| is_safe(it)).is_some() {
+            self.forgotten += 1;
+        }
+        self.scratch.framed = None;
+    }
+}
+
+impl PartialEq for Scratch {
+    fn eq(&self, _: &Scratch) -> bool {
+        true
+    }
+}
+
+impl Eq for Scratch {}
+
+impl Hash for Scratch {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}

@@ -1,0 +1,163 @@
+//! What a rank has of each incarnation's receipts that it does not know to be safe, and who else has them.
+
+use super::entry::Holders;
+use super::{Entry, Holder, Settings};
+use crate::IncarnationId;
+use std::ops::{Index, IndexMut};
+
+/// A row's place in the table.
+pub type Slot = u32;
+/// That of the rank's own receipts.
+pub const OWN: Slot = 0;
+const NONE: Slot = Slot::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Row {
+    origin: IncarnationId,
+    pub safe: u64,
+    /// How far it is to be carried. This is no less than `safe`.
+    pub end: u64,
+    /// The position of the first of `bytes`, which may go on beyond `end`.
+    pub start: u64,
+    pub bytes: Vec<u8>,
+    /// Up to k-2 other machines that have all from `safe` to `end`. With this one and the next, that is enough.
+    others: Vec<[u8; 2]>,
+    /// Whether a machine in another rack has that much.
+    is_spread: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Table {
+    rows: Vec<Row>,
+    /// For each rank, the row of its latest incarnation.
+    slots: Vec<Slot>,
+}
+
+impl Table {
+    pub fn new(own: IncarnationId, ranks: u32) -> Table {
+        let mut slots = vec![NONE; ranks as usize];
+        slots[own.rank as usize] = OWN;
+        Table { rows: vec![Row::new(own)], slots }
+    }
+
+    /// `None` if its receipts need no carrying. An incarnation sends nothing until all that counts of its predecessors'
+    /// is saved again, and that goes for this rank too.
+    #[inline]
+    pub fn slot_of(&mut self, origin: IncarnationId) -> Option<Slot> {
+        let slot = *self.slots.get(origin.rank as usize)?;
+        match self.rows.get(slot as usize) {
+            Some(row) if row.origin == origin => Some(slot),
+            Some(row) if row.origin > origin || slot == OWN => None,
+            _ => Some(self.add(origin)),
+        }
+    }
+
+    #[cold]
+    fn add(&mut self, origin: IncarnationId) -> Slot {
+        let slot = self.rows.len() as Slot;
+        let replaced = std::mem::replace(&mut self.slots[origin.rank as usize], slot);
+        if let Some(row) = self.rows.get_mut(replaced as usize) {
+            row.note_safe(row.end);
+        }
+        self.rows.push(Row::new(origin));
+        slot
+    }
+}
+
+impl Index<Slot> for Table {
+    type Output = Row;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Row {
+        &self.rows[slot as usize]
+    }
+}
+
+impl IndexMut<Slot> for Table {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Row {
+        &mut self.rows[slot as usize]
+    }
+}
+
+impl Row {
+    fn new(origin: IncarnationId) -> Row {
+        Row { origin, safe: 0, end: 0, start: 0, bytes: Vec::new(), others: Vec::new(), is_spread: false }
+    }
+
+    /// Where its bytes end.
+    #[inline]
+    pub fn filled(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    #[inline]
+    pub fn note_safe(&mut self, safe: u64) {
+        self.safe = self.safe.max(safe);
+        self.end = self.end.max(safe);
+    }
+
+    /// Drops the safe bytes, unless that would move more than it frees.
+    #[inline]
+    pub fn trim(&mut self) {
+        let dead = self.safe.saturating_sub(self.start);
+        if dead >= self.bytes.len() as u64 {
+            self.bytes.clear();
+            self.start += dead;
+        } else if dead > 256.max(self.bytes.len() as u64 / 2) {
+            self.bytes.drain(..dead as usize);
+            self.start += dead;
+        }
+    }
+
+    /// Puts `bytes` behind its end, which stays where it is.
+    #[inline]
+    pub fn stage(&mut self, bytes: &[u8]) {
+        self.bytes.truncate((self.end - self.start) as usize);
+        self.trim();
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Moves its end on. No other machine is known to have that much.
+    #[inline]
+    pub fn extend_to(&mut self, end: u64) {
+        (self.end, self.is_spread) = (end, false);
+        self.others.clear();
+    }
+
+    /// Takes note that `sender` and `holders` have all up to `end`, as this machine does.
+    #[inline]
+    pub fn count(&mut self, end: u64, sender: Holder, holders: Holders, settings: &Settings) {
+        let (known, me) = (self.others.len(), settings.holder.machine.to_le_bytes());
+        let mut add = |machine| {
+            if machine != me && !self.others.contains(&machine) {
+                self.others.push(machine);
+            }
+        };
+        holders.machines.iter().copied().for_each(&mut add);
+        add(sender.machine.to_le_bytes());
+        let is_spread = self.is_spread || holders.is_spread || sender.rack != settings.holder.rack;
+        let k = settings.replicas as usize;
+        if self.others.len() + 1 >= k && (is_spread || !settings.spans_racks) {
+            self.note_safe(end);
+        }
+        if end == self.end {
+            self.is_spread = is_spread;
+            self.others.truncate(k.saturating_sub(2));
+        } else {
+            self.others.truncate(known);
+        }
+    }
+
+    /// What is unsafe from `from` on, which is no more than its end. `None` if some of that has been dropped.
+    #[inline]
+    pub fn entry(&self, from: u64) -> Option<(Entry<'_>, Holders<'_>)> {
+        let at = from.max(self.safe);
+        let bytes = match at < self.end {
+            true => &self.bytes[at.checked_sub(self.start)? as usize..(self.end - self.start) as usize],
+            false => &[],
+        };
+        let holders = Holders { machines: &self.others, is_spread: self.is_spread };
+        Some((Entry { origin: self.origin, safe: self.safe, at, bytes }, holders))
+    }
+}
