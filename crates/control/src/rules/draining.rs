@@ -10,10 +10,10 @@
 //! that is a failure. So `can_lose` needs to know nothing of drains, and calling one off has nothing to undo.
 
 use super::Ledger;
-use super::partners::ENOUGH_RACKS;
 use super::placing::Loads;
 use super::safety::list;
 use crate::What;
+use regrow_protocol::carry::ENOUGH_RACKS;
 use regrow_protocol::roster::{Drain, Placement};
 use regrow_protocol::{MachineId, Rank};
 use std::collections::BTreeSet;

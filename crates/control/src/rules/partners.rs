@@ -4,12 +4,10 @@
 //! sets lose least to random failures. After that a set changes only when it must, and keeps what it can.
 
 use regrow_protocol::MachineId;
+use regrow_protocol::carry::ENOUGH_RACKS;
 use regrow_protocol::roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// With fewer, every set has k members in one rack.
-pub(super) const ENOUGH_RACKS: usize = 3;
 
 /// A machine is full once it is in this many times the usual number of sets. It then comes last in a set that cannot
 /// do without it, as a stand-in, or the few machines of a small rack would log and store for the whole job.

@@ -10,14 +10,23 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 /// An entry that has become safe goes on as a bare mark, to streams that are no more than this many growths behind.
-const MARKS_REMEMBERED: usize = 256;
+const MARKS_REMEMBERED: u64 = 256;
+
+/// Which of its own receipts a rank has to send.
+#[derive(Clone, Copy, Debug)]
+pub enum Due {
+    /// Those up to the latest observation that a send with this clearance follows.
+    Cleared(Clearance),
+    /// For its loggers.
+    All,
+}
 
 /// One growth of a row of the table.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Growth {
     slot: Slot,
     range: Range<u64>,
-    /// Where its record begins in the ring. The rank's own have none.
+    /// Where its record begins in the ring.
     record: u64,
 }
 
@@ -31,6 +40,8 @@ struct Scratch {
     latest_frames: Vec<u64>,
     frames: u64,
     news: Vec<u8>,
+    /// Where the rank's own receipts that were staged end.
+    own_end: u64,
     /// Each entry with news: its slot, and how far it begins from the end of its frame.
     staged: Vec<(Slot, usize)>,
 }
@@ -45,9 +56,10 @@ pub struct Carrier {
     growths: VecDeque<Growth>,
     /// How many came before those. They are safe.
     forgotten: u64,
-    /// Each growth before this cursor is safe, or is the rank's own.
+    /// Each growth before this cursor is safe.
     safe_in_ring: u64,
     ring_end: u64,
+    shared: u64,
     told: Safe,
     /// Where the receipt of the latest observation ends, if there has been one since the last append.
     observed: Option<u64>,
@@ -65,6 +77,7 @@ impl Carrier {
             forgotten: 0,
             safe_in_ring: 0,
             ring_end: 0,
+            shared: 0,
             told: Safe::default(),
             observed: None,
             due: VecDeque::new(),
@@ -143,7 +156,7 @@ impl Carrier {
         self.table[OWN].note_safe(saved);
         while self.due.pop_front_if(|due| due.1 <= saved).is_some() {}
         let unsafe_ones = self.growths.range((self.safe_in_ring - self.forgotten) as usize..);
-        for growth in unsafe_ones.filter(|it| it.slot != OWN).take_while(|it| it.record < self.told.kept) {
+        for growth in unsafe_ones.take_while(|it| it.record < self.told.kept) {
             self.table[growth.slot].note_safe(growth.range.end);
         }
         self.forget_safe();
@@ -155,13 +168,46 @@ impl Carrier {
         self.forgotten + self.growths.len() as u64
     }
 
+    /// Call before each [`frame`](Self::frame). Gives the entry of the rank's own receipts that have become due, if any.
+    /// Write it to the ring as one record, and call [`keep_own`](Self::keep_own).
+    ///
+    /// `None` if some have been dropped. Then, or if the ring is full, nothing may be sent until more is safe.
+    #[inline]
+    pub fn stage_own(&mut self, due: Due) -> Option<&[u8]> {
+        let own = &self.table[OWN];
+        while self.due.pop_front_if(|due| due.1 <= own.end).is_some() {}
+        let end = match due {
+            Due::Cleared(cleared) => {
+                self.due.iter().take_while(|due| cleared.covers(due.0)).last().map_or(0, |due| due.1)
+            }
+            Due::All => own.filled(),
+        };
+        if end <= own.end {
+            return Some(&[]);
+        }
+        self.scratch.news.clear();
+        own.entry(own.end..end)?.0.encode(&mut self.scratch.news);
+        self.scratch.own_end = end;
+        Some(&self.scratch.news)
+    }
+
+    /// What was staged last is at `record` in the ring.
+    #[inline]
+    pub fn keep_own(&mut self, record: Range<u64>) {
+        (self.shared, self.ring_end) = (self.scratch.own_end, record.end);
+        self.grow(OWN, self.shared, record.start);
+    }
+
+    /// How far the rank's own receipts can have left it.
+    #[inline]
+    pub fn shared(&self) -> u64 {
+        self.shared
+    }
+
     /// What must go before any cleared bytes of a stream with this cursor, which may be nothing.
     /// `None` if that is too much. Those bytes must then wait until more is safe.
     #[inline]
-    pub fn frame(&mut self, cursor: u64, cleared: Clearance) -> Option<&[u8]> {
-        while let Some((_, end)) = self.due.pop_front_if(|due| cleared.covers(due.0)) {
-            self.grow(OWN, end, 0);
-        }
+    pub fn frame(&mut self, cursor: u64) -> Option<&[u8]> {
         let span = cursor..self.cursor();
         if span.is_empty() {
             return Some(&[]);
@@ -185,7 +231,8 @@ impl Carrier {
             if std::mem::replace(&mut latest_frames[growth.slot as usize], *frames) == *frames {
                 continue;
             }
-            let (entry, holders) = self.table[growth.slot].entry(growth.range.start)?;
+            let row = &self.table[growth.slot];
+            let (entry, holders) = row.entry(growth.range.start..row.end)?;
             if entry.bytes.len() as u64 > self.settings.bounds.frame {
                 return None;
             }
@@ -200,19 +247,10 @@ impl Carrier {
         Some(())
     }
 
-    /// Has the next frames carry all the receipts that the rank has made, for its loggers. False if some have been dropped.
-    pub fn join_all(&mut self) -> bool {
-        let own = &self.table[OWN];
-        let has_all = own.start <= own.safe;
-        if has_all {
-            self.grow(OWN, own.filled(), 0);
-        }
-        has_all
-    }
-
     /// Enough loggers have all that the frames up to this cursor carried.
     pub fn note_logged(&mut self, cursor: u64) {
-        for growth in self.growths.range(..cursor.saturating_sub(self.forgotten) as usize) {
+        for index in self.safe_in_ring..cursor {
+            let growth = &self.growths[(index - self.forgotten) as usize];
             self.table[growth.slot].note_safe(growth.range.end);
         }
         self.forget_safe();
@@ -281,7 +319,6 @@ impl Carrier {
         let range = self.table[slot].end..end;
         let is_more = !range.is_empty();
         if is_more {
-            self.safe_in_ring += u64::from(slot == OWN && self.safe_in_ring == self.cursor());
             self.table[slot].extend_to(end);
             self.growths.push_back(Growth { slot, range, record });
         }
@@ -291,14 +328,11 @@ impl Carrier {
     #[inline]
     fn forget_safe(&mut self) {
         let is_safe = |growth: &Growth| growth.range.end <= self.table[growth.slot].safe;
-        while let Some(growth) = self.growths.get((self.safe_in_ring - self.forgotten) as usize)
-            && (growth.slot == OWN || is_safe(growth))
-        {
+        while self.growths.get((self.safe_in_ring - self.forgotten) as usize).is_some_and(is_safe) {
             self.safe_in_ring += 1;
         }
-        while self.growths.len() > MARKS_REMEMBERED && self.growths.pop_front_if(|it| is_safe(it)).is_some() {
-            self.forgotten += 1;
-        }
+        let forgotten = self.safe_in_ring.min(self.cursor().saturating_sub(MARKS_REMEMBERED));
+        self.growths.drain(..(forgotten - std::mem::replace(&mut self.forgotten, forgotten)) as usize);
         self.scratch.framed = None;
     }
 }

@@ -21,7 +21,7 @@ mod entry;
 mod frame;
 mod table;
 
-pub use carrier::Carrier;
+pub use carrier::{Carrier, Due};
 pub use entry::{Entry, Malformed};
 pub use frame::entries_of;
 
@@ -30,7 +30,7 @@ use crate::roster::Roster;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A job with this many racks survives the loss of one, unless k is 1.
+/// A job with this many racks survives the loss of one, unless k is 1. With fewer, every set has k members in one rack.
 pub const ENOUGH_RACKS: usize = 3;
 
 /// What a send that follows an observation waits for.

@@ -3,7 +3,7 @@
 use super::entry::Holders;
 use super::{Entry, Holder, Settings};
 use crate::IncarnationId;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 /// A row's place in the table.
 pub type Slot = u32;
@@ -149,12 +149,12 @@ impl Row {
         }
     }
 
-    /// What is unsafe from `from` on, which is no more than its end. `None` if some of that has been dropped.
+    /// What is unsafe of `range`. `None` if some of that has been dropped.
     #[inline]
-    pub fn entry(&self, from: u64) -> Option<(Entry<'_>, Holders<'_>)> {
-        let at = from.max(self.safe);
-        let bytes = match at < self.end {
-            true => &self.bytes[at.checked_sub(self.start)? as usize..(self.end - self.start) as usize],
+    pub fn entry(&self, range: Range<u64>) -> Option<(Entry<'_>, Holders<'_>)> {
+        let at = range.start.max(self.safe);
+        let bytes = match at < range.end {
+            true => &self.bytes[at.checked_sub(self.start)? as usize..(range.end - self.start) as usize],
             false => &[],
         };
         let holders = Holders { machines: &self.others, is_spread: self.is_spread };
