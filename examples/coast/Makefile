@@ -1,4 +1,4 @@
-# make [MPIFORT=mpifort] [NF_CONFIG=nf-config] [OUT=DIR]    builds OUT/coast with any MPI's compiler wrapper
+# make [MPIFORT=mpifort] [NF_CONFIG=nf-config] [OUT=DIR]    builds OUT/coast and OUT/coast-server with any MPI's compiler wrapper
 
 MPIFORT ?= mpifort
 NF_CONFIG ?= nf-config
@@ -8,8 +8,13 @@ OUT ?= .
 FFLAGS = -O2 -fopenmp -ffp-contract=off
 
 # Each file uses only those before it.
-SOURCES = bay.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 history.f90 coast.f90
+MODULES = bay.f90 coupling.f90 subdomains.f90 halos.f90 shallow_water.f90 report.f90 history.f90
+OBJECTS = $(MODULES:.f90=.o)
+COMPILE = $(MPIFORT) $(FFLAGS) $$($(NF_CONFIG) --fflags) -J$(OUT)
+LINK = $(COMPILE) $(addprefix $(OUT)/,$(OBJECTS))
 
-$(OUT)/coast: $(SOURCES) Makefile
+$(OUT)/coast: $(MODULES) coast.f90 server.f90 Makefile
 	@mkdir -p $(OUT)
-	$(MPIFORT) $(FFLAGS) $$($(NF_CONFIG) --fflags) -J$(OUT) $(SOURCES) $$($(NF_CONFIG) --flibs) $(LDFLAGS) -o $@
+	for module in $(MODULES:.f90=); do $(COMPILE) -c $$module.f90 -o $(OUT)/$$module.o || exit; done
+	$(LINK) server.f90 $$($(NF_CONFIG) --flibs) $(LDFLAGS) -o $@-server
+	$(LINK) coast.f90 $$($(NF_CONFIG) --flibs) $(LDFLAGS) -o $@

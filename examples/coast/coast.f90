@@ -1,6 +1,7 @@
 ! The tide runs in and out of a bay. This is plain MPI: nothing here knows of checkpoints or failures.
 program coast
   use mpi
+  use coupling
   use omp_lib, only: omp_set_num_threads
   use bay
   use shallow_water
@@ -16,13 +17,15 @@ program coast
   type(archive) :: files
 
   call MPI_Init_thread(MPI_THREAD_FUNNELED, provided, ierror)
-  call MPI_Comm_rank(MPI_COMM_WORLD, rank, ierror)
-  call MPI_Comm_size(MPI_COMM_WORLD, ranks, ierror)
+  call join_job(model_side)
+  call MPI_Comm_rank(own_ranks, rank, ierror)
+  call MPI_Comm_size(own_ranks, ranks, ierror)
   call read_options()
   call omp_set_num_threads(threads)
 
   sea = ocean_at_rest(grid_of(cells), rank, ranks)
   if (history_directory /= '') files = open_archive(trim(history_directory), sea%grid, rank, writers == 'all')
+  if (server >= 0 .and. rank == 0) call send_to_server(0, [real(cells, dp)])
   do reports = 1, huge(reports) - 1
     do step = 1, sea%steps_per_tide / reports_per_tide
       call advance(sea)
@@ -30,10 +33,12 @@ program coast
     call print_diagnostics(sea)
     if (mod(reports, reports_per_map) == 1) call print_map(sea)
     if (history_directory /= '') call add_record(files, sea)
+    if (server >= 0) call send_record(reports, sea)
     if (mod(reports, reports_per_tide) /= 0) cycle
     if (is_over(reports / reports_per_tide)) exit
   end do
   if (history_directory /= '') call close_archive(files)
+  if (server >= 0) call send_to_server(reports + 1, [real(dp) ::])
   call print_result(sea)
   call MPI_Finalize(ierror)
 
@@ -44,7 +49,7 @@ contains
     is_over = tides_done == tides
     if (until == '') return
     if (rank == 0) inquire (file=until, exist=is_over)
-    call MPI_Bcast(is_over, 1, MPI_LOGICAL, 0, MPI_COMM_WORLD, ierror)
+    call MPI_Bcast(is_over, 1, MPI_LOGICAL, 0, own_ranks, ierror)
   end function
 
   subroutine read_options()
@@ -79,6 +84,8 @@ contains
     call say('usage: coast [--tides 2] [--cells 384 (along the bay)] [--threads 1 (per rank)]')
     call say('             [--history DIRECTORY (for netCDF files)] [--writers one|all (ranks that write them)]')
     call say('             [--until FILE (instead of --tides)]')
+    call MPI_Barrier(own_ranks, ierror)
+    if (server >= 0) call MPI_Abort(MPI_COMM_WORLD, 2, ierror)
     call MPI_Finalize(ierror)
     stop 2, quiet=.true.
   end subroutine

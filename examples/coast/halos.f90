@@ -1,6 +1,7 @@
 ! Swaps the edges of a field with the neighbouring ranks, and unpacks them in whatever order they arrive.
 module halos
   use mpi
+  use coupling
   use bay, only: dp
   use subdomains
   implicit none
@@ -88,9 +89,9 @@ contains
     do n = 1, size(h%neighbours)
       associate (other => h%neighbours(n))
         call MPI_Irecv(other%incoming, fields * cells_in(other%received), MPI_DOUBLE_PRECISION, other%rank, tag, &
-                       MPI_COMM_WORLD, receives(n), ierror)
+                       own_ranks, receives(n), ierror)
         call MPI_Isend(other%outgoing, fields * cells_in(other%sent), MPI_DOUBLE_PRECISION, other%rank, tag, &
-                       MPI_COMM_WORLD, sends(n), ierror)
+                       own_ranks, sends(n), ierror)
       end associate
     end do
   end subroutine

@@ -5,14 +5,16 @@
 !   restart.nc   netCDF-4, written under another name and then renamed: the latest state
 !
 ! Rank 0 writes them all, or else each rank writes its own part of the two netCDF-4 files, through MPI-IO.
+! Or the ranks send their parts to the I/O server, which writes them all.
 module history
   use mpi
+  use coupling
   use netcdf
   use bay
   use shallow_water
   implicit none
   private
-  public :: archive, open_archive, add_record, close_archive
+  public :: archive, open_archive, add_record, write_record, close_archive, field_names, send_record, send_to_server, tag_of
 
   character(*), parameter :: field_names(3) = ['eta', 'u  ', 'v  '], field_units(3) = ['m  ', 'm/s', 'm/s']
 
@@ -24,7 +26,7 @@ module history
 
 contains
 
-  ! Every rank calls this, and the two that follow.
+  ! Every rank calls this, `add_record` and `close_archive`.
   type(archive) function open_archive(directory, g, rank, is_parallel) result(a)
     character(*), intent(in) :: directory
     type(grid), intent(in) :: g
@@ -37,7 +39,7 @@ contains
     a%is_first = rank == 0
     a%writes_fields = a%is_first .or. is_parallel
     if (a%is_first) call execute_command_line("mkdir -p '" // directory // "'")
-    if (is_parallel) call MPI_Barrier(MPI_COMM_WORLD, ierror)
+    if (is_parallel) call MPI_Barrier(own_ranks, ierror)
     if (a%writes_fields) a%history = new_fields_file(a, 'history.nc', g)
     if (.not. a%is_first) return
     call check(nf90_create(directory // '/gauge.nc', nf90_clobber, gauge))
@@ -50,19 +52,25 @@ contains
     type(archive), intent(inout) :: a
     type(ocean), intent(in) :: o
     real(dp), allocatable :: fields(:, :, :)
-    real(dp) :: level
-    integer :: file, variable
 
     if (a%is_parallel) then
       call take_own(o, fields)
-      level = level_at_mouth(o)
+      call write_record(a, o%grid, o%step * o%dt, fields, level_at_mouth(o))
     else
       call gather(o, fields)
-      if (.not. a%is_first) return
-      level = fields(1, o%grid%ny / 2, 1)
+      if (a%is_first) call write_record(a, o%grid, o%step * o%dt, fields, fields(1, o%grid%ny / 2, 1))
     end if
+  end subroutine
+
+  subroutine write_record(a, g, time, fields, level)
+    type(archive), intent(inout) :: a
+    type(grid), intent(in) :: g
+    real(dp), intent(in) :: time, level
+    real(dp), allocatable, intent(in) :: fields(:, :, :)
+    integer :: file, variable
+
     a%records = a%records + 1
-    call put_fields(a%history, a%records, o%step * o%dt, fields)
+    call put_fields(a%history, a%records, time, fields)
     call check(nf90_sync(a%history))
 
     if (a%is_first) then
@@ -73,8 +81,8 @@ contains
       call check(nf90_close(file))
     end if
 
-    file = new_fields_file(a, 'restart.new', o%grid)
-    call put_fields(file, 1, o%step * o%dt, fields)
+    file = new_fields_file(a, 'restart.new', g)
+    call put_fields(file, 1, time, fields)
     call check(nf90_close(file))
     if (a%is_first) call rename(a%directory // '/restart.new', a%directory // '/restart.nc')
   end subroutine
@@ -83,6 +91,29 @@ contains
     type(archive), intent(in) :: a
     if (a%writes_fields) call check(nf90_close(a%history))
   end subroutine
+
+  subroutine send_record(record, o)
+    integer, intent(in) :: record
+    type(ocean), intent(in) :: o
+    real(dp), allocatable :: fields(:, :, :)
+
+    call take_own(o, fields)
+    call send_to_server(record, [o%step * o%dt, real([o%own%west, o%own%east, o%own%south, o%own%north], dp), fields])
+  end subroutine
+
+  ! Record 0 is the size of the grid, from one rank. An empty record is the last.
+  subroutine send_to_server(record, part)
+    integer, intent(in) :: record
+    real(dp), intent(in) :: part(:)
+    integer :: ierror
+    call MPI_Send(part, size(part), MPI_DOUBLE_PRECISION, server, tag_of(record), MPI_COMM_WORLD, ierror)
+  end subroutine
+
+  ! No MPI need allow a higher one.
+  pure integer function tag_of(record)
+    integer, intent(in) :: record
+    tag_of = mod(record, 32768)
+  end function
 
   ! The result is indexed by grid cell.
   subroutine take_own(o, fields)
@@ -108,7 +139,7 @@ contains
     allocate (padded(o%grid%nx, o%grid%ny, size(field_names)), source=0.0_dp)
     allocate (fields, mold=padded)
     padded(o%own%west:o%own%east, o%own%south:o%own%north, :) = own
-    call MPI_Reduce(padded, fields, size(padded), MPI_DOUBLE_PRECISION, MPI_SUM, 0, MPI_COMM_WORLD, ierror)
+    call MPI_Reduce(padded, fields, size(padded), MPI_DOUBLE_PRECISION, MPI_SUM, 0, own_ranks, ierror)
   end subroutine
 
   ! Likewise, for one cell.
@@ -119,7 +150,7 @@ contains
     j = o%grid%ny / 2
     level = 0
     if (o%own%west == 1 .and. o%own%south <= j .and. j <= o%own%north) level = o%eta(1, j)
-    call MPI_Allreduce(MPI_IN_PLACE, level, 1, MPI_DOUBLE_PRECISION, MPI_SUM, MPI_COMM_WORLD, ierror)
+    call MPI_Allreduce(MPI_IN_PLACE, level, 1, MPI_DOUBLE_PRECISION, MPI_SUM, own_ranks, ierror)
   end function
 
   integer function new_fields_file(a, name, g) result(file)
@@ -129,7 +160,7 @@ contains
     integer :: x, y, time, variable, n
 
     if (a%is_parallel) then
-      call check(nf90_create_par(a%directory // '/' // name, nf90_netcdf4, MPI_COMM_WORLD, MPI_INFO_NULL, file))
+      call check(nf90_create_par(a%directory // '/' // name, nf90_netcdf4, own_ranks, MPI_INFO_NULL, file))
     else
       call check(nf90_create(a%directory // '/' // name, nf90_netcdf4, file))
     end if

@@ -3,6 +3,7 @@
 module report
   use, intrinsic :: iso_fortran_env, only: int64, output_unit
   use mpi
+  use coupling
   use bay
   use shallow_water
   implicit none
@@ -14,7 +15,7 @@ contains
   subroutine say(line)
     character(*), intent(in) :: line
     integer :: rank, ierror
-    call MPI_Comm_rank(MPI_COMM_WORLD, rank, ierror)
+    call MPI_Comm_rank(own_ranks, rank, ierror)
     if (rank /= 0) return
     write (output_unit, '(a)') trim(line)
     flush (output_unit)
@@ -32,7 +33,7 @@ contains
         if (o%depth(i, j) > 0) own = max(own, [-o%eta(i, j), o%eta(i, j), speed_at(o, i, j)])
       end do
     end do
-    call MPI_Allreduce(own, extremes, size(own), MPI_DOUBLE_PRECISION, MPI_MAX, MPI_COMM_WORLD, ierror)
+    call MPI_Allreduce(own, extremes, size(own), MPI_DOUBLE_PRECISION, MPI_MAX, own_ranks, ierror)
     write (line, '("hour ", f5.1, "   water level ", sp, f5.2, " to ", f5.2, ss, " m   fastest current ", f4.2, " m/s")') &
       o%step * o%dt / 3600, -extremes(1), extremes(2), extremes(3)
     call say(line)
@@ -59,7 +60,7 @@ contains
       end do
     end do
     map = 1
-    call MPI_Reduce(own, map, size(map), MPI_INTEGER, MPI_MAX, 0, MPI_COMM_WORLD, ierror)
+    call MPI_Reduce(own, map, size(map), MPI_INTEGER, MPI_MAX, 0, own_ranks, ierror)
     do y = rows, 1, -1
       write (line, '(*(a))') (shades(map(x, y):map(x, y)), x = 1, columns)
       call say(line)
@@ -80,7 +81,7 @@ contains
       end do
     end do
     total = 0
-    call MPI_Reduce(own, total, 1, MPI_INTEGER8, MPI_SUM, 0, MPI_COMM_WORLD, ierror)
+    call MPI_Reduce(own, total, 1, MPI_INTEGER8, MPI_SUM, 0, own_ranks, ierror)
     write (line, '("RESULT coast ", z12.12)') total
     call say(line)
   end subroutine

@@ -12,6 +12,7 @@ mod coast;
 mod commands;
 mod confined;
 mod copied_jobs;
+mod coupled;
 mod cut_short;
 mod descriptors;
 mod doctor;

@@ -101,6 +101,8 @@ impl Job {
 
     pub(crate) fn describe(&mut self, verb: &str, options: &str, program: &Program) -> Command {
         (self.repeats, self.has_script) = (program.is_repeated(), program.is_script());
+        let further = program.args.split(" : -n ").skip(1).filter_map(|rest| rest.split(' ').next());
+        self.ranks += further.map(|ranks| ranks.parse::<usize>().expect("-n takes a number")).sum::<usize>();
         let mut command = self.workspace.regrow(&format!("{verb} --store store {options} --"));
         command.arg(&program.path).args(program.args.split_whitespace());
         eprintln!("{command:?}");

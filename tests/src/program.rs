@@ -73,7 +73,13 @@ impl Program {
         Program { path, args: args.into() }
     }
 
-    /// The same, built in `directory` by another MPI's compiler wrapper.
+    pub fn coast_server() -> Program {
+        let build =
+            |scratch: &Path| build_coast(Path::new("mpifort.mpich"), scratch).with_file_name("coast-server");
+        Program { path: built_once("examples/coast-server", build), args: String::new() }
+    }
+
+    /// The model, built in `directory` by another MPI's compiler wrapper.
     pub fn coast_built_by(mpifort: &Path, directory: &Path, args: &str) -> Program {
         Program { path: build_coast(mpifort, directory), args: args.into() }
     }

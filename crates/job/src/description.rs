@@ -4,9 +4,10 @@ use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
 use crate::{InputCheck, Resumed};
 use regrow_control::{Config, Founder};
 use regrow_protocol::roster::Machine;
-use regrow_protocol::{FirstPlacement, MachineId};
+use regrow_protocol::{FirstPlacement, MachineId, Rank};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -27,14 +28,11 @@ pub struct Description {
     pub id: u64,
     pub created: SystemTime,
 
-    /// Absolute.
-    pub program: PathBuf,
-    /// The arguments after the program's name.
-    pub args: Vec<String>,
-    pub cwd: PathBuf,
+    /// In the order of their ranks. A program's index is its `MPI_APPNUM`.
+    pub programs: Vec<Program>,
     /// The directory of Regrow's library when the job was made. With protection, ranks load the copy that was kept of it.
     pub regrow_lib: PathBuf,
-    /// The whole environment of a rank, before the daemon adds its own variables. It is the same
+    /// The environment of a rank, before its program and the daemon add their variables. It is the same
     /// on every machine, so that a rank replays there as it first ran.
     pub environment: BTreeMap<String, String>,
 
@@ -85,7 +83,53 @@ pub struct Description {
     pub input: InputCheck,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// Absolute.
+    pub path: PathBuf,
+    /// The arguments after the program's name.
+    pub args: Vec<String>,
+    pub ranks: u32,
+    pub cwd: PathBuf,
+    /// What it has beyond [`Description::environment`], or in place of that.
+    pub variables: BTreeMap<String, String>,
+}
+
 impl Description {
+    /// Each program with its ranks.
+    pub fn program_ranks(&self) -> impl Iterator<Item = (&Program, Range<Rank>)> {
+        self.programs.iter().scan(0, |next, program| {
+            let first = std::mem::replace(next, *next + program.ranks);
+            Some((program, first..*next))
+        })
+    }
+
+    /// The index of the program that `rank` runs.
+    pub fn appnum(&self, rank: Rank) -> usize {
+        self.program_ranks().position(|(_, ranks)| ranks.contains(&rank)).expect("every rank has a program")
+    }
+
+    pub fn program_of(&self, rank: Rank) -> &Program {
+        &self.programs[self.appnum(rank)]
+    }
+
+    /// Leaves out programs that load just as an earlier one does. A job may list one for each rank.
+    pub fn distinct_programs(&self) -> impl Iterator<Item = &Program> {
+        let mut seen = HashSet::new();
+        self.programs.iter().filter(move |it| {
+            let for_loader = Vec::from_iter(it.variables.iter().filter(|(name, _)| name.starts_with("LD_")));
+            seen.insert((&it.path, &it.cwd, for_loader))
+        })
+    }
+
+    pub fn working_directories(&self) -> BTreeSet<&Path> {
+        self.programs.iter().map(|program| &*program.cwd).collect()
+    }
+
+    pub fn environment_of<'a>(&'a self, program: &'a Program) -> BTreeMap<&'a str, &'a str> {
+        self.environment.iter().chain(&program.variables).map(|(name, value)| (&**name, &**value)).collect()
+    }
+
     /// The first field that no command could have written.
     pub(crate) fn impossible_field(&self) -> Option<&'static str> {
         let is_time = |time: Duration| !time.is_zero() && time <= LONGEST_TIME;
@@ -95,6 +139,10 @@ impl Description {
         let archives = self.resumed.as_ref().map(|resumed| (resumed.archives.len(), resumed.past.kept.len()));
         let fields = [
             ("ranks", (1..=MOST_RANKS).contains(&self.ranks) && self.first_placement.fits(self.ranks)),
+            (
+                "programs",
+                self.programs.iter().map(|it| u64::from(it.ranks)).sum::<u64>() == u64::from(self.ranks),
+            ),
             ("hosts", !names.is_empty() && are_distinct && names.iter().all(|name| is_machine_name(name))),
             ("k", (1..=self.hosts.len().div_ceil(2)).contains(&(self.k as usize))),
             ("store", self.store.is_absolute()),

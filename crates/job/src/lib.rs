@@ -55,7 +55,9 @@ pub use archive::{Archive, ArchiveName, Index, Label, RankState};
 pub use client::{RankReport, Reply, Request};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;
-pub use description::{Description, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, is_machine_name};
+pub use description::{
+    Description, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Program, is_machine_name,
+};
 pub use directory::JobDir;
 pub use error::Error;
 pub use exit_record::ExitRecord;

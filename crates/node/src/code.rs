@@ -44,7 +44,7 @@ pub fn clear_store_after_daemon(store: &Path) {
     regrow_vault::Vault::clear(store, || clear_store(store));
 }
 
-/// Keeps what can be known before anything runs: Regrow, the program, and the libraries that it is linked with.
+/// Keeps what can be known before anything runs: Regrow, the programs, and the libraries that they are linked with.
 /// A copy of the job directory then has them too. All else is kept when a rank first uses it.
 pub fn keep_build(job: &JobDir) -> io::Result<()> {
     let description = job.description();
@@ -52,8 +52,10 @@ pub fn keep_build(job: &JobDir) -> io::Result<()> {
     resolver.pin(COMMAND.as_ref(), Form::Command, OWN_EXECUTABLE.as_ref())?;
     let launcher = Launcher::new(Some(&description.regrow_lib))?;
     let mut libraries = names_of(&launcher.library())?;
-    if let Some(executable) = resolver.pin_program(&description.program)? {
-        libraries.extend(crate::linkage::libraries(description, &launcher, &executable));
+    for program in description.distinct_programs() {
+        if let Some(executable) = resolver.pin_program(&program.path)? {
+            libraries.extend(crate::linkage::libraries(description, program, &launcher, &executable));
+        }
     }
     libraries.iter().try_for_each(|path| resolver.pin(path, Form::Plain, path).map(drop))
 }

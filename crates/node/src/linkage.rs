@@ -1,7 +1,7 @@
 //! Asks the dynamic loader what a program is linked with. None of the program's code is run.
 
 use crate::process::Launcher;
-use regrow_job::Description;
+use regrow_job::{Description, Program};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -9,11 +9,16 @@ use std::process::Stdio;
 const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 
 /// The libraries of `executable` that can be found, by the paths at which the loader finds them.
-pub fn libraries(job: &Description, launcher: &Launcher, executable: &Path) -> Vec<PathBuf> {
-    let mut loader = launcher.command(job, Path::new(LOADER));
+pub fn libraries(
+    job: &Description,
+    program: &Program,
+    launcher: &Launcher,
+    executable: &Path,
+) -> Vec<PathBuf> {
+    let mut loader = launcher.command(job, program, Path::new(LOADER));
     let listing = loader.arg("--list").arg(executable).stdin(Stdio::null()).output();
     let listing = String::from_utf8_lossy(listing.as_ref().map_or(&[], |listing| &listing.stdout));
-    let paths = listing.lines().filter_map(library).map(|path| job.cwd.join(path));
+    let paths = listing.lines().filter_map(library).map(|path| program.cwd.join(path));
     paths.filter(|path| path.is_file()).collect()
 }
 
@@ -28,11 +33,11 @@ pub struct Linkage {
 }
 
 /// For one who is no daemon.
-pub fn inspect(job: &Description) -> io::Result<Linkage> {
+pub fn inspect(job: &Description, program: &Program) -> io::Result<Linkage> {
     let launcher = Launcher::new(None)?;
-    let mut loader = launcher.command(job, Path::new(LOADER));
+    let mut loader = launcher.command(job, program, Path::new(LOADER));
     loader.envs(["LD_TRACE_LOADED_OBJECTS", "LD_WARN", "LD_BIND_NOW"].map(|variable| (variable, "1")));
-    let traced = loader.arg(&job.program).stdin(Stdio::null()).output()?;
+    let traced = loader.arg(&program.path).stdin(Stdio::null()).output()?;
     let mut linkage = Linkage::default();
     for line in String::from_utf8_lossy(&[traced.stdout, traced.stderr].concat()).lines() {
         if let Some(name) = line.trim().strip_suffix(" => not found") {
@@ -44,7 +49,7 @@ pub fn inspect(job: &Description) -> io::Result<Linkage> {
                 .missing
                 .extend(version.split_once(" not found").map(|(name, _)| format!("version {name}")));
         } else {
-            linkage.libraries.extend(library(line).map(|path| job.cwd.join(path)));
+            linkage.libraries.extend(library(line).map(|path| program.cwd.join(path)));
         }
     }
     Ok(linkage)

@@ -5,7 +5,7 @@ use crate::code::{OWN_EXECUTABLE, RANK_VARIABLE};
 use crate::handover::Handover;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use regrow_job::Description;
+use regrow_job::{Description, Program};
 use regrow_shm::{RankEnd, RankFiles, Record, fd};
 use rustix::event::EventfdFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
@@ -110,7 +110,8 @@ impl Launcher {
         token: Token,
         _: &Blocking,
     ) -> io::Result<Process> {
-        let mut rank = self.command(job, &job.program);
+        let program = job.program_of(files.rank);
+        let mut rank = self.command(job, program, &program.path);
         crate::rank_variables::set(&mut rank, job, files.rank);
         let mut command = match files.image {
             Some(_) => {
@@ -120,14 +121,15 @@ impl Launcher {
             }
             None if job.protection => {
                 let mut command = Command::new(OWN_EXECUTABLE);
-                command.arg0("regrow").arg("__start").arg(&job.program).args(&job.args).current_dir(&job.cwd);
+                command.arg0("regrow").arg("__start").arg(&program.path).args(&program.args);
+                command.current_dir(&program.cwd);
                 command.envs(rank.get_envs().filter_map(|(name, value)| {
                     Some((format!("{RANK_VARIABLE}{}", name.display()), value?))
                 }));
                 command
             }
             None => {
-                rank.args(&job.args);
+                rank.args(&program.args);
                 rank
             }
         };
@@ -205,16 +207,16 @@ impl Launcher {
         self.lib.join("libmpi.so.12")
     }
 
-    /// Runs `program` in a rank's directory and environment.
-    pub fn command(&self, job: &Description, program: &Path) -> Command {
-        let mut command = Command::new(program);
+    /// Runs `executable` in the directory and environment of `program`.
+    pub fn command(&self, job: &Description, program: &Program, executable: &Path) -> Command {
+        let (mut command, environment) = (Command::new(executable), job.environment_of(program));
         // MPICH's launcher sets this too. Without it, `MPI_Abort` loses what a Fortran program has printed to a file.
-        command.current_dir(&job.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
+        command.current_dir(&program.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
-        command.envs(&job.environment).env("PMI_PORT", ANOTHER_MPI);
+        command.envs(&environment).env("PMI_PORT", ANOTHER_MPI);
         for (variable, ours) in [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.library())] {
             let mut value = ours.into_os_string();
-            if let Some(theirs) = job.environment.get(variable).filter(|theirs| !theirs.is_empty()) {
+            if let Some(theirs) = environment.get(variable).filter(|theirs| !theirs.is_empty()) {
                 value.push(format!(":{theirs}"));
             }
             command.env(variable, value);

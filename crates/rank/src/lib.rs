@@ -46,6 +46,11 @@ pub fn init() -> (u32, u32, bool) {
     (rank, size, may_have_scripts)
 }
 
+/// Which of the job's programs this is, from 0.
+pub fn appnum() -> u32 {
+    with(Runtime::appnum)
+}
+
 /// Which ranks shared a machine when the job began. It is the same for every rank and incarnation.
 pub fn first_placement() -> FirstPlacement {
     with(Runtime::first_placement)

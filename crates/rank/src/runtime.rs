@@ -265,6 +265,10 @@ impl Runtime {
         self.is_provisional = false;
     }
 
+    pub fn appnum(&mut self) -> u32 {
+        self.link.daemon().map_or(0, |daemon| daemon.setup().appnum)
+    }
+
     pub fn first_placement(&mut self) -> regrow_protocol::FirstPlacement {
         self.link.daemon().map(|daemon| daemon.setup().first_placement.clone()).unwrap_or_default()
     }

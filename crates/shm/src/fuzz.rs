@@ -12,6 +12,7 @@ pub fn setup() -> Setup {
         rank: 0,
         incarnation: 0,
         ranks: 4,
+        appnum: 0,
         first_placement: Default::default(),
         protected: true,
         carrying: Default::default(),

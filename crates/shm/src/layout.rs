@@ -50,6 +50,8 @@ pub struct Setup {
     pub rank: Rank,
     pub incarnation: Incarnation,
     pub ranks: u32,
+    /// Which of the job's programs the rank runs.
+    pub appnum: u32,
     pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
     pub carrying: regrow_protocol::carry::Settings,

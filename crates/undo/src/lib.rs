@@ -76,8 +76,8 @@ use std::path::{Path, PathBuf};
 pub struct Undo {
     job: PathBuf,
     directory: PathBuf,
-    /// The job's working directory, and then those for temporary files.
-    places: Vec<PathBuf>,
+    /// The job's working directories (true), and those for temporary files.
+    places: std::collections::BTreeSet<(PathBuf, bool)>,
     goes_on_remotely: bool,
 }
 
@@ -89,13 +89,21 @@ const TALLIES: &str = "tallies";
 
 impl Undo {
     pub fn in_job(job: &Path) -> Undo {
-        Undo { job: job.to_owned(), directory: job.join("undo"), places: Vec::new(), goes_on_remotely: false }
+        Undo {
+            job: job.to_owned(),
+            directory: job.join("undo"),
+            places: Default::default(),
+            goes_on_remotely: false,
+        }
     }
 
-    /// Tells a roll-back where the job works, and its `TMPDIR`. A directory for temporary files is not missed if it has gone.
-    pub fn working_in(self, cwd: &Path, temporary: Option<&Path>) -> Undo {
-        let places = [cwd, "/tmp".as_ref(), "/var/tmp".as_ref()].into_iter().chain(temporary);
-        Undo { places: places.map(|it| it.canonicalize().unwrap_or_else(|_| it.into())).collect(), ..self }
+    /// Tells a roll-back where one of the job's programs works, and its `TMPDIR`. A directory for temporary files is not missed if it has gone.
+    pub fn working_in(mut self, cwd: &Path, temporary: Option<&Path>) -> Undo {
+        let temporary = ["/tmp".as_ref(), "/var/tmp".as_ref()].into_iter().chain(temporary);
+        for (place, is_cwd) in temporary.map(|it| (it, false)).chain([(cwd, true)]) {
+            self.places.insert((place.canonicalize().unwrap_or_else(|_| place.into()), is_cwd));
+        }
+        self
     }
 
     /// Tells a roll-back whether ranks are to run on other computers than this.

@@ -28,6 +28,7 @@ const EXAMPLES: &[(&str, &[Example])] = &[
     ("run", &[
         ("Try it on eight machines within this one", "regrow run -n 32 --machines 8 --job tide -- ./model"),
         ("In a Slurm allocation, with two nodes as spares", "regrow run --spares 2 --job tide --archive-every 1h -- ./model in.nml"),
+        ("A model and its I/O server", "regrow run -n 8 -- ./ocean : -n 2 --cwd out ../io-server"),
         ("Over ssh, with checkpoints on each machine's own disk", "regrow run -n 4096 --hosts hosts.txt --store /scratch/tide -- ./model"),
     ]),
     ("init", &[

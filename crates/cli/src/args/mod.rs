@@ -1,6 +1,9 @@
 //! The command line of `regrow`.
 
+pub mod dialects;
 pub mod help;
+pub mod programs;
+pub mod text_file;
 mod values;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -256,7 +259,7 @@ pub struct ResumeOptions {
 
 #[derive(Debug, Args)]
 pub struct JobOptions {
-    /// Ranks, placed in blocks [default: one for each slot]
+    /// Ranks of the first program, placed in blocks [default: one for each slot that is left]
     #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub ranks: Option<u32>,
     /// Replicas; needs 2k-1 machines, and survives k-1 failures at once [default: 3, or 1 on one machine]
@@ -336,8 +339,11 @@ pub struct JobOptions {
     /// The working directory of the ranks [default: this one]
     #[arg(long, value_name = "DIR")]
     pub cwd: Option<PathBuf>,
-    /// The program and its arguments, after `--`
-    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    /// Instead of PROGRAM: a file with a line such as `-n 8 ./ocean in.nml` for each program
+    #[arg(long, value_name = "FILE", conflicts_with = "command")]
+    pub configfile: Option<PathBuf>,
+    /// The program and its arguments, after `--`. Others may follow, each after a `:`. Each may begin with its own -n, --env and --cwd
+    #[arg(value_name = "PROGRAM", required_unless_present = "configfile", trailing_var_arg = true)]
     pub command: Vec<String>,
 }
 

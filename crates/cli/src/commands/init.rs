@@ -9,7 +9,7 @@ use crate::words::Result;
 use std::path::Path;
 
 pub fn init(path: &Path, options: &JobOptions) -> Result<i32> {
-    let description = describe(options, random::new_id()?, path)?;
+    let description = describe(options, &options.programs()?, random::new_id()?, path)?;
     if options.store.is_some() && description.hosts.iter().all(|host| address::is_local(host.address.ip())) {
         checks::writable(&description.store)?;
     }

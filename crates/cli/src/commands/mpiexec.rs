@@ -1,29 +1,33 @@
-//! `mpiexec` and `mpirun`: MPICH's and Open MPI's flags, translated into those of `regrow run`.
-//!
-//! They are parsed by hand, because an ordinary parser reads `-np 4` as `-n p`.
+//! `mpiexec` and `mpirun`: `regrow run`, with the command line of other launchers.
 
-use crate::args::Command;
+use crate::args::dialects::{self, Segment};
+use crate::args::{Command, programs};
 use crate::commands::run;
-use crate::launch::Manner;
-use crate::launch::describe::refuse_several_programs;
+use crate::launch::{Manner, hosts};
 use crate::words::{Result, answer, refusal};
-use clap::{CommandFactory, Parser};
+use clap::Parser;
 
 const USAGE: &str = "\
-Runs an MPI program under Regrow, so that it survives the loss of machines.
+Runs MPI programs under Regrow, so that they survive the loss of machines.
 
-Usage: mpiexec [OPTIONS] PROGRAM [ARGS...]
+Usage: mpiexec [OPTIONS] PROGRAM [ARGS...] [: [OPTIONS] PROGRAM [ARGS...]]...
 
+For one program:
   -n, -np N                 ranks
+  -env NAME VALUE           set a variable
+  -x NAME[=VALUE]           likewise
+  -wdir DIR                 the working directory
+
+For the whole job:
+  -configfile, --app FILE   the programs with their options, one on each line
   -ppn, -N N                ranks on each machine
   -f, --hostfile FILE       lines of `host[:slots] [port=P] [rack=R] [spare]`
-  -hosts, -H LIST           hosts, separated by commas
-  -genv, -env NAME VALUE    set a variable for the ranks
-  -x NAME[=VALUE]           likewise
-  -wdir DIR                 the working directory of the ranks
+  -hosts, -H LIST           hosts, separated by commas. Or give each program its own
+  -genv NAME VALUE          set a variable
+  -gwdir DIR                the working directory
   -l, --tag-output          start each line of output with its rank
 
-The options of `regrow run` work too. Flags that tune another MPI or bind ranks are ignored.";
+The options of `regrow run` work too. See docs/launching.md.";
 
 pub fn mpiexec(args: &[String]) -> Result<i32> {
     match args.first().map(String::as_str) {
@@ -42,70 +46,57 @@ pub fn mpiexec(args: &[String]) -> Result<i32> {
     Ok(0)
 }
 
+/// The arguments of `regrow run`.
 fn translate(args: &[String]) -> Result<Vec<String>> {
-    let mut translated = Vec::new();
-    let mut rest = args;
-    while let [word, after @ ..] = rest
-        && word.starts_with('-')
-    {
-        rest = after;
-        if word == "--" {
-            break;
-        }
-        let (flag, mut attached) =
-            word.split_once('=').map_or((word.as_str(), None), |(flag, value)| (flag, Some(value)));
-        let mut value = || match attached.take() {
-            Some(value) => Ok(value),
-            None => {
-                rest.split_off_first().map(String::as_str).ok_or_else(|| refusal!("{flag} needs a value."))
-            }
+    let mut segments = programs::segments(args).map(dialects::translate).collect::<Result<Vec<_>>>()?;
+    let listed;
+    if let Some(file) = take(&mut segments[0].job, "--configfile=") {
+        let Ok([Segment { job, program, command: [] }]) = <[_; 1]>::try_from(segments) else {
+            return Err(refusal!("{file} lists the programs, so name none beside it."));
         };
-        let name = flag.trim_start_matches('-');
-        translated.extend(match name {
-            "n" | "np" | "c" => Some(format!("--ranks={}", value()?)),
-            "ppn" | "N" | "npernode" | "perhost" => Some(format!("--slots={}", value()?)),
-            "f" | "hostfile" | "machinefile" => Some(format!("--hosts={}", value()?)),
-            // With two dashes, `hosts` is Regrow's own option and names a file.
-            "H" | "host" | "hosts" if flag != "--hosts" => Some(format!("--host-list={}", value()?)),
-            "wdir" | "wd" => Some(format!("--cwd={}", value()?)),
-            "l" | "prepend-rank" | "tag-output" => Some("--tag-output".to_owned()),
-            "genv" | "env" => match value()? {
-                setting if setting.contains('=') => Some(format!("--env={setting}")),
-                variable => Some(format!("--env={variable}={}", value()?)),
-            },
-            // Ranks get the whole environment, so there is no need to name what to pass on.
-            "x" => Some(value()?)
-                .filter(|setting| setting.contains('='))
-                .map(|setting| format!("--env={setting}")),
-            "genvall" | "envall" | "oversubscribe" | "allow-run-as-root" | "use-hwthread-cpus" | "q"
-            | "quiet" => None,
-            "genvlist" | "envlist" | "bind-to" | "map-by" | "rank-by" | "launcher" => {
-                value().map(|_| None)?
-            }
-            "mca" | "gmca" | "prtemca" => value().and_then(|_| value()).map(|_| None)?,
-            "k" => Some(format!("-k={}", value()?)),
-            _ => match own_option_takes_value(name) {
-                Some(true) => Some(format!("--{name}={}", value()?)),
-                Some(false) => Some(format!("--{name}")),
-                None => return Err(refusal!("mpiexec does not know the flag {flag}. See `mpiexec --help`.")),
-            },
-        });
+        listed = programs::read_configfile(file.as_ref())?;
+        segments = programs::segments(&listed).map(dialects::translate).collect::<Result<_>>()?;
+        // Intel MPI's files begin with a line that has only the job's options.
+        let heading = segments.extract_if(.., |it| it.command.is_empty() && it.program.is_empty());
+        let job = Vec::from_iter(job.into_iter().chain(heading.flat_map(|it| it.job)));
+        segments.iter_mut().for_each(|it| it.program = [&program[..], &it.program].concat());
+        segments.iter_mut().take(1).for_each(|it| it.job = [&job[..], &it.job].concat());
     }
-    if rest.is_empty() {
+    if segments.iter().all(|segment| segment.command.is_empty()) {
         return Err(refusal!("no program was named. Try: mpiexec -n 4 ./program"));
     }
-    refuse_several_programs(rest)?;
-    translated.push("--".to_owned());
-    translated.extend_from_slice(rest);
-    Ok(translated)
+    let mut line = Vec::from_iter(host_list(&mut segments)?.map(|list| format!("--host-list={list}")));
+    for option in segments.iter().flat_map(|segment| &segment.job) {
+        line.retain(|earlier| earlier != option);
+        line.push(option.clone());
+    }
+    for (index, Segment { program, command, .. }) in segments.iter().enumerate() {
+        let start = if index == 0 { "--" } else { ":" };
+        line.extend([&[start.into()], &program[..], &["--".into()], command].concat());
+    }
+    Ok(line)
 }
 
-/// `None` if `regrow run` has no such option.
-fn own_option_takes_value(name: &str) -> Option<bool> {
-    let regrow = Command::command();
-    let option =
-        regrow.find_subcommand("run")?.get_arguments().find(|option| option.get_long() == Some(name))?;
-    Some(option.get_action().takes_values())
+/// Removes the first option that begins with `start`, and gives its value.
+fn take(options: &mut Vec<String>, start: &str) -> Option<String> {
+    let index = options.iter().position(|option| option.starts_with(start))?;
+    Some(options.remove(index).split_off(start.len()))
+}
+
+/// The job's hosts: those that are named once, or else each program's in turn.
+fn host_list(segments: &mut [Segment]) -> Result<Option<String>> {
+    let lists = Vec::from_iter(segments.iter_mut().map(|segment| take(&mut segment.job, "--host-list=")));
+    if lists[1..].iter().all(Option::is_none) {
+        return Ok(lists[0].clone());
+    }
+    let shares = segments.iter().zip(&lists).map(|(segment, list)| {
+        let ranks = segment.program.iter().rev().find_map(|it| it.strip_prefix("--ranks=")?.parse().ok());
+        Some((list.as_deref()?, ranks))
+    });
+    let shares = shares.collect::<Option<Vec<_>>>().ok_or_else(|| {
+        refusal!("only some of the programs have hosts. Name hosts for each, or only before the first.")
+    })?;
+    hosts::in_turn(&shares).map(Some).map_err(|problem| refusal!("in the programs' hosts, {problem}."))
 }
 
 #[cfg(test)]
@@ -119,9 +110,9 @@ mod tests {
     #[test]
     fn both_dialects_say_the_same() {
         let expected =
-            "--ranks=4 --slots=2 --host-list=a,b --env=A=1 --cwd=/tmp --tag-output -- ./model -n 9";
-        let mpich = "-n 4 -ppn 2 -hosts a,b -genv A 1 -genvall -wdir /tmp -l ./model -n 9";
-        let open_mpi = "-np 4 -N 2 -H a,b -x A=1 -x PATH --mca btl tcp --bind-to none --wdir=/tmp --tag-output ./model -n 9";
+            "--host-list=a,b --slots=2 --tag-output -- --ranks=4 --env=A=1 --cwd=/tmp -- ./model -n 9";
+        let mpich = "-n 4 -ppn 2 -hosts a,b -env A 1 -genvall -wdir /tmp -l ./model -n 9";
+        let open_mpi = "-np 4 -N 2 -H a,b -x A=1 -x PATH --mca btl tcp --wdir=/tmp --tag-output ./model -n 9";
         assert_eq!(translated(mpich).unwrap(), expected);
         assert_eq!(translated(open_mpi).unwrap(), expected);
     }
@@ -130,13 +121,28 @@ mod tests {
     fn regrows_own_options_pass_through() {
         assert_eq!(
             translated("--hosts file -k 2 --encrypt --log-memory=64MiB --env A=1 -- -odd").unwrap(),
-            "--hosts=file -k=2 --encrypt --log-memory=64MiB --env=A=1 -- -odd"
+            "--hosts=file -k=2 --encrypt --log-memory=64MiB -- --env=A=1 -- -odd"
         );
     }
 
     #[test]
+    fn options_of_the_job_may_stand_beside_any_program() {
+        assert_eq!(
+            translated("-ppn 2 -n4 ./a x : -ppn 2 -genv A 1 -wdir d ./b").unwrap(),
+            "--slots=2 --env=A=1 -- --ranks=4 -- ./a x : --cwd=d -- ./b"
+        );
+    }
+
+    #[test]
+    fn programs_with_their_own_hosts_get_them_in_turn() {
+        let line = translated("-n 3 -host a,b ./x : -n 2 -host b ./y : -host c:4 ./z").unwrap();
+        assert!(line.starts_with("--host-list=a slots=2,b slots=1,b slots=2,c slots=4 --"), "{line}");
+        assert!(translated("-host a ./x : -host b ./y : -host a ./z").is_err());
+    }
+
+    #[test]
     fn mistakes_are_refused() {
-        for line in ["-n", "-n 4", "-genv A", "--frobnicate ./model", "-n 1 ./a : -n 1 ./b"] {
+        for line in ["-n", "-n 4", "-genv A", "--frobnicate ./model", "-l=no ./a", "./a : -host b ./b"] {
             assert!(translated(line).is_err(), "{line}");
         }
     }

@@ -1,6 +1,7 @@
 //! `regrow run`: `init`, then one `node` per machine, then a console that can end the job.
 
 use crate::args::RunOptions;
+use crate::args::programs::ProgramOptions;
 use crate::launch::{Litter, Manner, checks, describe, input, launch, machines};
 use crate::random;
 use crate::signals::Signals;
@@ -9,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let (options, id) = (&run.options, random::new_id()?);
+    let programs = options.programs()?;
     let on_one_machine =
         !options.on.names_machines() && machines::spanning_allocation(&options.on)?.is_none();
     let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
@@ -18,9 +20,9 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
             let parent = Some(std::env::temp_dir()).filter(|it| regrow_code::allows_programs(it));
             parent.unwrap_or_default().join(format!("regrow-job-{id:016x}"))
         }
-        None => default_directory(&options.command[0], id),
+        None => default_directory(&programs, id),
     };
-    let mut description = describe::describe(options, id, &describe::absolute(&path)?)?;
+    let mut description = describe::describe(options, &programs, id, &describe::absolute(&path)?)?;
     description.has_launcher = true;
     checks::system_if_used(&description)?;
     checks::ports(&description)?;
@@ -42,7 +44,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     launch(&job, &options.on, run.tag_output, manner, &signals)
 }
 
-pub fn default_directory(program: &str, id: u64) -> PathBuf {
-    let program = Path::new(program).file_name().unwrap_or_default();
+pub fn default_directory(programs: &[ProgramOptions], id: u64) -> PathBuf {
+    let program = Path::new(&programs[0].command[0]).file_name().unwrap_or_default();
     format!("regrow-{}-{:08x}", program.display(), id as u32).into()
 }

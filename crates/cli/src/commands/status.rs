@@ -33,8 +33,17 @@ struct Status<'a> {
     #[serde(serialize_with = "lateness::by_name")]
     lateness: Lateness,
     delays: Vec<Delay>,
+    programs: Vec<ProgramStatus<'a>>,
     machines: Vec<MachineStatus<'a>>,
     ranks: Vec<RankStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct ProgramStatus<'a> {
+    path: &'a std::path::Path,
+    args: &'a [String],
+    first_rank: Rank,
+    last_rank: Rank,
 }
 
 /// A pid that is not known is null, and never 0, which `kill` takes for the caller's whole group.
@@ -107,6 +116,12 @@ pub fn status(question: &Question) -> Result<i32> {
         time_to_saved: time_to_saved(&machines),
         lateness: lateness::total(&late),
         delays: lateness::delays(late),
+        programs: Vec::from_iter(job.description().program_ranks().map(|(program, ranks)| ProgramStatus {
+            path: &program.path,
+            args: &program.args,
+            first_rank: ranks.start,
+            last_rank: ranks.end.saturating_sub(1),
+        })),
         machines,
         ranks,
     };
@@ -289,6 +304,11 @@ impl Status<'_> {
             ]
         });
         let mut parts = vec![view_summary, table("MACHINE RACK STATE ADDRESS PID RANKS", machines)];
+        if self.programs.len() > 1 {
+            let row =
+                |it: &ProgramStatus| [it.path.display().to_string(), spans(it.first_rank..=it.last_rank)];
+            parts.push(table("PROGRAM RANKS", self.programs.iter().map(row)));
+        }
         if !self.ranks.is_empty() {
             parts.push(table(
                 "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",

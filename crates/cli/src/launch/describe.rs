@@ -1,6 +1,7 @@
 //! Checks the user's options, and turns them into a job's description.
 
 use crate::args::JobOptions;
+use crate::args::programs::ProgramOptions;
 use crate::launch::input::Input;
 use crate::launch::installation::Installation;
 use crate::launch::slurm::Allocation;
@@ -9,8 +10,8 @@ use crate::words::{Result, count, refusal, say};
 use bytesize::ByteSize;
 use regrow_control::Founder;
 use regrow_job::tuning::FIRST_LOG_BUDGET;
-use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS};
-use std::collections::BTreeMap;
+use regrow_job::{Description, FORMAT, JobDir, MOST_LOG_MEMORY, MOST_RANKS, Program};
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -32,27 +33,29 @@ pub fn create(path: &Path, description: Description, input: &Input) -> Result<Jo
 }
 
 /// Describes the job that will be in the directory `job`. Nothing is written yet.
-pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description> {
-    let cwd = absolute(options.cwd.as_deref().unwrap_or(Path::new(".")))?;
-    if !cwd.is_dir() {
-        return Err(refusal!("{} is not a directory, so the ranks cannot start in it.", cwd.display()));
-    }
-    let environment = environment(options, &cwd);
-    refuse_several_programs(&options.command)?;
-    let (name, args) = options.command.split_first().expect("the command line requires a program");
-    let program = program::find(name, environment.get("PATH").map_or("", String::as_str), &cwd)?;
-    program::check(&program)?;
+pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &Path) -> Result<Description> {
+    let environment = environment(options);
+    let mut programs =
+        wanted.iter().map(|it| describe_program(it, options, &environment)).collect::<Result<Vec<_>>>()?;
+    BTreeSet::from_iter(programs.iter().map(|it| &*it.path)).into_iter().try_for_each(program::check)?;
 
-    let ranks = options.ranks.or(Allocation::of(&options.on)?.map(|slurm| slurm.tasks(&options.on)));
+    // The first program that has no -n takes the slots that the others leave.
+    let (least, open) =
+        (total(programs.iter().map(|it| it.ranks)), wanted.iter().position(|it| it.ranks.is_none()));
+    let tasks = Allocation::of(&options.on)?.map(|slurm| slurm.tasks(&options.on).max(least));
+    let ranks = if open.is_some() { tasks } else { Some(least) };
     let hosts = machines::founders(&options.on, ranks, id)?;
-    let workers = hosts.iter().filter(|host| !host.spare);
-    let ranks =
-        ranks.unwrap_or_else(|| workers.map(|host| host.slots.unwrap_or(1)).fold(0, u32::saturating_add));
-    if !(1..=MOST_RANKS).contains(&ranks) {
-        return Err(refusal!(
-            "the machines have slots for {ranks} ranks, and a job has 1 to {MOST_RANKS}. Give -n."
-        ));
+    let slots = hosts.iter().filter(|host| !host.spare).map(|host| host.slots.unwrap_or(1));
+    let ranks = ranks.unwrap_or_else(|| total(slots).max(least));
+    if ranks > MOST_RANKS {
+        return Err(match open {
+            Some(_) => refusal!(
+                "the machines have slots for {ranks} ranks, and a job has 1 to {MOST_RANKS}. Give -n."
+            ),
+            None => refusal!("the programs have {ranks} ranks in all, and a job has 1 to {MOST_RANKS}."),
+        });
     }
+    programs[open.unwrap_or(0)].ranks += ranks - least;
     let k = replicas(options.k, options.protection, &hosts)?;
     if options.archive_every.is_some() && !options.protection {
         return Err(refusal!(
@@ -78,9 +81,7 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
         format: FORMAT,
         id,
         created: SystemTime::now(),
-        program,
-        args: args.to_vec(),
-        cwd,
+        programs,
         regrow_lib: installation.lib,
         environment,
         ranks,
@@ -110,6 +111,31 @@ pub fn describe(options: &JobOptions, id: u64, job: &Path) -> Result<Description
     })
 }
 
+fn total(counts: impl Iterator<Item = u32>) -> u32 {
+    counts.fold(0, u32::saturating_add)
+}
+
+fn describe_program(
+    own: &ProgramOptions,
+    job: &JobOptions,
+    environment: &BTreeMap<String, String>,
+) -> Result<Program> {
+    let cwd = absolute(own.cwd.as_deref().or(job.cwd.as_deref()).unwrap_or(Path::new(".")))?;
+    if !cwd.is_dir() {
+        return Err(refusal!("{} is not a directory, so the ranks cannot start in it.", cwd.display()));
+    }
+    let mut variables = BTreeMap::from_iter(own.variables.iter().cloned());
+    // A shell takes `cd ..` from this name, so one that leads through a symbolic link is kept.
+    let is_cwd = |name: &Path| name.is_absolute() && name.canonicalize().is_ok_and(|it| it == cwd);
+    let is_given = job.variables.iter().any(|(name, _)| name == "PWD");
+    if !is_given && !environment.get("PWD").is_some_and(|name| is_cwd(Path::new(name))) {
+        variables.entry("PWD".to_owned()).or_insert(cwd.display().to_string());
+    }
+    let variable = |name: &str| variables.get(name).or(environment.get(name)).map(String::as_str);
+    let path = program::find(&own.command[0], variable("PATH").unwrap_or_default(), &cwd)?;
+    Ok(Program { path, args: own.command[1..].to_vec(), ranks: own.ranks.unwrap_or(1), cwd, variables })
+}
+
 fn trusted(programs: &[String]) -> Result<Vec<String>> {
     let resolve = |program: &String| match program {
         _ if program.is_empty() || program.contains('\n') => {
@@ -129,16 +155,6 @@ fn trusted(programs: &[String]) -> Result<Vec<String>> {
 pub fn home_of(job: &Path) -> Option<PathBuf> {
     let resolve = |above: &Path| Some(above.canonicalize().ok()?.join(job.strip_prefix(above).ok()?));
     job.ancestors().find_map(resolve).filter(|it| it.to_str().is_some()).map(|it| it.components().collect())
-}
-
-/// Other launchers take `a : -n 2 b` for two programs. Running only the first would look like success.
-pub fn refuse_several_programs(command: &[String]) -> Result<()> {
-    if command.iter().any(|word| word == ":") {
-        return Err(refusal!(
-            "a job has one program, so `:` is not supported. To pass it as an argument, start the program from a script."
-        ));
-    }
-    Ok(())
 }
 
 pub fn default_store(leg: &Path, random: u64, is_on_loopback: bool) -> PathBuf {
@@ -187,7 +203,7 @@ pub fn absolute(path: &Path) -> Result<PathBuf> {
     }
 }
 
-fn environment(options: &JobOptions, cwd: &Path) -> BTreeMap<String, String> {
+fn environment(options: &JobOptions) -> BTreeMap<String, String> {
     let mut environment = BTreeMap::new();
     for (name, value) in std::env::vars_os() {
         match (name.to_str(), value.to_str()) {
@@ -197,11 +213,6 @@ fn environment(options: &JobOptions, cwd: &Path) -> BTreeMap<String, String> {
                 name.display()
             )),
         }
-    }
-    // A shell takes `cd ..` from this name, so one that leads through a symbolic link is kept.
-    let is_cwd = |name: &Path| name.is_absolute() && name.canonicalize().is_ok_and(|it| it == cwd);
-    if !environment.get("PWD").is_some_and(|name| is_cwd(Path::new(name))) {
-        environment.insert("PWD".to_owned(), cwd.display().to_string());
     }
     environment.extend(options.variables.iter().cloned());
     environment

@@ -33,6 +33,29 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
     Ok(hosts)
 }
 
+/// One list of hosts that gives each program's ranks to that program's own list. Without a number, it has one for each slot.
+pub fn in_turn(programs: &[(&str, Option<u32>)]) -> Result<String, String> {
+    let mut shares: Vec<(String, u32)> = Vec::new();
+    for &(list, ranks) in programs {
+        let hosts = parse(&list.replace(',', "\n"))?;
+        let mut left =
+            ranks.unwrap_or(hosts.iter().map(|it| it.slots.unwrap_or(1)).fold(0, u32::saturating_add));
+        for (hosts_left, Host { host, slots, .. }) in (1..=hosts.len() as u32).rev().zip(hosts) {
+            let share = slots.filter(|_| hosts_left > 1).unwrap_or(left.div_ceil(hosts_left)).min(left);
+            if share == 0 {
+                break;
+            } else if shares.iter().rev().skip_while(|it| it.0 == host).any(|it| it.0 == host) {
+                return Err(format!(
+                    "{host} comes again after another. A machine starts with consecutive ranks, so reorder the programs"
+                ));
+            }
+            left -= share;
+            shares.push((host, share));
+        }
+    }
+    Ok(Vec::from_iter(shares.iter().map(|(host, share)| format!("{host} slots={share}"))).join(","))
+}
+
 fn parse_line(line: &str) -> Result<Option<Host>, String> {
     let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
     let Some(first) = words.next() else { return Ok(None) };

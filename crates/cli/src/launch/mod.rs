@@ -4,7 +4,7 @@ pub mod build;
 pub mod checks;
 pub mod daemons;
 pub mod describe;
-mod hosts;
+pub mod hosts;
 pub mod input;
 pub mod installation;
 pub mod machines;

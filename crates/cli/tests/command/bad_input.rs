@@ -30,7 +30,16 @@ fn a_program_that_cannot_be_run() {
 fn several_programs_in_one_job() {
     let sandbox = Sandbox::new();
     for command in ["regrow init job -n 1 --", "regrow run -n 1 --", "mpiexec -n 1"] {
-        assert_refused(&sandbox, &format!("{command} true : -n 2 true"), "a job has one program");
+        for (second, words) in [
+            ("", "a program is missing"),
+            ("-n 2", "a program is missing"),
+            ("-n 0 true", "in the options of true"),
+            ("-n 1048576 true", "ranks in all"),
+            ("--cwd nowhere true", "is not a directory"),
+            ("no-such-model", "in PATH"),
+        ] {
+            assert_refused(&sandbox, format!("{command} true : {second}").trim_end(), words);
+        }
     }
 }
 

@@ -176,16 +176,16 @@ impl Desk {
     /// computer's own disk is left in its cache, which is safe enough until the power fails. This also waits for
     /// all that other programs have written there, which has taken minutes, so it is done only for those.
     fn sync_own_disk(&self, archive: u64) -> io::Result<()> {
-        let (cwd, began) = (&self.job.description().cwd, Instant::now());
-        match File::open(cwd) {
+        self.job.description().working_directories().into_iter().try_for_each(|cwd| match File::open(cwd) {
             Ok(directory) if regrow_undo::is_on_own_disk(directory.as_fd()) => {
+                let began = Instant::now();
                 tracing::info!("archive {archive} waits for a sync of the whole disk of {}", cwd.display());
                 rustix::fs::syncfs(directory)?;
                 tracing::info!("that disk has been synced, in {:.1} s", began.elapsed().as_secs_f64());
                 Ok(())
             }
             _ => Ok(()),
-        }
+        })
     }
 
     fn fail(&self, number: u64, reason: String) {

@@ -158,6 +158,7 @@ impl RankProcess {
             rank: incarnation_id.rank,
             incarnation: incarnation_id.incarnation,
             ranks: job.ranks,
+            appnum: job.appnum(incarnation_id.rank) as u32,
             first_placement: job.first_placement.clone(),
             protected: job.protection,
             carrying: spawn_config.carrying,
@@ -435,7 +436,10 @@ impl RankProcess {
 pub fn cannot_start(incarnation_id: IncarnationId, job: &Job, error: &io::Error) -> Proposal {
     Proposal::Unfit {
         incarnation_id,
-        reason: format!("cannot start {}: {error}", job.description().program.display()),
+        reason: format!(
+            "cannot start {}: {error}",
+            job.description().program_of(incarnation_id.rank).path.display()
+        ),
     }
 }
 

@@ -20,6 +20,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             rank: 0,
             incarnation: 0,
             ranks: 1,
+            appnum: 0,
             first_placement: Default::default(),
             protected: true,
             carrying: Default::default(),

@@ -23,6 +23,7 @@ fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
         created: Duration::ZERO,
         page_size,
         pages: 8,
+        appnum: 0,
         first_placement: Default::default(),
     };
     let (daemon, files) = DaemonEnd::create(&setup).unwrap();

@@ -38,7 +38,8 @@ impl Past {
         for top in self.mounts.iter().map(|top| as_path(top)).filter(|top| !is_mounted(top)) {
             // A file server has the directories themselves.
             for (path, id) in self.entered.iter().filter(|(path, _)| as_path(path).starts_with(top)) {
-                let is_temporary = undo.places.iter().skip(1).any(|it| as_path(path).starts_with(it));
+                let is_temporary =
+                    undo.places.iter().any(|(it, is_cwd)| !is_cwd && as_path(path).starts_with(it));
                 if !is_temporary
                     && identify(&[path, &b"/."[..]].concat())?.is_none_or(|(_, now)| now.inode != id.inode)
                 {
@@ -108,10 +109,15 @@ impl Undo {
             return false;
         }
         let device = |path: &Path| path.ancestors().find_map(|it| it.metadata().ok()).map(|it| it.dev());
-        let around = self.places.iter().enumerate().rev().filter(|(_, place)| gone.starts_with(place));
-        match around.max_by_key(|(_, place)| place.components().count()) {
-            Some((index, _)) => index == 0,
-            None => self.places.first().into_iter().chain([&self.job]).any(|it| device(it) == device(gone)),
+        let around = self.places.iter().filter(|(place, _)| gone.starts_with(place));
+        match around.max_by_key(|(place, is_cwd)| (place.components().count(), is_cwd)) {
+            Some(&(_, is_cwd)) => is_cwd,
+            None => self
+                .places
+                .iter()
+                .filter_map(|(it, is_cwd)| is_cwd.then_some(it))
+                .chain([&self.job])
+                .any(|it| device(it) == device(gone)),
         }
     }
 }

@@ -4,7 +4,7 @@ use super::findings::{Findings, Topic};
 use crate::launch::program::other_mpi;
 use goblin::elf::program_header::{PF_W, PT_LOAD};
 use goblin::elf::{Elf, Sym};
-use regrow_job::Description;
+use regrow_job::{Description, Program};
 use regrow_node::Linkage;
 use std::collections::BTreeSet;
 use std::fs;
@@ -29,8 +29,8 @@ const UNRESTORABLE: [(&str, &[&str]); 6] = [
 ];
 
 /// Gives the size of the program's static data.
-pub fn check(job: &Description, findings: &mut Findings) -> u64 {
-    let (bytes, shown) = (fs::read(&job.program).unwrap_or_default(), job.program.display());
+pub fn check(job: &Description, described: &Program, findings: &mut Findings) -> u64 {
+    let (bytes, shown) = (fs::read(&described.path).unwrap_or_default(), described.path.display());
     let Ok(program) = Elf::parse(&bytes) else {
         let text = format!(
             "{shown} is a script, so the program in it was not examined. Give the doctor that one too, and see \
@@ -49,8 +49,8 @@ pub fn check(job: &Description, findings: &mut Findings) -> u64 {
         findings.fatal(Topic::Program, text);
     }
 
-    let libraries = regrow_node::inspect(job).map(|linkage| linkage.libraries).unwrap_or_default();
-    let mut uses_mpi = check_imports(&job.program, &program, findings);
+    let libraries = regrow_node::inspect(job, described).map(|linkage| linkage.libraries).unwrap_or_default();
+    let mut uses_mpi = check_imports(&described.path, &program, findings);
     for library in &libraries {
         let name = library.file_name().unwrap_or_default().to_string_lossy();
         if let Some(mpi) = other_mpi(&name) {

@@ -21,9 +21,9 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Plan {
     pub job: Description,
-    /// Files that the doctor has left where the job directory will be, and in the working directory.
+    /// Files that the doctor has left where the job directory will be, and in the working directories.
     pub job_mark: Option<PathBuf>,
-    pub cwd_mark: Option<PathBuf>,
+    pub cwd_marks: Vec<PathBuf>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

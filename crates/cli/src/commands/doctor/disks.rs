@@ -75,7 +75,7 @@ pub fn mark_job_directory(
     Mark::leave(directory, job.id, "job", "").inspect_err(failed).ok()
 }
 
-pub fn look_for_marks(Plan { job, job_mark, cwd_mark }: &Plan, findings: &mut Findings) {
+pub fn look_for_marks(Plan { job, job_mark, cwd_marks }: &Plan, findings: &mut Findings) {
     if let Some(directory) = job_mark.as_ref().filter(|mark| !mark.exists()).and_then(|mark| mark.parent()) {
         let text = format!(
             "it does not share {}, where the job directory would be. Put that on a shared file system with --job.",
@@ -83,13 +83,17 @@ pub fn look_for_marks(Plan { job, job_mark, cwd_mark }: &Plan, findings: &mut Fi
         );
         findings.fatal(Topic::Files, text);
     }
-    let cwd = job.cwd.display();
-    if !job.cwd.is_dir() {
+    job.working_directories().into_iter().for_each(|it| check_working_directory(it, cwd_marks, findings));
+}
+
+fn check_working_directory(directory: &Path, marks: &[PathBuf], findings: &mut Findings) {
+    let cwd = directory.display();
+    if !directory.is_dir() {
         findings.fatal(
             Topic::Files,
             format!("it has no {cwd} for the ranks to start in. Name another with --cwd."),
         );
-    } else if cwd_mark.as_ref().is_some_and(|mark| !mark.exists()) {
+    } else if marks.iter().any(|mark| mark.parent() == Some(directory) && !mark.exists()) {
         let text = format!(
             "it has a {cwd} of its own. Files that ranks write there are lost with it, and the job halts if it \
              needs them. Work on a shared file system."

@@ -6,7 +6,7 @@ use super::{binary, disks, limits, ports, trial};
 use crate::contact::address;
 use crate::launch::checks;
 use crate::words::{Result, answer, refusal};
-use regrow_job::Description;
+use regrow_job::{Description, Program};
 use std::time::SystemTime;
 use std::{fs, io};
 
@@ -42,7 +42,7 @@ pub fn examine(name: Option<String>) -> Result<i32> {
         computer: computer.clone(),
         ..Facts::default()
     };
-    examine_program(job, &mut facts, findings);
+    job.distinct_programs().for_each(|program| examine_program(job, program, &mut facts, findings));
     // Machines that share a computer share its kernel.
     let is_first_here = !job.hosts[..me].iter().any(|host| address::is_local(host.address.ip()));
     match checks::system(job) {
@@ -64,16 +64,16 @@ pub fn examine(name: Option<String>) -> Result<i32> {
     Ok(0)
 }
 
-fn examine_program(job: &Description, facts: &mut Facts, findings: &mut Findings) {
-    if !job.program.is_file() {
-        let path = job.program.display();
+fn examine_program(job: &Description, program: &Program, facts: &mut Facts, findings: &mut Findings) {
+    if !program.path.is_file() {
+        let path = program.path.display();
         findings.fatal(
             Topic::Program,
             format!("there is no {path}. Put the program at that path on every machine."),
         );
     }
     // Why a daemon could not even get this far has been found among the limits.
-    let Ok(linkage) = regrow_node::inspect(job) else { return };
+    let Ok(linkage) = regrow_node::inspect(job, program) else { return };
     binary::check_linkage(&linkage, findings);
     facts.cpu = regrow_snapshot::platform();
 }

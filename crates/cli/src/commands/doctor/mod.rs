@@ -46,9 +46,10 @@ const MOST_SKEW: Duration = Duration::from_secs(5);
 
 pub fn doctor(args: &DoctorArgs) -> Result<i32> {
     let (options, id) = (&args.run.options, random::new_id()?);
-    let path = args.run.job.clone().unwrap_or_else(|| run::default_directory(&options.command[0], id));
+    let programs = options.programs()?;
+    let path = args.run.job.clone().unwrap_or_else(|| run::default_directory(&programs, id));
     let (path, mut findings) = (describe::absolute(&path)?, Findings::default());
-    match describe::describe(options, id, &path) {
+    match describe::describe(options, &programs, id, &path) {
         Ok(job) => check(job, &path, args, &mut findings)?,
         Err(refusal) => findings.fatal(Topic::Job, format!("{refusal} Nothing else was checked.")),
     }
@@ -62,17 +63,20 @@ fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findin
     if let Some(warning) = Allocation::of(on)?.and_then(|allocation| allocation.warning()) {
         findings.warn(Topic::Job, warning);
     }
-    let static_size = binary::check(&job, findings);
+    let static_size = job.distinct_programs().map(|it| binary::check(&job, it, findings)).max().unwrap_or(0);
     let state = sizing::State {
         bytes: args.rank_memory.unwrap_or(static_size),
         is_known: args.rank_memory.is_some(),
     };
 
     let job_mark = disks::mark_job_directory(&job, path, state, findings);
-    let cwd_mark = Mark::leave(&job.cwd, job.id, "cwd", "").ok();
-    let [job_mark_path, cwd_mark_path] =
-        [&job_mark, &cwd_mark].map(|it| it.as_ref().map(|it| it.path().into()));
-    let plan = Plan { job: job.clone(), job_mark: job_mark_path, cwd_mark: cwd_mark_path };
+    let leave = |cwd| Mark::leave(cwd, job.id, "cwd", "").ok();
+    let cwd_marks = Vec::from_iter(job.working_directories().into_iter().filter_map(leave));
+    let plan = Plan {
+        job: job.clone(),
+        job_mark: job_mark.as_ref().map(|it| it.path().into()),
+        cwd_marks: cwd_marks.iter().map(|it| it.path().into()).collect(),
+    };
 
     let mut visits = Visits::start(&job, on)?;
     visits.ask(&Request::Plan(Box::new(plan)), findings)?;

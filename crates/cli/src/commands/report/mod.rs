@@ -16,7 +16,8 @@ pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
     let description = job.description();
     let page = Page {
         name: &job.name(),
-        program: &description.program.display().to_string(),
+        program: &Vec::from_iter(description.distinct_programs().map(|it| it.path.to_string_lossy()))
+            .join(" : "),
         ranks: description.ranks,
         k: description.k,
         state: survey.view.state,

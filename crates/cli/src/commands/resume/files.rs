@@ -28,10 +28,13 @@ impl Files {
         has_run_on: bool,
         on_doubt: OnDoubt,
     ) -> Result<Files> {
-        let Description { cwd, environment, hosts: last_hosts, .. } = job.description();
+        let Description { programs, environment, hosts: last_hosts, .. } = job.description();
         let are_remote = |hosts: &[Founder]| hosts.iter().any(|host| !address::is_local(host.address.ip()));
-        let temporary = environment.get("TMPDIR").map(Path::new).filter(|it| it.is_absolute());
-        let (undo, cut) = (Undo::in_job(job.path()).working_in(cwd, temporary), choice.archive.name.number);
+        let undo = programs.iter().fold(Undo::in_job(job.path()), |undo, program| {
+            let temporary = program.variables.get("TMPDIR").or(environment.get("TMPDIR"));
+            undo.working_in(&program.cwd, temporary.map(Path::new).filter(|it| it.is_absolute()))
+        });
+        let cut = choice.archive.name.number;
         let is_copy = undo.is_copy().map_err(|cause| {
             refusal!(
                 "cannot read {}: {cause}. Nothing was changed. Repair that, and resume again.",

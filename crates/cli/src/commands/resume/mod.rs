@@ -176,14 +176,14 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
 
 /// Ranks know their files by absolute paths, so those of a copy that lies elsewhere would write to the original's.
 fn refuse_copy_beside_original(job: &JobDir) -> Result<()> {
-    let Description { home: Some(home), id, cwd, .. } = job.description() else { return Ok(()) };
+    let Description { home: Some(home), id, programs, .. } = job.description() else { return Ok(()) };
     let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     let is_there =
         job.has_key_in(home) || JobDir::open(home).is_ok_and(|there| there.description().id == *id);
     if inode(home) == inode(job.path()) || !is_there {
         return Ok(());
     }
-    let (copy, home, cwd) = (job.path().display(), home.display(), cwd.display());
+    let (copy, home, cwd) = (job.path().display(), home.display(), programs[0].cwd.display());
     Err(refusal!(
         "{copy} is a copy of the job in {home}, and its ranks would write to that job's files, in {cwd}. Nothing was changed. Resume that job, or move it and its files away, and put the copies in their place."
     ))

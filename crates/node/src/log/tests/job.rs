@@ -399,6 +399,7 @@ impl RankProcesses for World {
             rank,
             incarnation,
             ranks: shape.ranks,
+            appnum: 0,
             first_placement: Default::default(),
             protected: true,
             carrying: Default::default(),
