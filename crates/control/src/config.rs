@@ -26,6 +26,8 @@ pub struct Config {
     pub contacts: Vec<SocketAddr>,
     /// With protection off, any crash, or the loss of a machine that hosts ranks, ends the job.
     pub protected: bool,
+    /// Whether ranks may hand each other receipts that are not saved.
+    pub carries: bool,
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,
     /// How long after the latest founder's arrival the job starts without the others, if it can.
@@ -50,6 +52,7 @@ impl Config {
             founders,
             contacts: Vec::new(),
             protected: true,
+            carries: false,
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(17),
             failure_timeout: Duration::from_secs(3),

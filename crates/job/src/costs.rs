@@ -54,7 +54,11 @@ impl Sent {
     pub fn count(&mut self, message: &Message, len: usize) {
         *match message {
             Message::Payload { .. } => &mut self.payloads,
-            Message::Receipts { .. } | Message::Saved { .. } | Message::Excerpt { .. } => &mut self.receipts,
+            Message::Receipts { .. }
+            | Message::Saved { .. }
+            | Message::Excerpt { .. }
+            | Message::Carried { .. }
+            | Message::Gathered { .. } => &mut self.receipts,
             _ => &mut self.notices,
         } += len as u64;
     }

@@ -159,6 +159,7 @@ pub fn start(
             me,
             replicas: description.k as usize,
             protected: description.protection,
+            carries: false,
             checkpoint_every: description.first_interval(),
             archive_every: description.archive_every,
             wait_for_machines: description.wait_for_machines,

@@ -29,11 +29,15 @@ pub enum Message {
         sent: Time,
         /// Whether the rank is held up meanwhile.
         urgent: bool,
+        /// `None` in a job that carries no receipts.
+        carrying: Option<Carrying>,
     },
-    /// The logger has the writer's receipts up to `end`. `sent` and `urgent` are echoed. If `gap`, it had to drop some.
+    /// The logger has the writer's receipts up to `end`, and what is unsafe of its ring up to `ring`. `sent` and `urgent`
+    /// are echoed. If `gap`, it had to drop some.
     Saved {
         writer: Writer,
         end: u64,
+        ring: u64,
         sent: Time,
         gap: bool,
         urgent: bool,
@@ -110,6 +114,37 @@ pub enum Message {
         writer: Incarnation,
         at: u64,
     },
+
+    /// Goes ahead of [`Message::Receipts`]. The body is part of a list of [stretches](crate::machine::Stretch): all that is
+    /// unsafe in the writer's ring from `start` to `end`. So far as `safe`, the logger needs nothing.
+    Carried {
+        writer: Writer,
+        safe: u64,
+        start: u64,
+        end: u64,
+        part: Part,
+    },
+    /// Asks a neighbour in the tree what it, and all beyond it, hold of these ranks' carried receipts.
+    Gather {
+        id: GatherId,
+        wants: Vec<Want>,
+    },
+    /// The body is part of a list of stretches: those, and the unsafe ones that they may depend on.
+    Gathered {
+        id: GatherId,
+        part: Part,
+    },
+    /// From a parent in the tree: this sweep has been called, and so the one before has ended.
+    Sweep {
+        era: u64,
+        number: u64,
+    },
+    /// All ranks on this machine and below it have saved what they had shared when that sweep began.
+    Swept {
+        era: u64,
+        number: u64,
+        wants_next: bool,
+    },
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Ack`].
@@ -183,12 +218,60 @@ pub struct ReceiptLog {
     pub writer: Incarnation,
     pub end: u64,
     pub base: u64,
+    pub own: OwnEnd,
+}
+
+/// Where carried receipts continue a copy of a writer's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OwnEnd {
+    /// How many bytes of receipts that incarnation had made itself.
+    pub made: u64,
+    /// The copy ends with this many bytes of an unfinished receipt of the daemon's.
+    pub torn: u64,
+}
+
+/// What a batch has to do with carried receipts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Carrying {
+    /// At the base of its span, and at its own end.
+    pub own_base: OwnEnd,
+    pub own_end: OwnEnd,
+    /// It may depend on the writer's ring between these. A logger that lacks any of that drops it.
+    pub ring_safe: u64,
+    pub ring_end: u64,
+}
+
+/// A body is the bytes from `at` of a whole, which has this length and digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub at: u64,
+    pub len: u64,
+    pub digest: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GatherId {
+    pub era: u64,
+    pub by: MachineId,
+    pub number: u32,
+}
+
+/// The receipts that a replaced incarnation made itself, from `start`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Want {
+    pub origin: IncarnationId,
+    pub start: u64,
 }
 
 impl Message {
     /// Whether it may wait a moment, to share a write with whatever goes the same way next.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Message::Receipts { urgent: false, .. } | Message::Saved { urgent: false, .. })
+        matches!(
+            self,
+            Message::Receipts { urgent: false, .. }
+                | Message::Saved { urgent: false, .. }
+                | Message::Carried { .. }
+        )
     }
 
     /// Appends the message to `frame`. Its body, if any, goes after it.
@@ -224,6 +307,7 @@ mod tests {
         Message::Saved {
             writer: Writer { incarnation_id: INCARNATION_ID, set: 5 },
             end: ORIGIN,
+            ring: 0,
             sent: Time::ZERO,
             gap: false,
             urgent,

@@ -6,7 +6,7 @@ use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Exit, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
-    RankEvent, RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
+    RankEvent, RankProcesses, Rings, SenderLogs, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Message, Pressure, Wait};
 use regrow_protocol::rank::{Capture, Report};
@@ -209,6 +209,7 @@ fn start() -> (Machine, Alone) {
         me: ME,
         replicas: 1,
         protected: true,
+        carries: false,
         checkpoint_every: CHECKPOINT_EVERY,
         archive_every: None,
         wait_for_machines: Duration::from_secs(300),
@@ -247,6 +248,8 @@ impl Alone {
         }
     }
 }
+
+impl Rings for Alone {}
 
 impl Lanes for Alone {
     fn outlet(&mut self, _: Rank, _: Rank) -> OutletState {

@@ -34,7 +34,7 @@ pub fn message(bytes: &[u8]) {
 }
 
 pub fn message_samples() -> Vec<Vec<u8>> {
-    let receipts = Some(ReceiptLog { writer: 1, end: ORIGIN, base: ORIGIN });
+    let receipts = Some(ReceiptLog { writer: 1, end: ORIGIN, base: ORIGIN, own: Default::default() });
     let payload = Message::Payload { from: INCARNATION_ID, to: Destination::Stdout, at: ORIGIN };
     let wait = Wait { by: INCARNATION_ID, source: 0, taken: ORIGIN };
     vec![

@@ -7,7 +7,7 @@ use crate::{Bug, Scenario, bug};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
-    RankProcesses, SenderLogs, Task, VaultEvent, Vaults,
+    RankProcesses, Rings, SenderLogs, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::rank::Report;
@@ -87,6 +87,7 @@ impl Node {
             me,
             replicas: scenario.k,
             protected: true,
+            carries: false,
             checkpoint_every: never,
             archive_every: None,
             wait_for_machines: never,
@@ -316,6 +317,8 @@ impl DaemonIo<'_> {
         self.process(rank).memory.sent[peer][offset(range.start)..offset(range.end)].to_vec()
     }
 }
+
+impl Rings for DaemonIo<'_> {}
 
 impl Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {

@@ -118,6 +118,7 @@ impl Bug {
                 let message = Message::Saved {
                     writer,
                     end: at + packet.body.len() as u64,
+                    ring: 0,
                     sent,
                     gap: false,
                     urgent: true,

@@ -338,6 +338,7 @@ fn draw_limits(rng: &mut Rng, log_size: usize) -> Limits {
         short_tails: rng.pick(&[0, 0, 0, 16, 100]),
         busy_receiver: rng.scale(1, log_size) as u64,
         between_rounds: rng.millis(1, 1000),
+        ..Limits::default()
     }
 }
 

@@ -85,9 +85,10 @@ impl Control {
             next_tick: now + pace::tick(&config),
             tick: 0,
             standing: Standing::Joining,
-            history: History::new(
-                config.past.iter().fold(Ledger::new(config.k, config.protected), Ledger::going_on_from),
-            ),
+            history: History::new(config.past.iter().fold(
+                Ledger::new(config.k, config.protected).carrying(config.carries),
+                Ledger::going_on_from,
+            )),
             contact: Contact::default(),
             founding: Some(Founding::new(&config)),
             consensus: None,

@@ -13,8 +13,7 @@ use super::Ledger;
 use super::placing::Loads;
 use super::safety::list;
 use crate::What;
-use regrow_protocol::carry::ENOUGH_RACKS;
-use regrow_protocol::roster::{Drain, Placement};
+use regrow_protocol::roster::{Drain, ENOUGH_RACKS, Placement};
 use regrow_protocol::{MachineId, Rank};
 use std::collections::BTreeSet;
 
@@ -57,8 +56,11 @@ impl Ledger {
             self.move_ranks_off(&preparing);
         }
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
+        // Until then it may be counted as a holder of carried receipts.
+        let is_swept = self.is_swept();
         for id in self.draining() {
             if self.roster.is_leaving(id)
+                && is_swept
                 && !self.voters.counts_on(id)
                 && self.roster.ranks.distinct().all(is_whole)
             {
@@ -142,10 +144,8 @@ impl Ledger {
                  Let a spare join first, with `regrow node`"
             ));
         }
-        let spans_racks = |gone: &BTreeSet<MachineId>| {
-            let racks = self.live().filter(|(id, _)| !gone.contains(id)).map(|(_, machine)| &machine.rack);
-            k > 1 && racks.collect::<BTreeSet<_>>().len() >= ENOUGH_RACKS
-        };
+        let spans_racks =
+            |gone: &BTreeSet<MachineId>| k > 1 && self.roster.has_enough_racks(|id| !gone.contains(&id));
         if !may_give_up_racks && spans_racks(&BTreeSet::new()) && !spans_racks(drained) {
             return Some(format!(
                 "without {names} the job would have fewer than {ENOUGH_RACKS} racks, and no longer survive the loss \

@@ -64,6 +64,8 @@ impl Ledger {
         self.partners = partners::found(self.k, &self.seats);
         self.repair_partners();
         self.append_sets();
+        // Nothing has been carried yet, so there is nothing to sweep.
+        Arc::make_mut(&mut self.roster).era = 0;
         let (ranks, machines) = (count, present as u32);
         let archives = &mut Arc::make_mut(&mut self.roster).archives;
         archives.pause = archives.kept.last().map_or([0; 2], |from| [from.unix_ms, self.unix_ms]);
@@ -153,6 +155,7 @@ impl Ledger {
         self.births.insert(id, born);
         self.machines_mut().insert(id, Machine { lost: false, ..machine.clone() });
         self.seats.push(id);
+        self.begin_era();
         self.voters.enrol(id, voter);
     }
 
@@ -163,6 +166,7 @@ impl Ledger {
             let reason = if was_doomed { format!("{reason}, in a rehearsal") } else { reason.into() };
             self.record(What::MachineLost { machine, rack, reason, silent_ms });
             self.strike_off(id);
+            self.note_lost_holder();
             self.degraded = self.protected;
         }
     }
@@ -171,6 +175,7 @@ impl Ledger {
         self.machines_mut().get_mut(&id).expect("it was live").lost = true;
         Arc::make_mut(&mut self.suspects).remove(&id);
         self.leave_seat(id);
+        self.begin_era();
         self.births.remove(&id);
         self.signalled.remove(&id);
         self.forget_store(id);
@@ -232,6 +237,7 @@ impl Ledger {
         if roster.ranks != before {
             roster.round += 1;
             self.seat_hosts();
+            self.begin_era();
         }
     }
 

@@ -17,6 +17,7 @@ mod rehearsing;
 mod safety;
 mod seats;
 mod stores;
+mod sweeps;
 
 use crate::{Event, JobState, What};
 use links::Links;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use sweeps::Sweeps;
 
 pub use archives::{Past, STOPPED};
 pub(crate) use links::REVIEW_EVERY;
@@ -106,6 +108,7 @@ pub struct Ledger {
     waiting: bool,
     /// A machine or a copy has been lost, and the repair has not finished.
     degraded: bool,
+    sweeps: Sweeps,
     /// When each live machine was born. For a founder, the job's start stands in.
     births: BTreeMap<MachineId, u64>,
     /// The live machines whose daemons have said that a signal ends them.
@@ -141,6 +144,7 @@ impl Ledger {
             suspects: Arc::default(),
             waiting: false,
             degraded: false,
+            sweeps: Sweeps::default(),
             births: BTreeMap::new(),
             signalled: BTreeSet::new(),
             store_reports: BTreeMap::new(),

@@ -4,8 +4,7 @@
 //! sets lose least to random failures. After that a set changes only when it must, and keeps what it can.
 
 use regrow_protocol::MachineId;
-use regrow_protocol::carry::ENOUGH_RACKS;
-use regrow_protocol::roster::Roster;
+use regrow_protocol::roster::{ENOUGH_RACKS, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

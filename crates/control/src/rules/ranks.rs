@@ -62,6 +62,7 @@ impl Ledger {
                 holds(incarnation_id, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
             }
             Proposal::Commit { round } => *round == self.roster.round,
+            Proposal::Swept { era } => *era == self.roster.era && !self.is_swept(),
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { incarnation_id, .. }
             | Proposal::Unfit { incarnation_id, .. }
@@ -192,6 +193,7 @@ impl Ledger {
                 ),
             ),
             Proposal::Halt { incarnation_id, ref reason } => self.halt_for(incarnation_id.rank, reason),
+            Proposal::Swept { .. } => self.note_swept(),
             Proposal::Archive(ref step) => self.take_step(step),
             Proposal::Order(ref order) => self.obey(order),
             Proposal::Movable { incarnation_id, order, set } => {

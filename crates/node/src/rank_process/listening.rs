@@ -53,12 +53,12 @@ impl RankProcess {
             self.next_look_at_board = now + TICK / 2;
             news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
             if self.board.take_passing_fence() {
-                news.events.push(RankEvent::Report(Report::Receipt(Receipt::Fence)));
+                news.events.push(RankEvent::Inserted(Receipt::Fence));
             }
             let wanted = self.board.wanted_fence();
             if wanted > self.fence {
                 self.fence = wanted;
-                news.events.extend([RankEvent::Report(Report::Receipt(Receipt::Fence)), RankEvent::Effect]);
+                news.events.extend([RankEvent::Inserted(Receipt::Fence), RankEvent::Effect]);
             }
         }
         // Death is looked for first, so that everything the process did is read after it.

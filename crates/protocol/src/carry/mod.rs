@@ -28,10 +28,6 @@ pub use frame::entries_of;
 use crate::MachineId;
 use crate::roster::Roster;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-
-/// A job with this many racks survives the loss of one, unless k is 1. With fewer, every set has k members in one rack.
-pub const ENOUGH_RACKS: usize = 3;
 
 /// What a send that follows an observation waits for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,13 +88,12 @@ impl Default for Bounds {
 impl Settings {
     /// For the ranks on the machine `me`.
     pub fn new(mode: Mode, replicas: u32, me: MachineId, roster: &Roster) -> Settings {
-        let racks: BTreeSet<_> = roster.machines.values().map(|machine| &machine.rack).collect();
         let rack = roster.machines.get(&me).map_or("", |machine| &machine.rack);
         Settings {
             mode,
             holder: Holder { machine: me.0 as u16, rack: crc32fast::hash(rack.as_bytes()) },
             replicas,
-            spans_racks: racks.len() >= ENOUGH_RACKS,
+            spans_racks: roster.has_enough_racks(|_| true),
             bounds: Bounds::default(),
         }
     }

@@ -3,7 +3,7 @@
 use super::Exit;
 use crate::message::Pressure;
 use crate::rank::{Capture, Report};
-use crate::receipt::Deliveries;
+use crate::receipt::{Deliveries, Receipt};
 use crate::{CheckpointId, Destination, IncarnationId, MachineId};
 
 /// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
@@ -12,6 +12,8 @@ pub enum RankEvent {
     Report(Report),
     /// The same as a report of each, and cheaper.
     Deliveries(Deliveries),
+    /// A receipt that the driver has made in the rank's place, and that the rank does not count among its own.
+    Inserted(Receipt),
     /// This many bytes were added to a stream of its sender log.
     Appended {
         to: Destination,

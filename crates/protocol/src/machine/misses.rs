@@ -6,7 +6,6 @@
 
 use super::RankEvent;
 use crate::Destination;
-use crate::rank::Report;
 use crate::receipt::{Call, Receipt};
 
 /// One for each incarnation.
@@ -30,7 +29,7 @@ impl Misses {
         );
         (may_depend && noted > self.recorded).then(|| {
             self.recorded = noted;
-            RankEvent::Report(Report::Receipt(Receipt::Missed { through: noted }))
+            RankEvent::Inserted(Receipt::Missed { through: noted })
         })
     }
 }
@@ -41,7 +40,7 @@ mod tests {
     use crate::machine::Exit;
 
     fn missed(through: Call) -> Option<RankEvent> {
-        Some(RankEvent::Report(Report::Receipt(Receipt::Missed { through })))
+        Some(RankEvent::Inserted(Receipt::Missed { through }))
     }
 
     #[test]

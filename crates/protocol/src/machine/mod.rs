@@ -7,20 +7,29 @@
 mod archiving;
 mod checkpoint_replicator;
 mod events;
+mod gathers;
+mod holder;
 mod hosted_rank;
 mod incoming;
+mod insertions;
 mod manifest;
 mod misses;
 mod outgoing;
+mod parcel;
+mod pool;
 mod receipt_buffer;
 mod receipt_replicator;
 mod recovery;
 mod replica;
+mod ring;
 mod rounds;
 mod routing;
 mod sender_log;
 mod standstill;
 mod stderr;
+mod stretches;
+mod sweeps;
+mod tree;
 mod wait_for_probe;
 mod window;
 mod world;
@@ -31,15 +40,18 @@ pub use manifest::{Exit, Manifest, Tail};
 pub use misses::Misses;
 pub use standstill::{HAS_WAITED, STANDSTILL};
 pub use stderr::Unrepeated;
+pub use stretches::Stretch;
 pub use world::{
-    ArchiveStore, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses, SenderLogs,
-    Vaults, World,
+    ArchiveStore, Assurance, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses,
+    RingState, Rings, SenderLogs, Vaults, World,
 };
 
 use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, IncarnationId, ORIGIN, Rank, Time};
 use archiving::Archiving;
+use holder::Holder;
 use hosted_rank::HostedRank;
+use pool::Pool;
 use recovery::{Inheritance, Progress, Recovery};
 use replica::Replica;
 use rounds::{Opening, Rounds};
@@ -71,13 +83,16 @@ enum RankSlot {
     Abandoned,
 }
 
+type Slots = BTreeMap<Rank, (IncarnationId, RankSlot)>;
+
 impl RankSlot {
     fn start(
         incarnation_id: IncarnationId,
         inheritance: Inheritance,
+        pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) -> RankSlot {
-        HostedRank::start(incarnation_id, inheritance, cx)
+        HostedRank::start(incarnation_id, inheritance, pool, cx)
             .map_or(RankSlot::Abandoned, |hosted_rank| RankSlot::Hosted(Box::new(hosted_rank)))
     }
 }
@@ -86,8 +101,9 @@ impl RankSlot {
 pub struct Machine {
     config: Config,
     roster: Arc<Roster>,
-    slots: BTreeMap<Rank, (IncarnationId, RankSlot)>,
+    slots: Slots,
     replicas: BTreeMap<Rank, Replica>,
+    holder: Holder,
     rounds: Rounds,
     archiving: Archiving,
     /// Whether the last flush left any rank waiting for room on a link.
@@ -109,6 +125,7 @@ impl Machine {
             roster: Arc::default(),
             slots: BTreeMap::new(),
             replicas: BTreeMap::new(),
+            holder: Holder::default(),
             rounds: Rounds::default(),
             archiving: Archiving::default(),
             is_stalled: false,
@@ -149,6 +166,11 @@ impl Machine {
         self.replicas.values().map(Replica::logger_bytes).sum()
     }
 
+    /// The carried receipts that it holds outside its ranks' rings.
+    pub fn pooled_bytes(&self) -> u64 {
+        self.holder.pool.bytes()
+    }
+
     /// Whether anything waits for a logger. `flush` should then be called every few milliseconds.
     pub fn is_waiting(&self) -> bool {
         self.hosted_ranks().any(HostedRank::is_waiting)
@@ -170,9 +192,12 @@ impl Machine {
         }
         self.roster = roster;
         let cx = context!(self, now, world);
-        for (rank, _) in
+        for (rank, (_, slot)) in
             self.slots.extract_if(.., |_, (incarnation_id, _)| cx.roster.has_replaced(*incarnation_id))
         {
+            if let (RankSlot::Hosted(mut hosted_rank), true) = (slot, cx.config.carries) {
+                hosted_rank.seal_ring(&mut self.holder.pool, cx);
+            }
             cx.world.stop(rank);
         }
         self.rounds.handle_roster(cx);
@@ -188,9 +213,15 @@ impl Machine {
                 Some(_) => {}
                 None if cx.roster.end.is_some() => {}
                 None if incarnation_id.incarnation == 0 => {
-                    let nothing =
-                        Inheritance { checkpoint: None, durable: 0, base: ORIGIN, receipts: Vec::new() };
-                    self.slots.insert(rank, (incarnation_id, RankSlot::start(incarnation_id, nothing, cx)));
+                    let nothing = Inheritance {
+                        checkpoint: None,
+                        durable: 0,
+                        base: ORIGIN,
+                        receipts: Vec::new(),
+                        legacy: Vec::new(),
+                    };
+                    let slot = RankSlot::start(incarnation_id, nothing, &mut self.holder.pool, cx);
+                    self.slots.insert(rank, (incarnation_id, slot));
                 }
                 None => {
                     let recovery = Recovery::new(incarnation_id, &placement.sets);
@@ -198,6 +229,7 @@ impl Machine {
                 }
             }
         }
+        self.holder.handle_roster(&mut self.slots, cx);
     }
 
     /// A console has connected, and knows nothing of what was offered to earlier ones.
@@ -301,13 +333,16 @@ impl Machine {
                 .into_iter()
                 .for_each(|hosted_rank| hosted_rank.flush(cx));
         }
+        self.holder.gather(&self.slots, cx);
         for &mut (incarnation_id, ref mut slot) in self.slots.values_mut() {
             if let RankSlot::Recovering(recovery) = slot
                 && cx.roster.end.is_none()
             {
-                match recovery.advance(cx) {
+                match recovery.advance(&self.holder.gathers, cx) {
                     Progress::Working => {}
-                    Progress::Done(inheritance) => *slot = RankSlot::start(incarnation_id, inheritance, cx),
+                    Progress::Done(inheritance) => {
+                        *slot = RankSlot::start(incarnation_id, inheritance, &mut self.holder.pool, cx)
+                    }
                     Progress::Hopeless(reason) => {
                         cx.world.propose(Proposal::Halt { incarnation_id, reason });
                         *slot = RankSlot::Abandoned;
@@ -319,6 +354,7 @@ impl Machine {
                 self.is_stalled |= hosted_rank.is_stalled();
             }
         }
+        self.holder.advance_sweep(&mut self.slots, cx);
         self.advance_round(now, world);
     }
 
@@ -327,12 +363,13 @@ impl Machine {
         let cx = context!(self, now, world);
         for (_, slot) in self.slots.values_mut() {
             match slot {
-                RankSlot::Recovering(recovery) => recovery.tick(cx),
+                RankSlot::Recovering(recovery) => recovery.tick(&self.holder.gathers, cx),
                 RankSlot::Hosted(hosted_rank) => hosted_rank.tick(cx),
                 RankSlot::Abandoned => {}
             }
         }
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
+        self.holder.tick(&mut self.slots, cx);
         self.rounds.remind(cx);
         self.archiving.tick(cx);
         self.advance_round(now, world);
@@ -380,29 +417,20 @@ impl Machine {
 }
 
 /// Begins the round on this machine, if it has been called.
-fn begin_round(
-    rounds: &mut Rounds,
-    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
-    cx: &mut Context<impl World>,
-) {
+fn begin_round(rounds: &mut Rounds, slots: &mut Slots, cx: &mut Context<impl World>) {
     if rounds.begin(cx) {
         hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(cx));
     }
 }
 
-fn running(
-    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
-    id: IncarnationId,
-) -> Option<&mut HostedRank> {
+fn running(slots: &mut Slots, id: IncarnationId) -> Option<&mut HostedRank> {
     match slots.get_mut(&id.rank)? {
         (own, RankSlot::Hosted(hosted_rank)) if *own == id => Some(hosted_rank),
         _ => None,
     }
 }
 
-fn hosted_ranks_mut(
-    slots: &mut BTreeMap<Rank, (IncarnationId, RankSlot)>,
-) -> impl Iterator<Item = &mut HostedRank> {
+fn hosted_ranks_mut(slots: &mut Slots) -> impl Iterator<Item = &mut HostedRank> {
     slots.values_mut().filter_map(|(_, slot)| {
         if let RankSlot::Hosted(hosted_rank) = slot { Some(&mut **hosted_rank) } else { None }
     })

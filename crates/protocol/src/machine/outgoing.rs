@@ -364,6 +364,15 @@ impl Outgoing {
         }
     }
 
+    /// Whether it has held bytes that are not the rank's to ship.
+    pub fn awaits_release(&mut self, cx: &mut Context<impl World>) -> bool {
+        if self.released == self.written {
+            return false;
+        }
+        let left_to_daemon = self.follow_outlet(cx).max(self.outlet.map_or(0, |outlet| outlet.resend_to));
+        self.sent.max(self.released) < self.written.min(left_to_daemon)
+    }
+
     /// How far the daemon should ship. It takes over from a rank that makes no progress.
     fn due(&mut self, cx: &mut Context<impl World>) -> u64 {
         let kept_from = self.follow_outlet(cx);

@@ -1,4 +1,5 @@
-//! Finds what a restarted rank's predecessors left: seal, fetch the checkpoint, read the receipts.
+//! Finds what a restarted rank's predecessors left: seal, fetch the checkpoint, read the receipts, and append those
+//! that were only carried, which a [gather](super::gathers) brings.
 //!
 //! Any k members of a replica set may have acknowledged something. So recovery needs answers from
 //! all but k-1 members of every set, and takes the greatest that any of them has. A member that
@@ -7,9 +8,10 @@
 //! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
 //! the restart gave up the open round, and no later one is committed while a rank is being recovered.
 
+use super::gathers::Gathers;
 use super::standstill::{self, Need, Standstill};
 use super::{Context, Manifest, Peer, Task, World};
-use crate::message::{Message, ReceiptLog};
+use crate::message::{Message, ReceiptLog, Want};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
 use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
@@ -32,6 +34,8 @@ pub struct Inheritance {
     pub base: u64,
     /// The receipts from `base`, which is at or before the checkpoint.
     pub receipts: Vec<u8>,
+    /// A list of the stretches that those may depend on, and that may be unsafe.
+    pub legacy: Vec<u8>,
 }
 
 pub enum Progress {
@@ -154,7 +158,7 @@ impl Recovery {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context<impl World>) -> Progress {
+    pub fn advance(&mut self, gathers: &Gathers, cx: &mut Context<impl World>) -> Progress {
         if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {
             self.asked = Some(cx.now);
             self.seal(cx);
@@ -162,10 +166,8 @@ impl Recovery {
         if self.checkpoint.is_none() && !self.is_loading {
             self.fetch(cx);
         }
-        if self.checkpoint.is_some()
-            && let Some((base, receipts)) = self.read(cx)
-        {
-            return self.finish(base, receipts);
+        if self.checkpoint.is_some() && self.read(cx) {
+            return self.finish(gathers, cx);
         }
         match self.troubled {
             Some(_) if self.is_overdue(cx.now, cx) && self.is_idle() => {
@@ -179,22 +181,47 @@ impl Recovery {
         }
     }
 
+    /// The carried receipts that would continue the log that it has chosen.
+    pub fn want(&self, cx: &Context<impl World>) -> Option<Want> {
+        let log = match &self.reading {
+            _ if !cx.config.carries => return None,
+            Some(reading) => Some(reading.log),
+            None => self.choose_log(cx)?.map(|(log, _)| log),
+        };
+        // Every incarnation but 0 has its log saved before it shares a receipt.
+        let first = (cx.roster.first_incarnation() == 0).then_some((0, 0));
+        let (incarnation, start) = log.map(|log| (log.writer, log.own.made)).or(first)?;
+        Some(Want { origin: IncarnationId { incarnation, ..self.incarnation_id }, start })
+    }
+
     fn is_overdue(&self, at: Time, cx: &Context<impl World>) -> bool {
         self.troubled.is_some_and(|since| at >= since + cx.config.wait_for_machines + PASSED_OVER)
     }
 
-    pub fn tick(&mut self, cx: &mut Context<impl World>) {
+    pub fn tick(&mut self, gathers: &Gathers, cx: &mut Context<impl World>) {
         let read = self.reading.as_ref().or(self.interrupted.as_ref()).map_or(0, Reading::position);
         let need = if self.checkpoint.is_none() { Need::Checkpoint } else { Need::Receipts(read) };
         let mut standstill = self.standstill;
-        standstill::follow(&mut standstill, self.incarnation_id, Some(need), |cx| self.awaited(cx), cx);
+        standstill::follow(
+            &mut standstill,
+            self.incarnation_id,
+            Some(need),
+            |cx| self.awaited(gathers, cx),
+            cx,
+        );
         self.standstill = standstill;
     }
 
     /// The members that have not answered, or have not delivered.
-    fn awaited(&self, cx: &Context<impl World>) -> String {
+    fn awaited(&self, gathers: &Gathers, cx: &Context<impl World>) -> String {
         if self.is_loading && self.checkpoint.is_none() {
             return "the archive".into();
+        }
+        if self.checkpoint.is_some()
+            && self.reading.as_ref().is_none_or(Reading::is_done)
+            && let Some(neighbour) = self.want(cx).and_then(|want| gathers.awaited(want).next())
+        {
+            return format!("{} or a machine that it has asked", cx.roster.name(neighbour));
         }
         let is_awaited = |member: &MachineId| {
             !self.answers.contains_key(member)
@@ -255,10 +282,15 @@ impl Recovery {
         }
     }
 
-    /// The receipts and their base, once they are all here.
-    fn read(&mut self, cx: &mut Context<impl World>) -> Option<(u64, Vec<u8>)> {
+    /// Says whether all the loggers' receipts are here.
+    fn read(&mut self, cx: &mut Context<impl World>) -> bool {
         let patience = READ_PATIENCE + self.slack;
-        if let Some(silent) = self.reading.take_if(|reading| cx.now >= reading.heard + patience) {
+        // A logger that is lost takes no part in the gather, and may have been alone in holding what its copy depends on.
+        let is_silent = |reading: &mut Reading| {
+            cx.config.carries && cx.roster.is_lost(reading.from)
+                || !reading.is_done() && cx.now >= reading.heard + patience
+        };
+        if let Some(silent) = self.reading.take_if(is_silent) {
             self.fail(silent.from, "it does not answer", cx.now);
             self.interrupted = Some(silent);
         }
@@ -268,13 +300,8 @@ impl Recovery {
             }
             Some(_) => {}
             None => {
-                let (best, holders) =
-                    self.choose(|answer| answer.receipts.map(|log| (log.writer, log.end)), cx)?;
-                if best.is_none() {
-                    let archived = self.checkpoint.iter().flatten().find(|_| self.is_loading);
-                    return Some((archived.map_or(ORIGIN, |(_, manifest)| manifest.receipts), Vec::new()));
-                }
-                let log = self.answers[&holders[0]].receipts.expect("a holder has a log");
+                let Some(best) = self.choose_log(cx) else { return false };
+                let Some((log, from)) = best else { return true };
                 // Every logger has the same bytes from one writer.
                 let continues = |it: &Reading| {
                     it.log.writer == log.writer && (log.base..=log.end).contains(&it.position())
@@ -287,7 +314,7 @@ impl Recovery {
                 self.reading
                     .insert(Reading {
                         log: ReceiptLog { base, ..log },
-                        from: holders[0],
+                        from,
                         bytes,
                         asked: cx.now,
                         heard: cx.now,
@@ -295,14 +322,36 @@ impl Recovery {
                     .ask(self.incarnation_id, cx);
             }
         }
-        self.reading
-            .take_if(|reading| reading.position() >= reading.log.end)
-            .map(|done| (done.log.base, done.bytes))
+        self.reading.as_ref().is_some_and(Reading::is_done)
     }
 
-    fn finish(&mut self, base: u64, mut receipts: Vec<u8>) -> Progress {
+    /// The best copy of the receipts and who has it, or `Some(None)` if there is none.
+    fn choose_log(&self, cx: &Context<impl World>) -> Option<Option<(ReceiptLog, MachineId)>> {
+        let (_, holders) = self.choose(|answer| answer.receipts.map(|log| (log.writer, log.end)), cx)?;
+        Some(holders.first().and_then(|&holder| Some((self.answers[&holder].receipts?, holder))))
+    }
+
+    fn finish(&mut self, gathers: &Gathers, cx: &Context<impl World>) -> Progress {
+        let (carried, legacy) = match self.want(cx).map(|want| (want, gathers.found(want))) {
+            None => (Some(&[][..]), Vec::new()),
+            Some((_, None)) => return Progress::Working,
+            Some((want, Some(found))) => (found.rest(want.origin, want.start), found.encode()),
+        };
+        let Some(carried) = carried else {
+            return Progress::Hopeless(
+                "no copy of its receipts can be read (some were only on lost machines)".into(),
+            );
+        };
         let checkpoint = self.checkpoint.take().flatten();
         let start = checkpoint.as_ref().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
+        let (base, mut receipts) = match self.reading.take() {
+            Some(Reading { log, mut bytes, .. }) => {
+                bytes.truncate(log.end.saturating_sub(log.base).saturating_sub(log.own.torn) as usize);
+                (log.base, bytes)
+            }
+            None => (if self.is_loading { start } else { ORIGIN }, Vec::new()),
+        };
+        receipts.extend_from_slice(carried);
         // A batch may have ended in the middle of a receipt, on which nothing can have depended.
         receipts.truncate(Receipt::all(&receipts).last().map_or(0, |(_, end)| end));
         if !(base..=base + receipts.len() as u64).contains(&start) {
@@ -317,7 +366,7 @@ impl Recovery {
             .filter_map(|answer| answer.durable)
             .map(|id| id.number)
             .fold(before, u64::max);
-        Progress::Done(Inheritance { checkpoint, durable, base, receipts })
+        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy })
     }
 
     /// The greatest claim that can be had, and who makes it, this machine first. `None` while a
@@ -367,9 +416,13 @@ impl Reading {
         self.log.base + self.bytes.len() as u64
     }
 
+    fn is_done(&self) -> bool {
+        self.position() >= self.log.end
+    }
+
     fn ask(&mut self, by: IncarnationId, cx: &mut Context<impl World>) {
         self.asked = cx.now;
-        if self.position() < self.log.end {
+        if !self.is_done() {
             let read = Message::Read { by, writer: self.log.writer, at: self.position() };
             cx.world.send(Peer::Machine(self.from), &read, &[]);
         }

@@ -3,18 +3,22 @@
 //! The two share one seal. Once it has answered a later incarnation, it acknowledges nothing more
 //! from an earlier one, so what recovery has read includes all that can ever count.
 
+use super::parcel::Parcel;
+use super::pool::Pool;
 use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
-use crate::message::{Message, ReceiptLog, ReceiptSpan, Writer};
+use crate::message::{Carrying, Message, OwnEnd, Part, ReceiptLog, ReceiptSpan, Writer};
 use crate::roster::Committed;
 use crate::{CheckpointId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Log {
     receipt_buffer: ReceiptBuffer,
     /// Where the receipts that its writer inherited end.
     inherited: u64,
+    own: OwnEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +37,9 @@ pub struct Replica {
     /// The writer that was last heard, and where it is.
     writer: Option<(Writer, Peer)>,
     logs: BTreeMap<Incarnation, Log>,
+    /// Up to here the latest incarnation's ring is safe, or is in this machine's pool. More of it may be arriving.
+    ring: u64,
+    arriving: Parcel,
     checkpoints: BTreeMap<CheckpointId, Copy>,
     durable: Option<CheckpointId>,
 }
@@ -60,15 +67,43 @@ pub struct Batch<'a> {
     pub at: u64,
     pub sent: Time,
     pub urgent: bool,
+    pub carrying: Option<Carrying>,
+    pub body: &'a [u8],
+}
+
+/// The fields of a [`Message::Carried`].
+pub struct Carried<'a> {
+    pub safe: u64,
+    pub range: Range<u64>,
+    pub part: Part,
     pub body: &'a [u8],
 }
 
 impl Replica {
+    pub fn handle_carried(
+        &mut self,
+        peer: Peer,
+        writer: Writer,
+        carried: Carried,
+        pool: &mut Pool,
+        cx: &mut Context<impl World>,
+    ) {
+        let Carried { safe, range, part, body } = carried;
+        if self.listen(peer, writer, cx)
+            && range.contains(&self.ring.max(safe))
+            && let Some(list) = self.arriving.add(part, body)
+        {
+            self.ring = range.end;
+            pool.keep(writer.incarnation_id, range.end, list);
+        }
+    }
+
     pub fn handle_receipts(
         &mut self,
         peer: Peer,
         writer: Writer,
         batch: Batch,
+        pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) {
         if !self.listen(peer, writer, cx) {
@@ -76,16 +111,28 @@ impl Replica {
         }
         let incarnation = writer.incarnation_id.incarnation;
         let ReceiptSpan { base, inherited } = batch.span;
-        let log = self
-            .logs
-            .entry(incarnation)
-            .or_insert(Log { receipt_buffer: ReceiptBuffer::starting_at(base), inherited });
+        let Carrying { own_base, own_end, ring_safe, ring_end } = batch.carrying.unwrap_or_default();
+        // The writer's own machine has the ring itself.
+        self.ring = self.ring.max(if peer == Peer::Machine(cx.config.me) { ring_end } else { ring_safe });
+        pool.note_safe(writer.incarnation_id, ring_safe);
+        let log = self.logs.entry(incarnation).or_insert(Log {
+            receipt_buffer: ReceiptBuffer::starting_at(base),
+            inherited,
+            own: own_base,
+        });
+        if base > log.end() {
+            log.own = own_base;
+        }
         log.receipt_buffer.trim(base);
-        let repeated = log.end().checked_sub(batch.at);
-        log.receipt_buffer
-            .append(repeated.and_then(|repeated| batch.body.get(repeated as usize..)).unwrap_or_default());
+        // A receipt that outlived those that it depends on would speak of a message that is never sent again.
+        let repeated = log.end().checked_sub(batch.at).filter(|_| self.ring >= ring_end);
+        if let Some(new) = repeated.and_then(|repeated| batch.body.get(repeated as usize..)) {
+            log.receipt_buffer.append(new);
+            log.own = own_end;
+        }
         let Batch { sent, urgent, .. } = batch;
-        let saved = Message::Saved { writer, end: log.end(), sent, gap: repeated.is_none(), urgent };
+        let saved =
+            Message::Saved { writer, end: log.end(), ring: self.ring, sent, gap: repeated.is_none(), urgent };
         if log.supersedes() && self.logs.len() > 1 {
             self.logs.retain(|&writer, _| writer == incarnation);
         }
@@ -156,8 +203,12 @@ impl Replica {
             return;
         }
         let best = self.logs.iter().rfind(|(_, log)| log.supersedes());
-        let receipts =
-            best.map(|(&writer, log)| ReceiptLog { writer, end: log.end(), base: log.receipt_buffer.base() });
+        let receipts = best.map(|(&writer, log)| ReceiptLog {
+            writer,
+            end: log.end(),
+            base: log.receipt_buffer.base(),
+            own: log.own,
+        });
         let checkpoint = self.checkpoints.keys().copied().rfind(|&id| committed.admits(id));
         cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
     }
@@ -198,7 +249,9 @@ impl Replica {
 
     /// Whether to listen to this incarnation. Hearing from one seals out all before it.
     fn admits(&mut self, incarnation_id: IncarnationId, cx: &Context<impl World>) -> bool {
-        self.sealed = self.sealed.max(incarnation_id.incarnation);
+        if incarnation_id.incarnation > self.sealed {
+            (self.sealed, self.ring, self.arriving) = (incarnation_id.incarnation, 0, Parcel::default());
+        }
         self.sealed == incarnation_id.incarnation && !cx.roster.has_replaced(incarnation_id)
     }
 

@@ -14,13 +14,13 @@
 //! The machines that host ranks form a tree. Each talks to its parent and children alone, and the
 //! consensus group hears only from the root, so a round costs a machine the same in a job of any size.
 
+use super::tree::Seat;
 use super::{Context, Peer, World};
 use crate::message::Message;
 use crate::roster::Proposal;
 use crate::{MachineId, Round, Time};
 use std::time::Duration;
 
-const FAN_OUT: usize = 8;
 /// How often a machine repeats what it has said of a round, until that is over.
 const REMINDER: Duration = Duration::from_millis(500);
 /// A capture that is asked for later than this would not overlap the others.
@@ -70,12 +70,9 @@ impl Rounds {
         if self.round == cx.roster.round {
             return;
         }
-        let tree = &cx.roster.hosts;
-        let seat = tree.iter().position(|&host| host == cx.config.me);
-        let children = |seat| tree.iter().copied().skip(seat * FAN_OUT + 1).take(FAN_OUT).collect();
+        let seat = Seat::among_hosts(cx.config.me, cx.roster);
         (self.round, self.stage, self.is_in_tree) = (cx.roster.round, Stage::Uncalled, seat.is_some());
-        self.parent = seat.and_then(|seat| seat.checked_sub(1)).map(|before| tree[before / FAN_OUT]);
-        self.awaited = seat.map_or_else(Vec::new, children);
+        Seat { parent: self.parent, children: self.awaited } = seat.unwrap_or_default();
     }
 
     /// Notes that some machine, perhaps this one, has called `round`.

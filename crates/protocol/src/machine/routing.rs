@@ -1,7 +1,7 @@
 //! Takes each message to the part that it is for: a replica, the round, or a rank that lives here.
 
 use super::recovery::Answer;
-use super::replica::{Batch, Replica};
+use super::replica::{Batch, Carried, Replica};
 use super::{Context, Machine, Peer, RankSlot, World, begin_round, context};
 use crate::message::Message;
 use crate::{Destination, Rank, Time};
@@ -18,10 +18,34 @@ impl Machine {
     ) {
         let cx = context!(self, now, world);
         let rank = match *message {
-            Message::Receipts { writer, span, at, sent, urgent } => {
-                let batch = Batch { span, at, sent, urgent, body };
-                return replica(&mut self.replicas, writer.incarnation_id.rank)
-                    .handle_receipts(peer, writer, batch, cx);
+            Message::Receipts { writer, span, at, sent, urgent, carrying } => {
+                let batch = Batch { span, at, sent, urgent, carrying, body };
+                return replica(&mut self.replicas, writer.incarnation_id.rank).handle_receipts(
+                    peer,
+                    writer,
+                    batch,
+                    &mut self.holder.pool,
+                    cx,
+                );
+            }
+            Message::Carried { writer, safe, start, end, part } => {
+                let carried = Carried { safe, range: start..end, part, body };
+                return replica(&mut self.replicas, writer.incarnation_id.rank).handle_carried(
+                    peer,
+                    writer,
+                    carried,
+                    &mut self.holder.pool,
+                    cx,
+                );
+            }
+            Message::Gather { .. }
+            | Message::Gathered { .. }
+            | Message::Sweep { .. }
+            | Message::Swept { .. } => {
+                if let Peer::Machine(from) = peer {
+                    self.holder.handle_message(from, message, body, &mut self.slots, cx);
+                }
+                return;
             }
             Message::Inquire { writer, durable } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)

@@ -153,6 +153,17 @@ impl SenderLog {
         Some(from)
     }
 
+    pub fn has_outlet(&self, to: Rank) -> bool {
+        self.outlets.contains(&to)
+    }
+
+    /// Whether a stream that was given a lane has held bytes that only the daemon will ship.
+    pub fn has_bytes_left_by_lanes(&mut self, cx: &mut Context<impl World>) -> bool {
+        let mut outlets = self.outlets.iter();
+        outlets
+            .any(|&to| self.streams.get_mut(&Destination::Rank(to)).is_some_and(|it| it.awaits_release(cx)))
+    }
+
     pub fn close_outlet(&mut self, to: Rank, cx: &mut Context<impl World>) {
         if self.outlets.remove(&to) {
             self.change(Destination::Rank(to), |stream| stream.close_outlet(cx));

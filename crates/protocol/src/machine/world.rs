@@ -1,9 +1,9 @@
 //! What a [`Machine`](super::Machine) asks of its driver, and the settings that it runs with.
 
-use super::{Manifest, Task};
+use super::{Manifest, Stretch, Task};
 use crate::lane::Clearance;
 use crate::message::Message;
-use crate::roster::Proposal;
+use crate::roster::{Proposal, Roster};
 use crate::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -18,9 +18,15 @@ pub enum Peer {
 /// All the resources that a machine acts on. A driver implements a trait for each.
 ///
 /// No method blocks, and none calls back: what takes time is answered later, by a `handle_` call.
-pub trait World: Network + Lanes + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus {}
+pub trait World:
+    Network + Lanes + Rings + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus
+{
+}
 
-impl<W: Network + Lanes + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus> World for W {}
+impl<W: Network + Lanes + Rings + SenderLogs + RankProcesses + Vaults + ArchiveStore + Consensus> World
+    for W
+{
+}
 
 /// Messages to other daemons, to this one, and to the console.
 pub trait Network {
@@ -70,6 +76,62 @@ pub struct OutletState {
     pub shipped: u64,
     /// The rank means to ship what follows this, and leaves what is before it to the daemon.
     pub kept_from: u64,
+}
+
+/// The rings in which the hosted ranks keep carried receipts: those that they have taken, and those of their own that they
+/// have shared. Positions count from 0. A ring outlives its process, until [`RankProcesses::stop`].
+///
+/// A receipt that is before some end of a ring depends only on receipts that are before it too, or are safe.
+/// Nothing here is called unless the job [carries](Config::carries).
+pub trait Rings {
+    /// It is no older than the rank's latest event.
+    fn ring(&mut self, _rank: Rank) -> RingState {
+        RingState::default()
+    }
+
+    /// Both ends of `range` have been given by [`ring`](Self::ring), and none of it has been freed.
+    fn read_ring(&mut self, _rank: Rank, _range: Range<u64>, _each: impl FnMut(Stretch)) {
+        unreachable!("the ring is empty")
+    }
+
+    /// From now on the ring gets nothing from an incarnation that `roster` has replaced, and nothing at all if its own
+    /// rank is one. Their inlets have been closed.
+    fn seal_ring(&mut self, _rank: Rank, _roster: &Roster) {}
+
+    /// Comes before the [`Lanes::clear`] that follows from the same news.
+    fn assure(&mut self, _rank: Rank, _assurance: Assurance) {}
+
+    /// What this machine has answered for on logger lanes, and has not freed. Any count that grows will do.
+    fn logged(&mut self) -> Range<u64> {
+        0..0
+    }
+
+    fn free_logged(&mut self, _end: u64) {}
+
+    /// Closes the logger lanes of the incarnations that `roster` has replaced. Then shows all that is
+    /// [`logged`](Self::logged), with the incarnation that wrote it there.
+    fn seal_logged(&mut self, _roster: &Roster, _each: impl FnMut(IncarnationId, Stretch)) {}
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct RingState {
+    /// The rank knows all before this to be safe.
+    pub safe: u64,
+    pub end: u64,
+    /// How many bytes of its own receipts others may hold. It has reported all of those.
+    pub shared: u64,
+}
+
+/// What a daemon tells a rank about carried receipts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Assurance {
+    /// How many bytes of the rank's own receipts are saved. They may end within one.
+    pub saved: u64,
+    /// Up to where its ring is safe, and up to where it may be written over.
+    pub safe: u64,
+    pub freed: u64,
+    /// Whether k holders make a receipt safe only if they are in two racks.
+    pub spans_racks: bool,
 }
 
 /// The bytes of the hosted ranks' sender logs, of which the protocol knows only positions.
@@ -194,6 +256,8 @@ pub struct Config {
     pub replicas: usize,
     /// Without protection nothing is saved or stored, and a payload is freed once it has arrived.
     pub protected: bool,
+    /// Whether ranks may hand each other receipts that are not saved. It is the same on all machines, and needs protection.
+    pub carries: bool,
     /// A rank's checkpoint falls due this long after its last, and then calls a round.
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,
@@ -208,6 +272,8 @@ pub struct Limits {
     pub piece: u64,
     /// The largest body of a frame of receipts.
     pub batch: u64,
+    /// The largest body of a frame of carried receipts.
+    pub parcel: u64,
     /// The least and the most that one source may send ahead of what its receiver has taken.
     pub window: Range<u64>,
     /// What all of a receiver's windows should add up to.
@@ -226,6 +292,8 @@ pub struct Limits {
     pub busy_receiver: u64,
     /// The least time from one round to the next. A rank that needs a checkpoint sooner may take it alone.
     pub between_rounds: Duration,
+    /// The least time from one sweep to the next. A carried receipt is held for two to three times as long.
+    pub between_sweeps: Duration,
 }
 
 impl Default for Limits {
@@ -233,6 +301,7 @@ impl Default for Limits {
         Limits {
             piece: 64 << 10,
             batch: 256 << 10,
+            parcel: 256 << 10,
             window: 4 << 10..4 << 20,
             windows: 8 << 20,
             receipts_in_flight: 2 << 20,
@@ -242,6 +311,7 @@ impl Default for Limits {
             short_tails: 64 << 10,
             busy_receiver: 16 << 20,
             between_rounds: Duration::from_millis(250),
+            between_sweeps: Duration::from_millis(200),
         }
     }
 }

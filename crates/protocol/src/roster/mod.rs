@@ -17,6 +17,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+/// With fewer, every replica set has k members in one rack.
+pub const ENOUGH_RACKS: usize = 3;
+
 /// A copy shares all that is large with its original, so that a commit costs the same in a job of any size.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
@@ -34,6 +37,9 @@ pub struct Roster {
     pub round: Round,
     /// The latest round that was committed, or 0.
     pub committed: Round,
+    /// Grows whenever a machine comes or goes, or any rank gets a new replica set, as each new incarnation does. It is 0
+    /// at the start. A gather or a sweep counts only if every machine has taken part in the same era.
+    pub era: u64,
     /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.
     /// Every rank that uses one must ask it again what it holds, and report.
     pub recounts: Arc<BTreeMap<MachineId, u64>>,
@@ -214,6 +220,8 @@ pub enum Proposal {
     Immovable { incarnation_id: IncarnationId, order: u64, reason: String },
     /// The program acts on a SIGTERM from outside the job. Halt the job if it would end with 0.
     Terminated { incarnation_id: IncarnationId },
+    /// Every receipt is saved that was carried before all machines had heard of this era. Void once that has ended.
+    Swept { era: u64 },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.
@@ -310,6 +318,13 @@ impl Roster {
 
     pub fn is_lost(&self, machine: MachineId) -> bool {
         self.machines.get(&machine).is_none_or(|machine| machine.lost)
+    }
+
+    /// Whether the live machines that `count` are in so many racks that the job can survive the loss of one.
+    pub fn has_enough_racks(&self, count: impl Fn(MachineId) -> bool) -> bool {
+        let mut live = self.machines.iter().filter(|&(&id, machine)| !machine.lost && count(id));
+        let mut racks = BTreeSet::new();
+        live.any(|(_, machine)| racks.insert(&machine.rack) && racks.len() >= ENOUGH_RACKS)
     }
 
     /// The name to show a user.

@@ -18,7 +18,8 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
 
     let mut log = Vec::new();
     script.iter().for_each(|receipt| receipt.encode(&mut log));
-    let receipts = Some(ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + log.len() as u64 });
+    let receipts =
+        Some(ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + log.len() as u64, own: Default::default() });
     for replica in [B, C] {
         let sealed = Message::Sealed {
             by: incarnation_id(1),

@@ -33,7 +33,8 @@ pub fn recovering(config: Config) -> Lone {
 pub fn restarted(config: Config, receipts: &[Receipt]) -> Lone {
     let (mut lone, mut bytes) = (recovering(config), Vec::new());
     receipts.iter().for_each(|receipt| receipt.encode(&mut bytes));
-    let log = ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + bytes.len() as u64 };
+    let log =
+        ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + bytes.len() as u64, own: Default::default() };
     for logger in [B, C] {
         let sealed =
             Message::Sealed { by: incarnation_id(1), receipts: Some(log), checkpoint: None, durable: None };
@@ -82,7 +83,8 @@ pub fn capture(lone: &mut Lone, taken: usize) -> Vec<Act> {
 /// Two loggers acknowledge every receipt so far.
 pub fn save(lone: &mut Lone) -> Vec<Act> {
     let end = lone.machine.unsaved(0).expect("rank 0 is hosted").end;
-    let saved = Message::Saved { writer: writer(lone), end, sent: lone.now, gap: false, urgent: true };
+    let saved =
+        Message::Saved { writer: writer(lone), end, ring: 0, sent: lone.now, gap: false, urgent: true };
     [ME, B].into_iter().flat_map(|logger| lone.hear(logger, saved.clone(), &[])).collect()
 }
 

@@ -2,7 +2,7 @@
 
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
-    RankProcesses, SenderLogs, TICK, Task, VaultEvent, Vaults,
+    RankProcesses, Rings, SenderLogs, TICK, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
@@ -78,6 +78,7 @@ pub fn config() -> Config {
         me: ME,
         replicas: 2,
         protected: true,
+        carries: false,
         checkpoint_every: Duration::from_secs(86_400),
         archive_every: None,
         wait_for_machines: WAIT_FOR_MACHINES,
@@ -202,6 +203,8 @@ pub struct Acts {
     spilled: u64,
     committed: Option<Mark>,
 }
+
+impl Rings for Acts {}
 
 impl Lanes for Acts {
     fn outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {

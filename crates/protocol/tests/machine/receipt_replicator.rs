@@ -26,7 +26,7 @@ fn end(lone: &Lone) -> u64 {
 
 fn acknowledge(lone: &mut Lone, loggers: &[MachineId], end: u64) -> Vec<Act> {
     let writer = Writer { incarnation_id: incarnation_id(0), set: 2 };
-    let saved = Message::Saved { writer, end, sent: lone.now, gap: false, urgent: true };
+    let saved = Message::Saved { writer, end, ring: 0, sent: lone.now, gap: false, urgent: true };
     loggers.iter().flat_map(|&logger| lone.hear(logger, saved.clone(), &[])).collect()
 }
 

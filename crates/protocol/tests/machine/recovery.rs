@@ -147,7 +147,7 @@ fn a_long_fetch_is_not_given_up_because_an_earlier_one_failed() {
 
 #[test]
 fn the_receipts_of_two_incarnations_are_never_spliced() {
-    let log = |writer| Some(ReceiptLog { writer, base: ORIGIN, end: ORIGIN + 8 });
+    let log = |writer| Some(ReceiptLog { writer, base: ORIGIN, end: ORIGIN + 8, own: Default::default() });
     let mut lone = restarted();
     answer(&mut lone, B, log(1), None);
     answer(&mut lone, C, log(0), None);
@@ -165,8 +165,18 @@ fn the_receipts_of_two_incarnations_are_never_spliced() {
 fn a_reading_goes_on_at_a_logger_that_has_trimmed_more() {
     let (id, end) = (checkpoint(1, 5), ORIGIN + 12);
     let mut lone = restarted();
-    answer(&mut lone, B, Some(ReceiptLog { writer: 1, base: ORIGIN, end }), Some(id));
-    answer(&mut lone, C, Some(ReceiptLog { writer: 1, base: ORIGIN + 4, end }), Some(id));
+    answer(
+        &mut lone,
+        B,
+        Some(ReceiptLog { writer: 1, base: ORIGIN, end, own: Default::default() }),
+        Some(id),
+    );
+    answer(
+        &mut lone,
+        C,
+        Some(ReceiptLog { writer: 1, base: ORIGIN + 4, end, own: Default::default() }),
+        Some(id),
+    );
     assert!(lone.machine.handle_fetched(id, &manifest(ORIGIN + 4)));
     lone.wait(SECOND / 10);
     excerpt(&mut lone, B, 1, ORIGIN, &deliveries(&[1, 2]));
@@ -179,7 +189,8 @@ fn a_reading_goes_on_at_a_logger_that_has_trimmed_more() {
 #[test]
 fn a_reading_over_a_slow_link_does_not_fill_it_with_copies() {
     const BATCHES: u64 = 100;
-    let log = Some(ReceiptLog { writer: 1, base: ORIGIN, end: ORIGIN + 4 * BATCHES });
+    let log =
+        Some(ReceiptLog { writer: 1, base: ORIGIN, end: ORIGIN + 4 * BATCHES, own: Default::default() });
     let mut lone = restarted();
     let mut acts = [B, C, D].map(|from| answer(&mut lone, from, log, None)).concat();
     // The link carries one excerpt in two seconds, in the order of the reads.

@@ -35,7 +35,7 @@ fn a_predecessors_receipts_are_freed_once_its_successor_has_saved_them_again() {
         let span = ReceiptSpan { base: ORIGIN, inherited: ORIGIN + inherited };
         lone.hear(
             B,
-            Message::Receipts { writer, span, at: ORIGIN + at, sent: lone.now, urgent: true },
+            Message::Receipts { writer, span, at: ORIGIN + at, sent: lone.now, urgent: true, carrying: None },
             &vec![0; len],
         );
         lone.machine.logger_bytes()

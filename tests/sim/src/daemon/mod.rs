@@ -84,6 +84,7 @@ impl Daemon {
             me: id,
             replicas: scenario.replicas,
             protected: scenario.protected,
+            carries: false,
             checkpoint_every: scenario.checkpoint_every,
             archive_every: scenario.archive_every,
             wait_for_machines: scenario.wait_for_machines,

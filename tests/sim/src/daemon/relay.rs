@@ -165,6 +165,7 @@ impl Daemon {
                     event = RankEvent::Deliveries(deliveries);
                 }
             }
+            RankEvent::Inserted(ref receipt) => env.observe(Fact::Receipt { incarnation_id, receipt }),
             RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
             RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
                 *forecasts = 0;

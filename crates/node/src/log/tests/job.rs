@@ -8,7 +8,7 @@ use crate::memfd::private_memory;
 use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, Peer, RankEvent,
-    RankProcesses, SenderLogs, TICK, Task, VaultEvent, Vaults,
+    RankProcesses, Rings, SenderLogs, TICK, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::rank::Capture;
@@ -124,6 +124,7 @@ impl Job {
             me,
             replicas: 2,
             protected: true,
+            carries: false,
             checkpoint_every: Duration::from_secs(24 * 3600),
             archive_every: None,
             wait_for_machines: Duration::from_secs(300),
@@ -367,6 +368,8 @@ impl Network for World {
         self.send(to, &message, &body);
     }
 }
+
+impl Rings for World {}
 
 impl Lanes for World {}
 

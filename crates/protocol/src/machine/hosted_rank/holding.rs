@@ -1,5 +1,6 @@
 //! All that leaves the rank passes through one queue, in the order in which the rank did it, and
-//! waits there until the receipts before it are saved. That queue is the first promise.
+//! waits there until the receipts before it are saved, and the carried ones that the rank had taken are safe. That queue is
+//! the first promise. Bytes that have left on a lane, with the carried receipts that they depend on, pass through it later.
 
 use super::{HostedRank, Stage};
 use crate::machine::{Context, LEASE, World};
@@ -23,6 +24,16 @@ pub(super) enum Held {
     Cut(u64),
 }
 
+/// How far the rank's receipts must be saved, and its ring be safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Needed {
+    receipts: u64,
+    ring: u64,
+}
+
+/// Stands for the end that the ring will have at the next look.
+const UNSEEN: u64 = u64::MAX;
+
 impl HostedRank {
     pub(super) fn hold(&mut self, held: Held) {
         // Only before a message does the rank say which forecasts it has acted on.
@@ -32,7 +43,29 @@ impl HostedRank {
         ) {
             self.receipt_replicator.need_all();
         }
-        self.held.push_back((self.receipt_replicator.needed(), held));
+        match held {
+            Held::Deliveries(_) => {}
+            Held::Bytes { to: Destination::Rank(to), .. } if self.log.has_outlet(to) => {}
+            _ => self.receipt_replicator.hurry(),
+        }
+        self.held.push_back((Needed { receipts: self.receipt_replicator.needed(), ring: UNSEEN }, held));
+    }
+
+    /// Sends the loggers what is due.
+    pub(super) fn save(&mut self, cx: &mut Context<impl World>) {
+        if cx.config.carries && !self.held.is_empty() && self.log.has_bytes_left_by_lanes(cx) {
+            self.receipt_replicator.hurry();
+        }
+        self.receipt_replicator.flush(cx);
+        let unseen = self.held.iter_mut().rev().take_while(|(needed, _)| needed.ring == UNSEEN);
+        unseen.for_each(|(needed, _)| needed.ring = self.receipt_replicator.ring.end());
+    }
+
+    pub(super) fn is_held_by_loggers(&self) -> bool {
+        let replicator = &self.receipt_replicator;
+        self.held.front().is_some_and(|(needed, _)| {
+            needed.receipts > replicator.saved() || needed.ring > replicator.ring.safe()
+        })
     }
 
     pub(super) fn count_deliveries(&mut self, count: u64, cx: &Context<impl World>) {
@@ -48,8 +81,8 @@ impl HostedRank {
 
     /// Releases from the front, up to the first thing that has to wait.
     pub(super) fn release_saved(&mut self, cx: &mut Context<impl World>) {
-        while let Some(&(needed, held)) = self.held.front()
-            && needed <= self.receipt_replicator.saved()
+        while let Some(&(_, held)) = self.held.front()
+            && !self.is_held_by_loggers()
             && self.release(held, cx)
         {
             self.held.pop_front();

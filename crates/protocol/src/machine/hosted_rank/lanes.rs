@@ -22,6 +22,7 @@ impl HostedRank {
 
     pub fn close_outlet(&mut self, to: Rank, cx: &mut Context<impl World>) {
         self.log.close_outlet(to, cx);
+        self.receipt_replicator.hurry();
     }
 
     pub fn close_inlet(&mut self, from: Rank, cx: &mut Context<impl World>) {
@@ -38,6 +39,10 @@ impl HostedRank {
 
     /// Tells the rank how much it may ship by itself.
     pub(super) fn publish_clearance(&mut self, cx: &mut Context<impl World>) {
+        if cx.config.carries {
+            let saved = self.receipt_replicator.own_saved();
+            self.receipt_replicator.ring.assure(saved, cx);
+        }
         self.cleared.forecasts = self.receipt_replicator.forecasts_saved();
         if std::mem::replace(&mut self.published, self.cleared) != self.cleared {
             cx.world.clear(self.incarnation_id.rank, self.cleared);

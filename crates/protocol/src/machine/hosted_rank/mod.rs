@@ -1,5 +1,6 @@
 //! One incarnation of a rank on this machine, from its start to the end of the job.
 
+mod carrying;
 mod checkpoints;
 mod cut;
 mod ending;
@@ -11,8 +12,10 @@ mod round;
 
 use super::checkpoint_replicator::CheckpointReplicator;
 use super::incoming::Incoming;
+use super::pool::Pool;
 use super::receipt_replicator::ReceiptReplicator;
 use super::recovery::Inheritance;
+use super::ring::Ring;
 use super::sender_log::{DivergedAt, SenderLog};
 use super::standstill::{self, Need, STANDSTILL, Standstill};
 use super::wait_for_probe::WaitForProbe;
@@ -26,7 +29,7 @@ use crate::{Basis, CheckpointId, Destination, IncarnationId, Mark, ORIGIN, Time}
 use checkpoints::Schedule;
 use cut::Cut;
 use ending::Stage;
-use holding::Held;
+use holding::{Held, Needed};
 use moving::Moving;
 use round::Part;
 use std::collections::VecDeque;
@@ -36,14 +39,15 @@ use std::ops::Range;
 pub struct HostedRank {
     incarnation_id: IncarnationId,
     stage: Stage,
-    /// Each with the position up to which receipts must be saved first.
-    held: VecDeque<(u64, Held)>,
+    held: VecDeque<(Needed, Held)>,
     /// How much the rank may ship by itself, and what it has been told of that.
     cleared: Clearance,
     published: Clearance,
     log: SenderLog,
     incoming: Incoming,
     receipt_replicator: ReceiptReplicator,
+    /// How many bytes of its own receipts others may have held when the latest sweep began.
+    shared_before_sweep: u64,
     checkpoint_replicator: CheckpointReplicator,
     set: u64,
     /// The roster lists older sets, and has not yet been asked to drop them.
@@ -79,9 +83,10 @@ impl HostedRank {
     pub fn start(
         incarnation_id: IncarnationId,
         inheritance: Inheritance,
+        pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) -> Option<HostedRank> {
-        let Inheritance { checkpoint, durable, base, receipts } = inheritance;
+        let Inheritance { checkpoint, durable, base, receipts, legacy } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
         let adopted = checkpoint.map(|(id, manifest)| {
@@ -115,7 +120,14 @@ impl HostedRank {
             published: Clearance::default(),
             log: SenderLog::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.tails), cx),
             incoming: Incoming::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.taken), cx),
-            receipt_replicator: ReceiptReplicator::new(incarnation_id, base, receipts),
+            receipt_replicator: ReceiptReplicator::new(
+                incarnation_id,
+                base,
+                receipts,
+                Ring::new(incarnation_id, legacy, pool),
+                cx.config.carries,
+            ),
+            shared_before_sweep: 0,
             checkpoint_replicator: CheckpointReplicator::new(incarnation_id, durable),
             set: 0,
             unsettled: false,
@@ -145,6 +157,7 @@ impl HostedRank {
             hosted_rank.log.expect_printed(Destination::Stdout, hosted_rank.printed, printed);
         }
         hosted_rank.handle_roster(cx);
+        hosted_rank.follow_racks(cx);
         hosted_rank.hold(Held::Deliveries(deliveries));
         hosted_rank.inherit_stderr(&stderr, cx);
         if let Some((id, manifest)) = adopted {
@@ -172,7 +185,7 @@ impl HostedRank {
     /// Whether the rank has run so far ahead of its loggers, or of its vaults, that it has to wait.
     pub fn is_congested(&self, limits: &Limits) -> bool {
         // Only a checkpoint that has been captured becomes durable with nothing more from the rank.
-        self.receipt_replicator.unsaved() + (self.held.len() * size_of::<(u64, Held)>()) as u64
+        self.receipt_replicator.unsaved() + (self.held.len() * size_of::<(Needed, Held)>()) as u64
             > limits.unsaved
             || self.checkpoint_replicator.is_busy()
                 && self.receipt_replicator.uncovered() > 2 * limits.receipts_per_checkpoint
@@ -192,11 +205,11 @@ impl HostedRank {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.held.is_empty()
+        !self.held.is_empty() && !self.receipt_replicator.is_putting_off()
             || self.log.has_put_off()
             || self.effect.is_some()
             || self.helpers_effect.is_some()
-            || self.receipt_replicator.unsaved() > 0
+            || self.receipt_replicator.is_waiting()
     }
 
     pub fn handle_roster(&mut self, cx: &mut Context<impl World>) {
@@ -259,8 +272,15 @@ impl HostedRank {
                     cx.world.deliver(self.incarnation_id.rank, wait.source, &[], received);
                 }
             }
-            (&Message::Saved { writer, end, sent, gap, .. }, Peer::Machine(from)) => {
-                self.receipt_replicator.handle_saved(from, writer, end, sent, gap, cx.config.replicas);
+            (&Message::Saved { writer, end, ring, sent, gap, .. }, Peer::Machine(from)) => {
+                self.receipt_replicator.handle_saved(
+                    from,
+                    writer,
+                    [end, ring],
+                    sent,
+                    gap,
+                    cx.config.replicas,
+                );
             }
             (Message::Holding { writer, checkpoints, recount }, Peer::Machine(from)) => {
                 self.checkpoint_replicator.note_recount(from, *writer, *recount);
@@ -287,6 +307,8 @@ impl HostedRank {
         match event {
             RankEvent::Report(report) => self.handle_report(report, cx),
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
+            RankEvent::Inserted(receipt) if cx.config.protected => self.receipt_replicator.insert(&receipt),
+            RankEvent::Inserted(_) => {}
             RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
             RankEvent::Stderr(bytes) => {
                 let new = self.unrepeated.sift(&bytes);
@@ -314,6 +336,12 @@ impl HostedRank {
 
     fn handle_report(&mut self, report: Report, cx: &mut Context<impl World>) {
         match report {
+            Report::Carried(receipt) if cx.config.carries => {
+                let mut encoded = Vec::new();
+                receipt.encode(&mut encoded);
+                self.receipt_replicator.append_carried(&encoded);
+                self.count_deliveries(matches!(receipt, Receipt::Delivery { .. }).into(), cx);
+            }
             Report::Receipt(receipt) | Report::Carried(receipt) => {
                 if cx.config.protected {
                     self.receipt_replicator.append(&receipt);
@@ -372,7 +400,7 @@ impl HostedRank {
         if self.recovering && !self.replaying && self.log.is_level(self.awaits_stdout(cx.now)) {
             self.caught_up(cx);
         }
-        self.receipt_replicator.flush(cx);
+        self.save(cx);
         self.release_saved(cx);
         self.publish_clearance(cx);
         self.log.ship(cx);
@@ -420,7 +448,8 @@ impl HostedRank {
                 && is_whole(wait.source)
                 && self.incoming.received_from(wait.source).position == wait.taken
         });
-        (self.held.front().filter(|&&(needed, _)| needed > saved).map(|_| Need::Loggers(saved)))
+        self.is_held_by_loggers()
+            .then_some(Need::Loggers(saved))
             .or(self.log.need().filter(|&need| !matches!(need, Need::Answer(rank) if !is_whole(rank))))
             .or(wait.map(|wait| Need::Message(wait.source, wait.taken)))
     }

@@ -11,7 +11,7 @@ impl HostedRank {
         let (rank, end) = (self.incarnation_id.rank, self.printed.position + len);
         let printed = cx.world.digest(rank, Destination::Stdout, self.printed, end);
         self.printed = printed.expect("new bytes are in memory");
-        self.receipt_replicator.append(&Receipt::Printed(self.printed));
+        self.receipt_replicator.insert(&Receipt::Printed(self.printed));
     }
 
     /// Puts back in the log what predecessors had put there since the checkpoint, as far as these receipts have it.
@@ -33,7 +33,7 @@ impl HostedRank {
             let captured = latest.map_or(ORIGIN, |(_, manifest)| manifest.unrepeated.end().position);
             let fits = end.position - captured <= cx.config.limits.stderr_per_checkpoint;
             let bytes = if fits { bytes.clone() } else { Vec::new() };
-            self.receipt_replicator.append(&Receipt::Stderr { end, bytes });
+            self.receipt_replicator.insert(&Receipt::Stderr { end, bytes });
         }
         self.log_stderr(&bytes, cx);
     }

@@ -14,7 +14,7 @@ use crate::network::node;
 use crate::rng::Rng;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::Clearance;
-use regrow_protocol::machine::{Lanes, OutletState, Peer};
+use regrow_protocol::machine::{Lanes, OutletState, Peer, Rings};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::cell::RefCell;
@@ -349,6 +349,8 @@ impl Lane {
         !self.is_broken
     }
 }
+
+impl Rings for DaemonIo<'_> {}
 
 impl Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {

@@ -1,0 +1,46 @@
+//! What carried receipts mean for a repair.
+//!
+//! Any machine may be one of the k that hold a receipt which is not saved yet. So each loss counts against all others,
+//! whatever replica sets it touches, until a sweep has shown that all such receipts of its time are saved.
+
+use super::Ledger;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Sweeps {
+    carries: bool,
+    /// The latest era that has been swept, and how many machines have been lost since.
+    era: u64,
+    losses: usize,
+}
+
+impl Ledger {
+    /// Says whether the job [carries](regrow_protocol::machine::Config::carries) receipts. Its daemons must agree.
+    #[must_use]
+    pub fn carrying(mut self, carries: bool) -> Ledger {
+        self.sweeps.carries = carries;
+        self
+    }
+
+    pub(super) fn begin_era(&mut self) {
+        Arc::make_mut(&mut self.roster).era += u64::from(self.sweeps.carries);
+    }
+
+    pub(super) fn is_swept(&self) -> bool {
+        self.sweeps.era == self.roster.era
+    }
+
+    pub(super) fn note_swept(&mut self) {
+        (self.sweeps.era, self.sweeps.losses) = (self.roster.era, 0);
+    }
+
+    pub(super) fn note_lost_holder(&mut self) {
+        self.sweeps.losses += usize::from(self.sweeps.carries);
+    }
+
+    /// How many holders of one receipt may be gone, if this many machines have failed that are not yet lost.
+    pub(super) fn holders_gone(&self, suspects: usize) -> usize {
+        if self.sweeps.carries { self.sweeps.losses + suspects } else { 0 }
+    }
+}

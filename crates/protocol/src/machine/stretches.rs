@@ -1,0 +1,108 @@
+//! Carried receipts as daemons keep and exchange them: stretches of bytes, with no holders.
+
+use crate::IncarnationId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Some of the receipts that one incarnation made itself, which are counted in bytes from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch<'a> {
+    pub origin: IncarnationId,
+    pub start: u64,
+    #[serde(with = "serde_bytes")]
+    pub receipts: &'a [u8],
+}
+
+impl Stretch<'_> {
+    pub fn end(&self) -> u64 {
+        self.start.saturating_add(self.receipts.len() as u64)
+    }
+
+    pub fn encode(&self, list: &mut Vec<u8>) {
+        postcard::to_io(self, list).expect("a Vec accepts every write");
+    }
+
+    /// Those in `list`, up to the first that is malformed.
+    pub fn all(list: &[u8]) -> impl Iterator<Item = Stretch<'_>> {
+        let decode = |list| postcard::take_from_bytes::<Stretch>(list).ok();
+        std::iter::successors(decode(list), move |&(_, rest)| decode(rest)).map(|(stretch, _)| stretch)
+    }
+}
+
+/// A union of stretches. No two of them overlap or touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stretches(BTreeMap<(IncarnationId, u64), Vec<u8>>);
+
+impl Stretches {
+    pub fn add(&mut self, new: Stretch) {
+        if new.end() == new.start || new.end() == u64::MAX {
+            return;
+        }
+        let origin = new.origin;
+        let start = self.reaching(origin, new.start).map_or(new.start, |before| before.start);
+        let later = (origin, start + 1)..=(origin, new.end());
+        let last = self.0.extract_if(later, |_, _| true).last();
+        let joined = self.0.entry((origin, start)).or_default();
+        let mut extend = |at: u64, bytes: &[u8]| {
+            let known = start + joined.len() as u64 - at;
+            joined.extend_from_slice(bytes.get(known as usize..).unwrap_or_default());
+        };
+        extend(new.start, new.receipts);
+        last.into_iter().for_each(|((_, at), bytes)| extend(at, &bytes));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Stretch<'_>> {
+        self.0.iter().map(|(&(origin, start), receipts)| Stretch { origin, start, receipts })
+    }
+
+    /// All of `origin`'s receipts from `start`. `None` if they have a gap.
+    pub fn rest(&self, origin: IncarnationId, start: u64) -> Option<&[u8]> {
+        let is_whole = self.0.range((origin, start)..=(origin, u64::MAX)).all(|(&(_, at), _)| at == start);
+        let first = self.reaching(origin, start);
+        is_whole.then(|| first.map_or(&[][..], |first| &first.receipts[(start - first.start) as usize..]))
+    }
+
+    /// A list for [`Stretch::all`].
+    pub fn encode(&self) -> Vec<u8> {
+        let mut list = Vec::new();
+        self.iter().for_each(|stretch| stretch.encode(&mut list));
+        list
+    }
+
+    /// The one that contains `position`, or ends there.
+    fn reaching(&self, origin: IncarnationId, position: u64) -> Option<Stretch<'_>> {
+        let (&(_, start), receipts) = self.0.range((origin, 0)..=(origin, position)).next_back()?;
+        Some(Stretch { origin, start, receipts }).filter(|stretch| stretch.end() >= position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use std::collections::BTreeSet;
+
+    proptest! {
+        #[test]
+        fn a_union_has_each_byte_that_was_added_in_the_fewest_stretches(
+            added in prop::collection::vec((0..2u32, 0..40u8, 0..9u8), 0..16),
+            start in 0..50u8,
+        ) {
+            let origin = |rank| IncarnationId { rank, incarnation: 0 };
+            let (mut union, mut each) = (Stretches::default(), BTreeSet::new());
+            for (rank, start, len) in added {
+                let receipts = Vec::from_iter(start..start + len);
+                union.add(Stretch { origin: origin(rank), start: start.into(), receipts: &receipts });
+                each.extend(receipts.into_iter().map(|byte| (rank, byte)));
+            }
+            let list = union.encode();
+            let read = Stretch::all(&list).flat_map(|it| it.receipts.iter().map(move |&byte| (it.origin.rank, byte)));
+            prop_assert!(read.eq(each.iter().copied()));
+            prop_assert!(Stretch::all(&list).all(|it| it.start == u64::from(it.receipts[0])));
+            prop_assert!(Stretch::all(&list).all(|it| !each.contains(&(it.origin.rank, it.end() as u8))));
+            let later = Vec::from_iter(each.range((0, start)..(1, 0)).map(|&(_, byte)| byte));
+            let is_whole = later.iter().copied().eq(start..start + later.len() as u8);
+            prop_assert_eq!(union.rest(origin(0), start.into()), is_whole.then_some(&later[..]));
+        }
+    }
+}
