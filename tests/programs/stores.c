@@ -87,6 +87,8 @@ int main(int argc, char **argv) {
               : is("glimpse") ? glimpse(file)
               : is("mailbox") ? take_from_mailbox(file)
                               : watch_stores(file);
+    /* Rank 0's line must mean that rank 1 has read. */
+    if (is("outside")) MPI_Barrier(MPI_COMM_WORLD);
     await_stop();
     if (rank == 1) printf("sum %d\n", sum);
     return MPI_Finalize();
