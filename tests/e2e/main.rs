@@ -9,6 +9,7 @@ mod child_pipes;
 mod children;
 mod clocks;
 mod coast;
+mod collective_io;
 mod commands;
 mod confined;
 mod copied_jobs;

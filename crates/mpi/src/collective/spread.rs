@@ -33,15 +33,15 @@ pub async fn barrier(link: Link<'_>) {
     }
 }
 
-/// A barrier that also tells every member the highest of their values.
-pub async fn highest(link: Link<'_>, mut value: u64) -> u64 {
+/// A barrier that also tells every member the highest of their values, place by place.
+pub async fn highest<const N: usize>(link: Link<'_>, mut values: [u64; N]) -> [u64; N] {
     for distance in powers_of_two_below(link.size()) {
-        let mut heard = [0; 8];
-        link.send(link.rank() + distance, &value.to_le_bytes());
-        link.receive(link.rank() + link.size() - distance, &mut heard).await;
-        value = value.max(u64::from_le_bytes(heard));
+        let mut heard = [[0; 8]; N];
+        link.send(link.rank() + distance, values.map(u64::to_le_bytes).as_flattened());
+        link.receive(link.rank() + link.size() - distance, heard.as_flattened_mut()).await;
+        values = std::array::from_fn(|at| values[at].max(u64::from_le_bytes(heard[at])));
     }
-    value
+    values
 }
 
 /// How a broadcast of `len` bytes is cut up among `size` members.

@@ -3,7 +3,7 @@
 //! The data has always moved by the time that a call returns. So the nonblocking forms give a request
 //! that is complete, and the end of a split collective only reports.
 
-use super::transfer::{Direction, transfer};
+use super::transfer::{Access, Direction, alone, collectively};
 use super::{File, together};
 use crate::abi::{Buffer, Slot, Statuses};
 use crate::collective;
@@ -52,25 +52,22 @@ impl Report for Split {
     }
 }
 
-fn at_offset<D: Direction>(file: &File, offset: i64, data: Result<Data>) -> Result<u64> {
+fn at_offset(file: &File, offset: i64, data: Result<Data>) -> Access {
     file.check_seekable()?;
-    transfer::<D>(file, natural(offset, ERR_ARG, "The offset")? as u64, &data?)
+    Ok((natural(offset, ERR_ARG, "The offset")? as u64, data?))
 }
 
-fn at_own_pointer<D: Direction>(file: &File, data: Result<Data>) -> Result<u64> {
+fn at_own_pointer(
+    file: &File,
+    data: Result<Data>,
+    transfer: fn(&File, Access) -> Result<u64>,
+) -> Result<u64> {
     let asked = data.as_ref().map_or(0, |data| data.len() as u64);
-    let bytes = at_offset::<D>(file, file.own_pointer.get() as i64, data)?;
+    let bytes = transfer(file, at_offset(file, file.own_pointer.get() as i64, data))?;
     let view = file.view.borrow();
     // After a short read MPI moves the pointer by what was asked for. MPICH does so only in a view with gaps.
     file.own_pointer.update(|offset| offset + if view.has_gaps() { asked } else { bytes } / view.unit());
     Ok(bytes)
-}
-
-/// MPI does not promise that a collective access comes after all that any rank did before it, and
-/// before all that any does next. Programs count on it nonetheless, since MPICH mostly behaves so.
-fn collectively(file: &File, access: impl FnOnce() -> Result<u64>) -> Result<u64> {
-    together(&file.comm, Ok(()))?;
-    together(&file.comm, access())
 }
 
 pub fn at<D: Direction>(
@@ -81,7 +78,8 @@ pub fn at<D: Direction>(
     datatype: Type,
     out: impl Report,
 ) -> Result<()> {
-    out.report(at_offset::<D>(&*file.get()?, offset, Data::new(buffer, count, datatype))?)
+    let file = file.get()?;
+    out.report(alone::<D>(&file, at_offset(&file, offset, Data::new(buffer, count, datatype)))?)
 }
 
 pub fn at_all<D: Direction>(
@@ -93,7 +91,7 @@ pub fn at_all<D: Direction>(
     out: impl Report,
 ) -> Result<()> {
     let file = file.get()?;
-    out.report(collectively(&file, || at_offset::<D>(&file, offset, Data::new(buffer, count, datatype)))?)
+    out.report(collectively::<D>(&file, at_offset(&file, offset, Data::new(buffer, count, datatype)))?)
 }
 
 pub fn next<D: Direction>(
@@ -103,7 +101,7 @@ pub fn next<D: Direction>(
     datatype: Type,
     out: impl Report,
 ) -> Result<()> {
-    out.report(at_own_pointer::<D>(&*file.get()?, Data::new(buffer, count, datatype))?)
+    out.report(at_own_pointer(&*file.get()?, Data::new(buffer, count, datatype), alone::<D>)?)
 }
 
 pub fn next_all<D: Direction>(
@@ -113,8 +111,7 @@ pub fn next_all<D: Direction>(
     datatype: Type,
     out: impl Report,
 ) -> Result<()> {
-    let file = file.get()?;
-    out.report(collectively(&file, || at_own_pointer::<D>(&file, Data::new(buffer, count, datatype)))?)
+    out.report(at_own_pointer(&*file.get()?, Data::new(buffer, count, datatype), collectively::<D>)?)
 }
 
 /// At the shared pointer, in rank order.
@@ -133,7 +130,7 @@ pub fn ordered<D: Direction>(
     let end_of =
         |ranks| start + all.as_chunks().0.iter().take(ranks).copied().map(u64::from_le_bytes).sum::<u64>();
     file.shared_pointer.set(end_of(file.comm.group.len()));
-    out.report(together(&file.comm, transfer::<D>(&file, end_of(file.comm.rank), &data?))?)
+    out.report(collectively::<D>(&file, Ok((end_of(file.comm.rank), data?)))?)
 }
 
 /// At the shared pointer, in the order of arrival.
@@ -147,7 +144,7 @@ pub fn shared<D: Direction>(
     let (file, data) = (file.get()?, Data::new(buffer, count, datatype)?);
     D::check(&file)?;
     let items = file.view.borrow().items_in(&data)?;
-    out.report(transfer::<D>(&file, file.shared_pointer.advance(&file.comm, items)?, &data)?)
+    out.report(alone::<D>(&file, Ok((file.shared_pointer.advance(&file.comm, items)?, data)))?)
 }
 
 pub fn begin_at<D: Direction>(

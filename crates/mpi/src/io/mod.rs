@@ -1,10 +1,12 @@
 //! MPI-IO, as plain file calls.
 //!
-//! Each rank reads and writes exactly its own bytes, through the C library, where the calls are recorded
-//! like the program's own. No data is read, changed and written back, so writing again after a failure
-//! can never undo what another rank has written since. Collective calls add only synchronization.
+//! They go through the C library, where they are recorded like the program's own. No data is read, changed and written
+//! back, so writing again after a failure can never undo what another rank has written since. Collective calls gather
+//! short pieces into long blocks (`two_phase`).
 
 pub mod access;
+mod aggregation;
+mod coverage;
 mod disk;
 pub mod open;
 pub mod pointer;
@@ -12,6 +14,7 @@ pub mod settings;
 mod shared_pointer;
 mod tiling;
 mod transfer;
+mod two_phase;
 pub mod view;
 
 use std::cell::{Cell, RefCell};
@@ -76,7 +79,7 @@ impl HasErrhandler for File {
 
 /// The highest of the members' values. No member returns before all have called.
 fn highest(comm: &Comm, value: u64) -> Result<u64> {
-    collective::run(comm, async |link| collective::highest(link, value).await)
+    collective::run(comm, async |link| collective::highest(link, [value]).await[0])
 }
 
 /// Waits for all members, and fails on each if `own` failed on any. A program that went on with a file

@@ -2,14 +2,17 @@
 
 use std::ops::Range;
 
-use super::{Disk, File};
+use super::aggregation::Aggregation;
+use super::two_phase::TwoPhase;
+use super::{Disk, File, together};
+use crate::collective;
 use crate::constants::*;
 use crate::datatype::{Data, external};
 use crate::error::{Result, ensure};
 use crate::scratch::Scratch;
 
 /// What is read goes into a receipt, gaps and all, so only short ones are bridged.
-const WIDEST_GAP: u64 = 1 << 10;
+pub const WIDEST_GAP: u64 = 1 << 10;
 const LONGEST_GROUP: u64 = 1 << 20;
 
 pub struct Reading;
@@ -18,16 +21,24 @@ pub struct Writing;
 pub trait Direction {
     /// The lock that makes such a transfer atomic.
     const LOCK: i32;
+    /// MPICH's hint that turns collective buffering on or off for it.
+    const SWITCH: &str;
 
     /// Whether the file's mode allows it.
     fn check(file: &File) -> Result<()>;
 
-    /// Returns how many bytes were moved, which is all of them unless the file ends.
-    fn copy(file: &File, positions: Range<u64>, data: &Data) -> Result<usize>;
+    /// Returns how many bytes were moved, which is all of them unless the file ends. With an `aggregation` it is collective.
+    fn copy(
+        file: &File,
+        positions: Range<u64>,
+        data: &Data,
+        aggregation: Option<Aggregation>,
+    ) -> Result<usize>;
 }
 
 impl Direction for Reading {
     const LOCK: i32 = libc::F_RDLCK;
+    const SWITCH: &str = "romio_cb_read";
 
     fn check(file: &File) -> Result<()> {
         let path = file.disk.path().display();
@@ -35,9 +46,19 @@ impl Direction for Reading {
         Ok(())
     }
 
-    fn copy(file: &File, positions: Range<u64>, data: &Data) -> Result<usize> {
+    fn copy(
+        file: &File,
+        positions: Range<u64>,
+        data: &Data,
+        aggregation: Option<Aggregation>,
+    ) -> Result<usize> {
         let view = file.view.borrow();
-        let fill = |bytes: &mut [u8]| read_stretches(&file.disk, view.tiling.stretches(positions), bytes);
+        let fill = |bytes: &mut [u8]| match aggregation {
+            None => read_stretches(&file.disk, view.tiling.stretches(positions), bytes),
+            Some(aggregation) => collective::run(&file.comm, async |link| {
+                TwoPhase::new(link, aggregation, &view.tiling, positions).read(&file.disk, bytes).await
+            })?,
+        };
         if data.contiguous().is_some() && !view.is_external() {
             return fill(&mut data.room());
         }
@@ -98,6 +119,7 @@ fn read_stretches(
 
 impl Direction for Writing {
     const LOCK: i32 = libc::F_WRLCK;
+    const SWITCH: &str = "romio_cb_write";
 
     fn check(file: &File) -> Result<()> {
         let path = file.disk.path().display();
@@ -105,7 +127,12 @@ impl Direction for Writing {
         Ok(())
     }
 
-    fn copy(file: &File, positions: Range<u64>, data: &Data) -> Result<usize> {
+    fn copy(
+        file: &File,
+        positions: Range<u64>,
+        data: &Data,
+        aggregation: Option<Aggregation>,
+    ) -> Result<usize> {
         let (view, native) = (file.view.borrow(), data.packed());
         let external = view.is_external().then(|| {
             let mut bytes = Scratch::zeroed(data.len());
@@ -113,26 +140,65 @@ impl Direction for Writing {
             bytes
         });
         let bytes = external.as_deref().unwrap_or(&native);
-        view.tiling.stretches(positions).try_fold(0, |done, (offset, len)| {
-            file.disk.write(&bytes[done..][..len], offset)?;
-            Ok(done + len)
-        })
+        let Some(aggregation) = aggregation else {
+            return view.tiling.stretches(positions).try_fold(0, |done, (offset, len)| {
+                file.disk.write(&bytes[done..][..len], offset)?;
+                Ok(done + len)
+            });
+        };
+        collective::run(&file.comm, async |link| {
+            TwoPhase::new(link, aggregation, &view.tiling, positions).write(&file.disk, bytes).await
+        })?
+        .map(|()| bytes.len())
     }
 }
 
-/// Moves `data` at `offset` elementary types into the view, and returns how many bytes it moved.
-pub fn transfer<D: Direction>(file: &File, offset: u64, data: &Data) -> Result<u64> {
+/// The positions in the view that `data` has, if it is `offset` elementary types into it.
+fn positions<D: Direction>(file: &File, offset: u64, data: &Data) -> Result<Range<u64>> {
     D::check(file)?;
     let view = file.view.borrow();
     if view.items_in(data)? == 0 || view.tiling.is_empty() {
+        return Ok(0..0);
+    }
+    view.position(offset).map(|first| first..first + data.len() as u64)
+}
+
+/// Where in the view a call wants its data moved, or what was wrong with its arguments.
+pub type Access = Result<(u64, Data)>;
+
+/// Moves this rank's data by itself, and returns how many bytes it moved.
+pub fn alone<D: Direction>(file: &File, access: Access) -> Result<u64> {
+    let (offset, data) = access?;
+    copy_own::<D>(file, positions::<D>(file, offset, &data)?, &data)
+}
+
+fn copy_own<D: Direction>(file: &File, positions: Range<u64>, data: &Data) -> Result<u64> {
+    if positions.is_empty() {
         return Ok(0);
     }
-    let first = view.position(offset)?;
-    let positions = first..first + data.len() as u64;
-    let copy = || D::copy(file, positions.clone(), data).map(|len| len as u64);
+    let copy = || D::copy(file, positions.clone(), data, None).map(|len| len as u64);
     if !file.is_atomic.get() || file.comm.group.len() == 1 {
         return copy();
     }
-    let (start, last) = (view.tiling.locate(first).0, view.tiling.locate(positions.end - 1).0);
+    let [start, last] = [positions.start, positions.end - 1].map(|it| file.view.borrow().tiling.locate(it));
     file.disk.locked(D::LOCK, start..last.max(start).saturating_add(1), copy)
+}
+
+/// Moves all ranks' data, and returns how many bytes of this one's were moved.
+///
+/// MPI does not promise that a collective access comes after all that any rank did before it, and
+/// before all that any does next. Programs count on it nonetheless, since MPICH mostly behaves so.
+/// That also makes aggregators atomic with no lock, since each puts the ranks in the same order.
+pub fn collectively<D: Direction>(file: &File, access: Access) -> Result<u64> {
+    let own = access.and_then(|(offset, data)| Ok((positions::<D>(file, offset, &data)?, data)));
+    let outline = own.clone().map(|(positions, _)| file.view.borrow().tiling.outline(positions));
+    let aggregation = collective::run(&file.comm, async |link| {
+        Aggregation::agree(link, outline, &file.hints, D::SWITCH).await
+    })?;
+    let moved = own.and_then(|(positions, data)| match aggregation {
+        None => copy_own::<D>(file, positions, &data),
+        Some(_) => D::copy(file, positions.clone(), &data, aggregation)
+            .map(|len| (len as u64).min(positions.end - positions.start)),
+    });
+    together(&file.comm, moved)
 }

@@ -91,7 +91,7 @@ impl View {
     }
 
     pub(super) fn byte_offset(&self, offset: u64) -> Result<u64> {
-        Ok(self.tiling.locate(self.position(offset)?).0)
+        Ok(self.tiling.locate(self.position(offset)?))
     }
 }
 
