@@ -19,8 +19,10 @@
 //! This module is the rank's part. The daemon's is in `machine`, which reaches the ends through
 //! [`Lanes`](crate::machine::Lanes).
 
+mod asks;
 mod merger;
 
+pub use asks::Asks;
 pub use merger::{Fit, Merger};
 
 use crate::rank::Report;
@@ -50,6 +52,10 @@ pub struct Gate {
     must_hold: bool,
     /// In a restarted rank, the receivers that it has written to.
     written_to: Option<BTreeSet<Rank>>,
+    /// The latest hold that is for more than receipts, so that only the daemon may clear it. It may have yet to begin.
+    daemons_hold: u64,
+    /// What answers on logger lanes have cleared.
+    by_loggers: Clearance,
 }
 
 impl Gate {
@@ -58,6 +64,8 @@ impl Gate {
             needed: Clearance::default(),
             must_hold: true,
             written_to: (incarnation > 0).then(BTreeSet::new),
+            daemons_hold: 1,
+            by_loggers: Clearance::default(),
         }
     }
 
@@ -73,6 +81,7 @@ impl Gate {
 
     /// What follows a capture may be behind the cut of an archive, or be put aside for a drain.
     pub fn note_capture(&mut self) {
+        self.daemons_hold = self.needed.holds + 1;
         self.must_hold = true;
     }
 
@@ -91,7 +100,24 @@ impl Gate {
         });
         // Nothing may overtake the first bytes for a receiver that has yet to say what it got the first time.
         self.must_hold = self.written_to.as_mut().is_some_and(|written_to| written_to.insert(to));
+        if self.must_hold {
+            self.daemons_hold = self.needed.holds + 1;
+        }
         (hold, self.needed)
+    }
+
+    /// How much the rank may ship.
+    #[inline]
+    pub fn cleared(&self, by_daemon: Clearance) -> Clearance {
+        let Clearance { holds, forecasts } = self.by_loggers;
+        Clearance { holds: holds.max(by_daemon.holds), forecasts: forecasts.max(by_daemon.forecasts) }
+    }
+
+    /// What an [ask](Asks) would clear. `None` while no receipt may leave the rank by a lane: until a new incarnation's
+    /// inheritance is saved again, and after a capture, which may be the last before a move or a stop.
+    #[inline]
+    pub fn askable(&self, by_daemon: Clearance) -> Option<Clearance> {
+        (by_daemon.holds >= self.daemons_hold).then_some(self.needed)
     }
 }
 

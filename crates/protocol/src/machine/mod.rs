@@ -12,6 +12,7 @@ mod holder;
 mod hosted_rank;
 mod incoming;
 mod insertions;
+mod logger_lanes;
 mod manifest;
 mod misses;
 mod outgoing;

@@ -188,6 +188,10 @@ impl Replica {
         self.logs.values().map(|log| log.receipt_buffer.size()).sum()
     }
 
+    pub fn has_sealed(&self, incarnation: Incarnation) -> bool {
+        incarnation < self.sealed
+    }
+
     pub fn has(&self, id: CheckpointId) -> bool {
         matches!(self.checkpoints.get(&id), Some(Copy::Intact | Copy::InDoubt))
     }

@@ -118,3 +118,22 @@ fn a_sender_hears_unasked_of_much_that_was_taken_from_its_lane() {
     let is_told = |message: &Message| matches!(message, Message::Ack(ack) if ack.received == mark(1 << 20));
     assert!(sent_to(B, &lone.wait(SECOND / 10)).iter().any(is_told));
 }
+
+#[test]
+fn a_running_rank_may_ask_only_the_other_live_members_of_its_present_set() {
+    let mut lone = running(config());
+    let loggers = |lone: &Lone| Vec::from_iter(lone.machine.loggers_to_ask(incarnation_id(0)));
+    lone.place(0, &[set(20, 0, &[ME, E, B, D])]);
+    lone.decide(|roster| std::sync::Arc::make_mut(&mut roster.machines).get_mut(&B).unwrap().lost = true);
+    assert_eq!(loggers(&lone), [E, D]);
+    lone.rank(0, RankEvent::Exited(Exit::Orderly(0)));
+    assert_eq!(loggers(&lone), []);
+}
+
+#[test]
+fn an_incarnation_that_has_been_replaced_gets_no_answer() {
+    let mut lone = running(config());
+    assert!(lone.machine.may_answer(neighbour(0)));
+    replace_neighbour(&mut lone);
+    assert_eq!([0, 1].map(|incarnation| lone.machine.may_answer(neighbour(incarnation))), [false, true]);
+}

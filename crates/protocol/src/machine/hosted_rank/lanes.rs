@@ -5,7 +5,7 @@ use crate::machine::{Context, World};
 use crate::{IncarnationId, Rank};
 
 impl HostedRank {
-    fn may_use_lanes(&self) -> bool {
+    pub fn may_use_lanes(&self) -> bool {
         self.stage == Stage::Running
             && (self.incarnation_id.incarnation == 0 || self.on_new_ground)
             && !self.log.is_behind()
