@@ -17,6 +17,7 @@ pub mod message;
 pub mod rank;
 pub mod receipt;
 pub mod roster;
+pub mod short_receipt;
 
 pub use first_placement::FirstPlacement;
 pub use ids::*;

@@ -1,6 +1,7 @@
 //! Receipts: the record of everything that timing decided for a rank, in the order it was decided.
 
 use crate::forecast::Forecast;
+use crate::short_receipt::Short;
 use crate::{Mark, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,8 @@ pub enum Receipt {
         #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
+    /// A reading of a clock, or the misses around one, in a few bytes.
+    Short(Short),
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.
@@ -126,7 +129,15 @@ impl Receipt {
         !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_))
     }
 
+    /// The same receipt, in full if it was short. `base` is as for [`Short::expand`].
+    pub fn expand(self, base: &mut Call) -> Receipt {
+        if let Receipt::Short(short) = self { short.expand(base) } else { self }
+    }
+
     pub fn encode(&self, log: &mut Vec<u8>) {
+        if let Receipt::Short(short) = self {
+            return log.extend_from_slice(short.encode(&mut [0; _]));
+        }
         // Most are short, and writing each field to `log` by itself costs more than the copy.
         match postcard::to_slice(self, &mut [0; 32]) {
             Ok(encoded) => log.extend_from_slice(encoded),
@@ -136,6 +147,9 @@ impl Receipt {
 
     /// The first receipt in `log`, and the bytes after it.
     pub fn decode(log: &[u8]) -> Option<(Receipt, &[u8])> {
+        if Short::begins(log) {
+            return Short::decode(log).map(|(short, rest)| (Receipt::Short(short), rest));
+        }
         postcard::take_from_bytes(log).ok()
     }
 

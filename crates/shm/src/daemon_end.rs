@@ -4,6 +4,7 @@ use crate::Address;
 use crate::holds::{Counts, Moment};
 use crate::lane::Grant;
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
+use crate::receipt_ring::{self, Total};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::tally::{Counted, Follower};
@@ -28,6 +29,7 @@ pub struct DaemonEnd {
     inbox: Writer,
     outbox: Reader,
     counters: Follower,
+    receipts: Total,
     /// Whether anything has been published that the rank may be waiting for.
     has_news: bool,
     pages: Pages,
@@ -109,6 +111,7 @@ impl DaemonEnd {
             inbox: inbox.writer(),
             outbox: outbox.reader(),
             counters: Follower::new(),
+            receipts: Total::default(),
             has_news: false,
             isolated_at: None,
             pages: Pages { mapping, size: setup.page_size },
@@ -171,7 +174,7 @@ impl DaemonEnd {
                 None => postcard::from_bytes(bytes).map(|other| record = Some(other)).is_ok(),
             })?;
             let reading = match (is_valid, record) {
-                (Some(false), _) => return Err(Corrupt),
+                (Some(false), _) | (_, Some(Record::Receipts(_))) => return Err(Corrupt),
                 (Some(true), None) => continue,
                 (Some(true), Some(Record::Counter(reading))) => Some(reading),
                 (Some(true), record) => return Ok(record),
@@ -185,6 +188,10 @@ impl DaemonEnd {
                         forecasts: 0,
                         deliveries: count.into(),
                     })));
+                }
+                Some((Counted::Receipts, _)) => {
+                    let taken = receipt_ring::take(&self.pages.mapping, &mut self.receipts, reading.total())?;
+                    return Ok(Some(Record::Receipts(taken)));
                 }
                 None => {}
             }

@@ -1,8 +1,8 @@
 //! The one memfd that a rank and its daemon share.
 //!
 //! ```text
-//! | header | empty pages     | inbox           | outbox          | sender log              |
-//! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | pages, written by rank  |
+//! | header | empty pages     | inbox           | outbox          | receipts        | sender log              |
+//! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | ring, to daemon | pages, written by rank  |
 //! ```
 //!
 //! The daemon hands out empty pages. The rank fills them as `runs` says, and describes each
@@ -20,7 +20,7 @@ use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap, mremap, munmap};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 const HEADER: usize = 4 << 10;
 const EMPTY_PAGES: usize = 4 << 10;
@@ -28,11 +28,13 @@ const EMPTY_PAGES: usize = 4 << 10;
 pub const INBOX: usize = if cfg!(loom) { 64 } else { 1 << 20 };
 const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
+pub const RECEIPT_RING: usize = 256 << 10;
+const RECEIPT_RING_START: usize = OUTBOX_START + OUTBOX;
 /// The log is aligned to this, in the file and in memory, so that huge pages can back it.
 pub const HUGE_PAGE: usize = 2 << 20;
 /// The least that the kernel takes back.
 pub const SMALL_PAGE: usize = 4 << 10;
-pub const LOG_START: usize = (OUTBOX_START + OUTBOX).next_multiple_of(HUGE_PAGE);
+pub const LOG_START: usize = (RECEIPT_RING_START + RECEIPT_RING).next_multiple_of(HUGE_PAGE);
 
 /// A rank maps its log this far beyond the pages that it has begun. That is more than it is ever given in advance.
 pub const MAPPED_AHEAD: usize = 32 << 20;
@@ -42,7 +44,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow21");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow22");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub struct FromDaemon {
     pub lane_changes: AtomicU32,
     /// Counts the times that free pages of the log were about to lose their memory.
     pub releases: AtomicU32,
+    /// Counts the bytes that have been taken from the [ring of receipts](crate::receipt_ring).
+    pub receipts_taken: AtomicU32,
 }
 
 #[derive(Default)]
@@ -218,6 +222,12 @@ impl Mapping {
             unsafe { Ring::new(&self.header().rings[index], self.start.add(offset), capacity) }
         };
         [ring(0, HEADER, EMPTY_PAGES), ring(1, HEADER + EMPTY_PAGES, INBOX), ring(2, OUTBOX_START, OUTBOX)]
+    }
+
+    #[inline]
+    pub fn receipt_ring(&self) -> &[AtomicU8; RECEIPT_RING] {
+        // SAFETY: it lies before `LOG_START`, and any bytes are valid.
+        unsafe { &*self.start.add(RECEIPT_RING_START).cast() }
     }
 
     pub fn log_len(&self) -> usize {

@@ -20,6 +20,7 @@ pub mod lane;
 mod layout;
 #[expect(unsafe_code, reason = "writes shared memory")]
 mod rank_end;
+mod receipt_ring;
 mod record;
 #[expect(unsafe_code, reason = "lives in shared memory")]
 mod ring;

@@ -69,6 +69,8 @@ pub enum Record {
     Held(Hold),
     /// A file that the capture has open, as `regrow_undo::copies::OpenFile` encodes it.
     OpenFile(Vec<u8>),
+    /// Encoded receipts, which the daemon's end has taken from [their ring](crate::receipt_ring).
+    Receipts(Vec<u8>),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

@@ -1,4 +1,4 @@
-//! Counters that stand in for the commonest records: more bytes for a lane, and more deliveries that were foreseen.
+//! Counters that stand in for the commonest records: more bytes for a lane, more deliveries that were foreseen, and more receipts.
 //!
 //! A daemon that read a record for each message would take a core from a rank for too long. So the rank only adds to a
 //! counter, and repeats the counter in the outbox before any record that must come after it. The daemon reads the counters,
@@ -6,6 +6,7 @@
 //!
 //! A counter is one word: what it counts at present, and the sum of all that was ever added to it.
 
+use crate::receipt_ring::Total;
 use crate::sync::AtomicU64;
 use regrow_protocol::Rank;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 /// Receivers share this many. It is a prime, so that the neighbours in a grid seldom meet in one.
 const FOR_RECEIVERS: usize = if cfg!(loom) { 1 } else { 61 };
-const COUNTERS: usize = FOR_RECEIVERS + 1;
+/// It is read last, and taken or repeated first. So the daemon never hears of a send before a receipt that it followed.
+const FOR_RECEIPTS: usize = FOR_RECEIVERS + 1;
+const COUNTERS: usize = FOR_RECEIPTS + 1;
 
 #[repr(C, align(128))]
 pub struct Counters([AtomicU64; COUNTERS]);
@@ -22,6 +25,8 @@ pub struct Counters([AtomicU64; COUNTERS]);
 pub enum Counted {
     BytesFor(Rank),
     ForeseenDeliveries,
+    /// Bytes in the [ring of receipts](crate::receipt_ring). It counts nothing else, so its other half is their checksum.
+    Receipts,
 }
 
 /// The value of one counter.
@@ -51,12 +56,29 @@ impl Default for Counters {
     }
 }
 
+impl Counters {
+    /// For the rank.
+    #[inline]
+    pub fn receipts(&self) -> Total {
+        Reading { counter: FOR_RECEIPTS as u8, word: self.0[FOR_RECEIPTS].load(Relaxed) }.total()
+    }
+}
+
+impl Reading {
+    /// For [`Counted::Receipts`].
+    #[inline]
+    pub fn total(self) -> Total {
+        Total { len: self.word as u32, checksum: (self.word >> 32) as u32 }
+    }
+}
+
 impl Counted {
     #[inline]
     fn counter_and_key(self) -> (usize, u32) {
         match self {
             Counted::BytesFor(rank) => (rank as usize % FOR_RECEIVERS, rank),
             Counted::ForeseenDeliveries => (FOR_RECEIVERS, 0),
+            Counted::Receipts => (FOR_RECEIPTS, 0),
         }
     }
 }
@@ -76,11 +98,18 @@ impl Adder {
         true
     }
 
+    #[inline]
+    pub fn set_receipts(&mut self, counters: &Counters, Total { len, checksum }: Total) {
+        counters.0[FOR_RECEIPTS].store(u64::from(checksum) << 32 | u64::from(len), Release);
+        self.grown |= 1 << FOR_RECEIPTS;
+    }
+
     /// The next counter to repeat before a record, which may be one that concerns `only` one thing.
     #[inline]
     pub fn next_to_repeat(&mut self, counters: &Counters, only: Option<Counted>) -> Option<Reading> {
-        let due = self.grown & only.map_or(u64::MAX, |counted| 1 << counted.counter_and_key().0);
-        let counter = (due != 0).then(|| due.trailing_zeros() as u8)?;
+        let due = self.grown
+            & only.map_or(u64::MAX, |counted| 1 << counted.counter_and_key().0 | 1 << FOR_RECEIPTS);
+        let counter = due.checked_ilog2()? as u8;
         self.grown &= !(1 << counter);
         Some(Reading { counter, word: counters.0[usize::from(counter)].load(Relaxed) })
     }
@@ -110,11 +139,12 @@ impl Follower {
         let sum = self.sums.get_mut(usize::from(counter))?;
         let amount = Some((word as u32).wrapping_sub(*sum)).filter(|amount| amount.cast_signed() > 0)?;
         *sum = word as u32;
-        let is_bytes = usize::from(counter) < FOR_RECEIVERS;
-        Some((
-            if is_bytes { Counted::BytesFor((word >> 32) as Rank) } else { Counted::ForeseenDeliveries },
-            amount,
-        ))
+        let counted = match usize::from(counter) {
+            FOR_RECEIPTS => Counted::Receipts,
+            FOR_RECEIVERS => Counted::ForeseenDeliveries,
+            _ => Counted::BytesFor((word >> 32) as Rank),
+        };
+        Some((counted, amount))
     }
 }
 

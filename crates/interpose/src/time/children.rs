@@ -1,7 +1,8 @@
 //! What the rank's children have used. The kernel knows only those of this incarnation.
 
+use super::coding::Change;
 use super::places::Place;
-use super::readings::{Change, Glance};
+use super::readings::Glance;
 use crate::Session;
 use crate::syscall::Syscall;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ const MICROS: i64 = 1_000_000;
 type Words = [i64; 18];
 
 /// User and system time in microseconds, and then the counters.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Used([i64; 16]);
 
 impl Used {
@@ -64,7 +65,7 @@ impl Session<'_> {
         self.outside.clocks.shown_of_children = known;
         if self.glance(Place::default()) == Glance::Live {
             let used = known.max(Used::in_kernel());
-            self.note_change((used != known).then_some(Change::Children(used)));
+            self.note_change(if used == known { Change::Nothing } else { Change::Children(used) });
         }
         self.outside.clocks.shown_of_children
     }

@@ -3,13 +3,12 @@
 //! Every reading that shows a new time is a receipt. All times are in nanoseconds.
 
 use super::RESOLUTION;
-use serde::{Deserialize, Serialize};
 
 /// A program is spinning after this many readings in a row, each within [`RESOLUTION`] of the one before.
 const SPINNING_AFTER: u32 = 16;
 
 /// A receipt's contents.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Advance {
     pub time: u64,
     /// The part of `time` that was spent in the kernel, for the clock that says so.

@@ -5,6 +5,7 @@
 
 mod children;
 mod clock;
+mod coding;
 mod count;
 mod deadlines;
 mod places;
@@ -66,6 +67,8 @@ impl Session<'_> {
 
     /// Until the rank first moves, its clocks show what its machine's do.
     pub(crate) fn set_clocks(&mut self) {
+        // The receipts begin here, and must not build on a reading that had none.
+        self.outside.clocks.coder = coding::Coder::new();
         let uptimes = self.remember(Question::about(libc::SYS_clock_gettime, 0), |_| {
             let clocks = [ClockId::Monotonic, ClockId::MonotonicRaw, ClockId::Boottime];
             let [monotonic, raw, boot] = clocks.map(|clock| {

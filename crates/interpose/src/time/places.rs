@@ -7,7 +7,8 @@
 //!
 //! That is a guess, which only spares the job a halt. Any difference from the record leaves a doubt.
 
-use super::readings::{Change, Glance};
+use super::coding::Context;
+use super::readings::Glance;
 use crate::Session;
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use serde::{Deserialize, Serialize};
@@ -23,21 +24,30 @@ static HAS_WAITED: AtomicBool = AtomicBool::new(false);
 static IS_WAIT_EXEMPT: AtomicBool = AtomicBool::new(false);
 
 /// A digest of the caller's address and its stack pointer. The default is that of every function which no wait calls.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Place([u8; 4]);
 
 impl Place {
     pub fn new(caller: usize, stack: usize) -> Place {
+        if has_threads() { Place::of(caller, stack) } else { Place::default() }
+    }
+
+    pub fn of(caller: usize, stack: usize) -> Place {
         let mixed = ((caller ^ stack.rotate_left(32)) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        if has_threads() { Place(((mixed >> 32) as u32).to_le_bytes()) } else { Place::default() }
+        Place(((mixed >> 32) as u32).to_le_bytes())
+    }
+
+    /// Its best mixed byte.
+    pub fn slot(self) -> u8 {
+        self.0[3]
     }
 }
 
 /// Where a reading was taken. One with no such note is from the same place as the one before, with no wait between them.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Note {
-    place: Place,
-    is_after_wait: bool,
+    pub place: Place,
+    pub is_after_wait: bool,
 }
 
 /// What has been seen of the readings from a place, from the surest sign of belonging to a wait to none.
@@ -170,10 +180,10 @@ impl Session<'_> {
         }
         // A reading's role may show only in the note after it.
         let (mut passed, mut found, mut run) = (vec![places.recorded], None, 0);
-        let mut last = latest;
+        let (mut last, mut coder) = (latest, self.outside.clocks.coder.clone());
         let is_at_end = self.recorder.peek_at_glances(&mut |call, outcome| {
             last = call;
-            let Some(Change::Placed(note, _)) = Change::decode(&outcome) else {
+            let Some((Some(Context::Placed(note)), _)) = coder.decode(&outcome) else {
                 run += 1;
                 return run < LONGEST_RUN;
             };

@@ -1,18 +1,18 @@
 //! Recorded readings of clocks. Each one at which a clock advances is a receipt.
 
 use super::clock::{Advance, Clock, Look};
+use super::coding::{Change, Coder, Context};
 use super::count::Count;
-use super::places::{self, Note, Place, Places};
+use super::places::{self, Place, Places};
 use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
 use rustix::time::ClockId;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Job,
     /// The job's time too, with the pauses between its legs.
@@ -36,44 +36,8 @@ pub const SOURCES: [Source; 5] =
 /// In nanoseconds. A live reading may be this much earlier than a handler's, and so may its replay.
 const SLACK: u64 = super::RESOLUTION.as_nanos() as u64;
 
-type Counters = [i64; 14];
-
-/// What a glance found. It says what was read, since a replay that reads something else may be handed it.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Change {
-    Clock(Source, Advance),
-    Counters(Counters),
-    Children(Used),
-    /// Every glance in a parallel region has one of these, even if it found nothing new. See [`teams`].
-    InRegion(Option<Box<Change>>),
-    /// So has one from another place than the last, or after a timed wait. See [`places`](super::places).
-    Placed(Note, Option<Box<Change>>),
-    /// So have some that found nothing new, in a rank with threads. See [`Count`].
-    Unchanged,
-}
-
-impl Change {
-    /// A program that spins on a clock makes a million a second, so an exact reading is a bare number.
-    fn encode(&self) -> Outcome {
-        match *self {
-            Change::Clock(source, Advance { time, system: 0 }) => {
-                Outcome::Number(time * SOURCES.len() as u64 + source as u64)
-            }
-            _ => Outcome::Bytes(postcard::to_stdvec(self).expect("a Vec has room")),
-        }
-    }
-
-    pub(super) fn decode(outcome: &Outcome) -> Option<Change> {
-        match outcome {
-            Outcome::Number(number) => {
-                let advance = Advance { time: number / SOURCES.len() as u64, system: 0 };
-                Some(Change::Clock(SOURCES[*number as usize % SOURCES.len()], advance))
-            }
-            Outcome::Bytes(bytes) => postcard::from_bytes(bytes).ok(),
-            _ => None,
-        }
-    }
-}
+/// What follows the two times in `struct rusage`.
+pub type Counters = [i64; 14];
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Glance {
@@ -89,6 +53,7 @@ pub struct Clocks {
     overrun: Option<(Call, u64)>,
     pub(super) places: Places,
     pub(super) count: Count,
+    pub(super) coder: Coder,
     counters: Counters,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -103,6 +68,7 @@ impl Clocks {
             overrun: None,
             places: Places::default(),
             count: Count::default(),
+            coder: Coder::new(),
             counters: [0; 14],
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -120,27 +86,31 @@ impl Clocks {
     /// Says whether the glance was taken in a parallel region.
     fn replay(&mut self, call: Call, outcome: &Outcome) -> bool {
         self.count.note_outcome(call);
-        let change = Change::decode(outcome);
-        let was_in_region = matches!(change, Some(Change::InRegion(_)));
-        change.into_iter().for_each(|change| self.apply(change));
-        was_in_region
+        let Some((context, change)) = self.coder.decode(outcome) else { return false };
+        self.apply(context, &change);
+        context == Some(Context::InRegion)
     }
 
-    fn apply(&mut self, change: Change) {
-        match change {
-            Change::Clock(source, advance) => {
-                self.count.source = Some(source);
-                self.clocks[source as usize].apply(advance)
-            }
-            Change::Unchanged => self.count.note_unchanged(),
-            Change::Counters(counters) => self.counters = counters,
-            Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
-            Change::InRegion(change) => change.into_iter().for_each(|change| self.apply(*change)),
-            Change::Placed(note, change) => {
-                self.places.follow(note);
-                change.into_iter().for_each(|change| self.apply(*change))
-            }
+    #[inline]
+    fn apply(&mut self, context: Option<Context>, change: &Change) {
+        if let Some(Context::Placed(note)) = context {
+            self.places.follow(note);
         }
+        match *change {
+            Change::Nothing if context.is_none() => self.count.note_unchanged(),
+            Change::Nothing => {}
+            Change::Clock(source, advance) => self.advance(source, advance),
+            Change::Usage(advance, counters) => {
+                self.advance(Source::Usage, advance);
+                self.counters = counters;
+            }
+            Change::Children(used) => self.shown_of_children = self.shown_of_children.max(used),
+        }
+    }
+
+    fn advance(&mut self, source: Source, advance: Advance) {
+        self.count.source = Some(source);
+        self.clocks[source as usize].apply(advance)
     }
 }
 
@@ -200,20 +170,20 @@ impl Session<'_> {
     }
 
     /// Ends a live glance.
-    pub(super) fn note_change(&mut self, change: Option<Change>) {
+    pub(super) fn note_change(&mut self, change: Change) {
         let (call, clocks) = (self.recorder.position().0, &mut self.outside.clocks);
-        let change = match clocks.places.news() {
-            _ if teams::is_in_region() => Some(Change::InRegion(change.map(Box::new))),
-            Some(note) => Some(Change::Placed(note, change.map(Box::new))),
-            None if change.is_none() && places::has_threads() && !clocks.count.may_lack_outcome(call) => {
-                Some(Change::Unchanged)
-            }
-            None => change,
+        let context = if teams::is_in_region() {
+            Some(Context::InRegion)
+        } else {
+            clocks.places.news().map(Context::Placed)
         };
-        self.recorder.note(change.as_ref().map(Change::encode));
-        if let Some(change) = change {
+        let has_outcome = context.is_some()
+            || !matches!(change, Change::Nothing)
+            || places::has_threads() && !clocks.count.may_lack_outcome(call);
+        self.recorder.note(has_outcome.then(|| clocks.coder.encode(context, &change)));
+        if has_outcome {
             clocks.count.note_outcome(call);
-            clocks.apply(change);
+            clocks.apply(context, &change);
         }
     }
 
@@ -240,15 +210,25 @@ impl Session<'_> {
         let has_left_region = clock.note_region(teams::is_in_region());
         let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now(source)));
         if let Some(now) = live_at {
+            let usage = (source == Source::Usage).then(usage);
+            let counters =
+                usage.as_ref().map(|it| &it.counters).filter(|&it| *it != self.outside.clocks.counters);
             let advance = clock.decide(Look {
                 now,
-                measured: measure(source, now),
+                measured: usage.as_ref().map_or_else(|| measure(source, now), Usage::times),
                 zero: nanoseconds(zero),
                 grain: nanoseconds(grain),
                 // The program may have seen a later time in a reading that was not recorded, or that replay leaves out.
-                must_advance: unrecorded::take_is_ahead(source) || has_left_region || has_slept,
+                must_advance: unrecorded::take_is_ahead(source)
+                    || has_left_region
+                    || has_slept
+                    || counters.is_some(),
             });
-            self.note_change(advance.map(|advance| Change::Clock(source, advance)));
+            self.note_change(match (advance, counters) {
+                (None, _) => Change::Nothing,
+                (Some(advance), None) => Change::Clock(source, advance),
+                (Some(advance), Some(&counters)) => Change::Usage(advance, counters),
+            });
         }
         let mut time = self.outside.clocks.clocks[source as usize].shown().time;
         if source.is_elapsed_time() {
@@ -272,14 +252,7 @@ impl Session<'_> {
     }
 
     pub(super) fn read_usage(&mut self) -> Usage {
-        let times = self.read_processor_time();
-        if self.glance(Place::default()) == Glance::Live {
-            let counters = usage().counters;
-            self.note_change(
-                (counters != self.outside.clocks.counters).then_some(Change::Counters(counters)),
-            );
-        }
-        let [user, system] = times.map(timeval);
+        let [user, system] = self.read_processor_time().map(timeval);
         Usage { user, system, counters: self.outside.clocks.counters }
     }
 
@@ -302,11 +275,7 @@ pub fn measure(source: Source, now: u64) -> [u64; 2] {
         Source::Job | Source::Calendar => [now, 0],
         Source::Process => [nanoseconds(machine_clock(ClockId::ProcessCPUTime)), 0],
         Source::Thread => [nanoseconds(machine_clock(ClockId::ThreadCPUTime)), 0],
-        Source::Usage => {
-            let Usage { user, system, .. } = usage();
-            let [user, system] = [user, system].map(|it| (it.tv_sec * 1_000_000 + it.tv_usec) as u64 * 1000);
-            [user + system, system]
-        }
+        Source::Usage => usage().times(),
     }
 }
 
@@ -316,6 +285,15 @@ pub struct Usage {
     user: libc::timeval,
     system: libc::timeval,
     counters: Counters,
+}
+
+impl Usage {
+    /// In nanoseconds: all of it, and the part in the kernel.
+    fn times(&self) -> [u64; 2] {
+        let [user, system] =
+            [self.user, self.system].map(|it| (it.tv_sec * 1_000_000 + it.tv_usec) as u64 * 1000);
+        [user + system, system]
+    }
 }
 
 fn usage() -> Usage {

@@ -213,6 +213,11 @@ impl RankProcess {
                 }
                 news.events.push(RankEvent::Report(report));
             }
+            Record::Receipts(readings) => {
+                self.unsaved.stamp(regrow_shm::clock());
+                self.unsaved.add(1);
+                news.events.push(RankEvent::Readings(readings));
+            }
             Record::Held(hold) => self.held_time.begin(hold),
             Record::Stamp(written) => self.unsaved.stamp(written.unwrap_or_else(regrow_shm::clock)),
             Record::Paused => {

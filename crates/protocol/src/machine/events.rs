@@ -14,6 +14,8 @@ pub enum RankEvent {
     Deliveries(Deliveries),
     /// A receipt that the driver has made in the rank's place, and that the rank does not count among its own.
     Inserted(Receipt),
+    /// Any number of whole receipts that nothing waits for yet, as their rank encoded them.
+    Readings(Vec<u8>),
     /// This many bytes were added to a stream of its sender log.
     Appended {
         to: Destination,

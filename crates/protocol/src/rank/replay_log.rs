@@ -6,31 +6,41 @@ use crate::receipt::{Call, Receipt, Tally, is_glance};
 pub struct ReplayLog {
     bytes: Vec<u8>,
     /// Where the next receipt to replay starts.
-    head: usize,
+    head: Cursor,
     /// No receipt between `head` and here concerns the current call or a later one.
-    scout: usize,
+    scout: Cursor,
     /// Likewise, for the tally of the current send or a later one.
-    tally_scout: usize,
+    tally_scout: Cursor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cursor {
+    offset: usize,
+    /// That of the next [short receipt](crate::short_receipt).
+    base: Call,
 }
 
 impl ReplayLog {
-    pub fn new(bytes: Vec<u8>) -> ReplayLog {
-        ReplayLog { bytes, ..ReplayLog::default() }
+    pub fn new(bytes: Vec<u8>, base: Call) -> ReplayLog {
+        ReplayLog { bytes, head: Cursor { offset: 0, base }, ..ReplayLog::default() }
     }
 
     pub fn remaining(&self) -> usize {
-        self.bytes.len() - self.head
+        self.bytes.len() - self.head.offset
     }
 
     pub fn head(&self) -> Option<Receipt> {
         self.at(self.head).map(|(receipt, _)| receipt)
     }
 
-    pub fn pop(&mut self) {
-        (_, self.head) = self.at(self.head).expect("only a receipt that was seen is popped");
+    /// Returns the base of the next short receipt.
+    pub fn pop(&mut self) -> Call {
+        let (_, next) = self.at(self.head).expect("only a receipt that was seen is popped");
+        self.head = next;
         if self.remaining() == 0 {
             *self = ReplayLog::default();
         }
+        next.base
     }
 
     /// The first receipt that is tied to a call, leaving out misses and glances from before `call`.
@@ -39,12 +49,12 @@ impl ReplayLog {
     /// program cannot tell. Any other receipt binds its call to replay all that comes before it.
     pub fn next_bound(&mut self, call: Call) -> Option<Receipt> {
         let found = self.bounds(call).next();
-        self.scout = found.as_ref().map_or(self.bytes.len(), |it| it.0);
+        self.scout = found.as_ref().map_or(Cursor { offset: self.bytes.len(), base: 0 }, |it| it.0);
         found.map(|it| it.1)
     }
 
     /// All such receipts with their positions, for a call that need not have begun.
-    pub fn bounds(&self, call: Call) -> impl Iterator<Item = (usize, Receipt)> {
+    pub fn bounds(&self, call: Call) -> impl Iterator<Item = (Cursor, Receipt)> {
         let mut scout = self.scout.max(self.head);
         let all = std::iter::from_fn(move || {
             let (receipt, next) = self.at(scout)?;
@@ -60,6 +70,7 @@ impl ReplayLog {
             | Receipt::Stderr { .. }
             | Receipt::Fence
             | Receipt::Forecast(_) => false,
+            Receipt::Short(_) => unreachable!("it has been expanded"),
         })
     }
 
@@ -83,8 +94,8 @@ impl ReplayLog {
         }
     }
 
-    fn at(&self, position: usize) -> Option<(Receipt, usize)> {
-        let (receipt, rest) = Receipt::decode(&self.bytes[position..])?;
-        Some((receipt, self.bytes.len() - rest.len()))
+    fn at(&self, Cursor { offset, mut base }: Cursor) -> Option<(Receipt, Cursor)> {
+        let (receipt, rest) = Receipt::decode(&self.bytes[offset..])?;
+        Some((receipt.expand(&mut base), Cursor { offset: self.bytes.len() - rest.len(), base }))
     }
 }

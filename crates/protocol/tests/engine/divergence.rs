@@ -55,7 +55,7 @@ fn it_sends_elsewhere_while_replay_lags_behind_its_sends() {
     first.checkpoint();
     for to in [1, 2] {
         first.send(to);
-        first.glance(7).unwrap();
+        first.read(7).unwrap();
     }
 
     // The message from 3 has not come again, so replay is still at the first receipt.

@@ -17,6 +17,11 @@ impl RankEnd {
     pub fn take_over(&mut self) -> u64 {
         self.is_muted = false;
         self.outbox.resume();
+        // That process's last receipts come before this one's first record.
+        let counters = &self.mapping.header().counters;
+        if counters.receipts() != Default::default() {
+            self.counters.set_receipts(counters, counters.receipts());
+        }
         self.header().from_rank.missed.load(Acquire)
     }
 }

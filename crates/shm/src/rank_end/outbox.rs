@@ -1,10 +1,10 @@
 //! What a rank tells its daemon, and when it wakes it.
 
 use super::RankEnd;
-use crate::layout::Header;
+use crate::layout::{Header, RECEIPT_RING};
 use crate::record::Record;
-use crate::sync;
 use crate::tally::Counted;
+use crate::{receipt_ring, sync};
 use regrow_protocol::lateness::Awaited;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
@@ -41,13 +41,35 @@ impl RankEnd {
         self.scratch.clear();
         postcard::to_io(record, &mut self.scratch).expect("a Vec accepts every write");
         while !self.outbox.push([&self.scratch]) {
-            self.is_urgent = true;
-            self.wake_daemon();
-            // The daemon leaves the outbox alone while the rank is far ahead of its loggers.
-            self.header().waits[Awaited::Receipts].start(crate::clock());
-            let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
-            self.header().waits[Awaited::Receipts].stop(crate::clock());
+            self.await_room();
         }
+    }
+
+    /// Like [`mention`](Self::mention), for whole encoded receipts that the daemon need only pass on. They take half of the ring at most.
+    #[inline]
+    pub(super) fn mention_receipts(&mut self, encoded: &[u8]) {
+        if self.is_muted {
+            return;
+        }
+        let written = self.header().counters.receipts();
+        while receipt_ring::unread(&self.mapping, written) + encoded.len() > RECEIPT_RING {
+            self.await_room();
+        }
+        // Once is enough, as the ring passes half full.
+        self.is_urgent |=
+            (RECEIPT_RING / 2).wrapping_sub(receipt_ring::unread(&self.mapping, written)) < encoded.len();
+        let written = receipt_ring::write(&self.mapping, written, encoded);
+        self.counters.set_receipts(&self.mapping.header().counters, written);
+    }
+
+    #[cold]
+    fn await_room(&mut self) {
+        self.is_urgent = true;
+        self.wake_daemon();
+        // The daemon leaves the outbox alone while the rank is far ahead of its loggers.
+        self.header().waits[Awaited::Receipts].start(crate::clock());
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 100_000 });
+        self.header().waits[Awaited::Receipts].stop(crate::clock());
     }
 
     /// Wakes the daemon, if it sleeps and there is anything urgent for it.

@@ -138,7 +138,12 @@ impl Port for RankEnd {
             self.has_unsaved = true;
         }
         // A daemon that a reading woke would take the rank's core inside the very interval that the program is timing.
-        // The other two come before a reading's receipt. Whatever has to wait for any of them wakes the daemon.
+        // Whatever has to wait for one of these receipts wakes the daemon.
+        if let Report::Receipt(Receipt::Short(short)) = report {
+            self.reasons.note_receipt();
+            self.gate.note_report(&report);
+            return self.mention_receipts(short.encode(&mut [0; _]));
+        }
         let can_wait = match report {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
             Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,

@@ -7,6 +7,7 @@ use regrow_protocol::ORIGIN;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::receipt::Receipt;
+use regrow_protocol::short_receipt::Short;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -73,7 +74,12 @@ fn a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it() {
     let (mut daemon, mut rank) = link(0, 4096);
     assert!((0..8).all(|page| daemon.give_page(page)));
     let reading = Receipt::Decided { call: 2, outcome: regrow_protocol::receipt::Outcome::Number(5) };
-    for receipt in [Receipt::Sent(Default::default()), Receipt::Missed { through: 1 }, reading] {
+    for receipt in [
+        Receipt::Sent(Default::default()),
+        Receipt::Missed { through: 1 },
+        reading,
+        Short::receipt(&mut 2, 3, Some(6)),
+    ] {
         rank.report(Report::Receipt(receipt));
     }
     rank.leave();
@@ -81,6 +87,36 @@ fn a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it() {
     rank.append(1, [&[7; 8], &[]]);
     rank.leave();
     assert!(daemon.has_urgent_news());
+}
+
+#[test]
+fn readings_reach_the_daemon_as_one_record_before_the_send_behind_them_however_the_ring_wraps() {
+    let (mut daemon, mut rank) = link(0, 4096);
+    assert!((0..8).all(|page| daemon.give_page(page)));
+    let mut base = 0;
+    for round in 0..40 {
+        let mut log = Vec::new();
+        for call in round * 5000 + 1..=round * 5000 + 5000 {
+            let reading = Short::receipt(&mut base, call, Some(call * call));
+            reading.encode(&mut log);
+            rank.report(Report::Receipt(reading));
+        }
+        rank.append(1, [&[7; 8], &[]]);
+        daemon.look();
+        let records =
+            Vec::from_iter(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));
+        assert!(records[0] == Record::Receipts(log));
+        assert!(matches!(records.last(), Some(Record::Appended { to: 1, .. })));
+    }
+}
+
+#[test]
+fn a_wild_store_into_a_reading_is_found_by_the_daemon() {
+    let (mut daemon, mut rank) = link(0, 4096);
+    rank.report(Report::Receipt(Short::receipt(&mut 0, 1, Some(500))));
+    rank.mapping.receipt_ring()[1].fetch_xor(1, std::sync::atomic::Ordering::Relaxed);
+    daemon.look();
+    assert_eq!(daemon.next_record(&mut Default::default()), Err(crate::Corrupt));
 }
 
 #[test]

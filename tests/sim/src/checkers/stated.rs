@@ -32,6 +32,7 @@ struct Receive {
 #[derive(Default)]
 pub struct Statements {
     pub bytes: Vec<u8>,
+    short_base: Call,
     deliveries: BTreeMap<u64, (u64, (Rank, u64))>,
     decisions: BTreeMap<Call, (u64, Outcome)>,
     /// In order of both.
@@ -56,7 +57,7 @@ impl Statements {
         self.bytes.extend(bytes);
         for (receipt, end) in Receipt::all(bytes) {
             let end = start + end as u64;
-            match receipt {
+            match receipt.expand(&mut self.short_base) {
                 Receipt::Delivery { source, sequence, receive } => {
                     self.deliveries.insert(receive, (end, (source, sequence)));
                 }

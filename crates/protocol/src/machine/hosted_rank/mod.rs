@@ -309,6 +309,8 @@ impl HostedRank {
             RankEvent::Deliveries(deliveries) => self.handle_deliveries(&deliveries, cx),
             RankEvent::Inserted(receipt) if cx.config.protected => self.receipt_replicator.insert(&receipt),
             RankEvent::Inserted(_) => {}
+            RankEvent::Readings(_) if !cx.config.protected => {}
+            RankEvent::Readings(readings) => self.receipt_replicator.append_carried(&readings),
             RankEvent::Appended { to, len } => self.handle_append(to, len, cx),
             RankEvent::Stderr(bytes) => {
                 let new = self.unrepeated.sift(&bytes);

@@ -62,6 +62,8 @@ pub struct Engine<B> {
     choices: Choices,
     reliance: Reliance,
     call: Call,
+    /// The call of the latest [short receipt](crate::short_receipt) that was made or replayed.
+    short_base: Call,
     /// The latest missed poll that has no receipt yet.
     missed: Option<Call>,
     /// Whether that run includes a call that was passed, of which the daemon knows nothing.
@@ -105,6 +107,7 @@ impl<B: Buffer> Engine<B> {
             choices: Choices::new(),
             reliance: Reliance::default(),
             call: ORIGIN,
+            short_base: 0,
             missed: None,
             has_passed: false,
             has_missed_other: false,
@@ -206,8 +209,9 @@ impl<B: Buffer> Engine<B> {
     }
 
     /// Numbers the calls from here on higher than `call`, which an engine in another process has made.
+    /// This engine's receipts begin here, since any that it has made so far went nowhere.
     pub fn skip_to(&mut self, call: Call) {
-        self.call = self.call.max(call);
+        (self.call, self.short_base) = (self.call.max(call), 0);
     }
 
     /// The rank's last word to others: sends the acknowledgements that it still owes.

@@ -5,6 +5,7 @@ use super::{Engine, OTHER_CALLS, WhenFull};
 use crate::lateness::{Occasion, Reason};
 use crate::rank::{Buffer, Port, Recalled, Stall};
 use crate::receipt::{Call, Outcome, Receipt, is_glance};
+use crate::short_receipt::Short;
 
 impl<B: Buffer> Engine<B> {
     /// Records what `read` finds outside the process, or repeats what it found the first time.
@@ -61,11 +62,23 @@ impl<B: Buffer> Engine<B> {
         self.has_only_passed &= is_glance(self.call);
         self.has_missed_other |= found.is_none() && !is_observation;
         match found {
+            Some(outcome) if is_glance(self.call) => self.record_reading(port, outcome),
             Some(outcome) => {
                 self.record_as(port, Receipt::Decided { call: self.call, outcome }, is_observation)
             }
             None => self.miss(port),
         }
+    }
+
+    /// No tally of sends comes before it, which would be longer than the reading. Receivers' digests check those sends.
+    fn record_reading(&mut self, port: &mut impl Port, outcome: Outcome) {
+        self.record_misses(port);
+        self.report_reliance(port);
+        let receipt = match outcome {
+            Outcome::Number(number) => Short::receipt(&mut self.short_base, self.call, Some(number)),
+            outcome => Receipt::Decided { call: self.call, outcome },
+        };
+        port.report(self.report_of(receipt, true));
     }
 
     /// The outcome that the next call will find, if it has one. `None` if no later call has a receipt.

@@ -7,7 +7,8 @@ use crate::rank::mailbox::Match;
 use crate::rank::predictor::{Plan, Serial, Timing};
 use crate::rank::requests::Expected;
 use crate::rank::{Buffer, Pattern, Port, Report};
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, is_glance};
+use crate::short_receipt::Short;
 
 /// Which forecasts have stood in for receipts, and what the daemon has been told of that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -164,7 +165,11 @@ impl<B: Buffer> Engine<B> {
         self.has_passed = false;
         if let Some(through) = self.missed.take() {
             let is_observation = !std::mem::take(&mut self.has_missed_other);
-            port.report(self.report_of(Receipt::Missed { through }, is_observation));
+            let receipt = match is_glance(through) || is_glance(self.call) {
+                true => Short::receipt(&mut self.short_base, through, None),
+                false => Receipt::Missed { through },
+            };
+            port.report(self.report_of(receipt, is_observation));
         }
     }
 }

@@ -49,7 +49,7 @@ pub enum Recorded {
 impl<B: Buffer> Engine<B> {
     /// Starts a later incarnation, from a checkpoint or from nothing, with the receipts that follow it.
     pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
-        self.replay_log = ReplayLog::new(receipts);
+        self.replay_log = ReplayLog::new(receipts, self.short_base);
         self.mailbox.start_replay();
         self.replay = Some(Replay::default());
         self.owes_new_ground = false;
@@ -178,13 +178,13 @@ impl<B: Buffer> Engine<B> {
                     break;
                 }
             }
-            self.replay_log.pop();
+            self.short_base = self.replay_log.pop();
         }
         Ok(None)
     }
 
     pub(super) fn pop_and_replay(&mut self, port: &mut impl Port) -> Result<(), Stall> {
-        self.replay_log.pop();
+        self.short_base = self.replay_log.pop();
         self.replay_receipts(port).map(drop)
     }
 
