@@ -21,8 +21,6 @@ struct Arguments {
     /// Run only this seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
-    // Shows why a seed fails (no gain was measured). Off, since it prints every event. Turn it on for a seed that has
-    // failed. See journal/simulator.md.
     /// Print the scenario, and everything that happens
     #[arg(long, requires = "seed")]
     trace: bool,

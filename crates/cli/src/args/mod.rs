@@ -34,8 +34,6 @@ pub enum Command {
     /// Print a job's output from its start, and exit with the job's code
     Attach {
         job: PathBuf,
-        // Shows which rank printed what (no gain was measured). Off, so that the output is the program's own, byte for
-        // byte. Turn it on to debug one rank. journal/output.md describes the output, but not this switch.
         /// Start each line with its rank
         #[arg(long)]
         tag_output: bool,
@@ -51,8 +49,6 @@ pub enum Command {
     /// Watch a job: its machines by rack, its traffic, its waits and its recoveries
     Top {
         job: PathBuf,
-        // Gives one frame that can be pasted (no gain was measured). Off, since a terminal can be kept up to date. Turn
-        // it on for a report or under `watch`. journal/seeing.md describes `top`, but not this switch.
         /// Print one plain frame, as it does when stdout is no terminal
         #[arg(long)]
         once: bool,
@@ -120,9 +116,7 @@ pub struct DrainArgs {
     /// Every machine of this rack
     #[arg(long = "rack", value_name = "RACK", value_delimiter = ',')]
     pub racks: Vec<String>,
-    // Lets the last machine of a third rack be drained (no gain was measured). Off, since the job then no longer
-    // survives the loss of a rack, which broke that promise in 9 of 30,000 simulated runs. Turn it on if the rack must
-    // go and that risk is accepted. See journal/draining.md.
+    // Off by default: with two racks left, the loss of either halts the job. See journal/draining.md.
     /// Go ahead even if fewer than three racks are left, so that the loss of a whole one would halt the job
     #[arg(long)]
     pub force: bool,
@@ -143,14 +137,9 @@ pub struct KillArgs {
     /// Crash every machine of this rack at once
     #[arg(long = "rack", value_name = "RACK", value_delimiter = ',', group = "victims")]
     pub racks: Vec<String>,
-    // Rehearses detection by the failure timeout too (no gain was measured). Off, since the job then stalls for that
-    // timeout as well. Turn it on to see what a power cut costs. journal/draining.md describes rehearsals, but not this
-    // switch.
     /// Close no connection, as in a power cut, so that only the failure timeout gives it away
     #[arg(long)]
     pub silent: bool,
-    // Lets a halt be rehearsed (no gain was measured). Off, so that a rehearsal does not end a real job. Turn it on
-    // only for a job that you can afford to lose. journal/draining.md describes rehearsals, but not this switch.
     /// Do it even if the job may halt
     #[arg(long)]
     pub force: bool,
@@ -159,8 +148,6 @@ pub struct KillArgs {
 #[derive(Debug, Args)]
 pub struct Question {
     pub job: PathBuf,
-    // Gives every field in a form that programs can read (no gain was measured). Off, since people read the tables.
-    // Turn it on in scripts. See journal/seeing.md.
     /// Answer in JSON
     #[arg(long)]
     pub json: bool,
@@ -185,9 +172,7 @@ pub struct NodeArgs {
     /// Where to keep checkpoints and spilled log [default: the job's store]
     #[arg(long, value_name = "DIR")]
     pub store: Option<PathBuf>,
-    // Lets a launcher end a daemon on another machine (no gain was measured). Off, since the stdin of a daemon that is
-    // started by hand is not the launcher's. Only the launcher turns it on. journal/slurm.md describes launching, but
-    // not this switch.
+    // Only the launcher gives this, since the stdin of a daemon that is started by hand is not the launcher's.
     /// Let `regrow run` end this daemon through stdin, since ssh passes on no signals
     #[arg(long, hide = true)]
     pub signals_on_stdin: bool,
@@ -212,21 +197,12 @@ pub struct RunOptions {
 #[derive(Debug, Args)]
 pub struct ResumeOptions {
     pub job: PathBuf,
-    // Answers without changing anything (no gain was measured). Off, since the command is meant to resume. Turn it on
-    // in a batch script that chooses between `run` and `resume`. journal/archives.md describes resuming, but not this
-    // switch.
     /// Only say whether that can be done, and exit with: 0 yes; 1 there is no archive; 3 the job has finished; 2 no
     #[arg(long)]
     pub check: bool,
-    // Lets something other than ssh or srun start the daemons (no gain was measured). Off, since most users want them
-    // started. Turn it on where the job was begun with `init`. journal/archives.md describes resuming, but not this
-    // switch.
     /// Only get ready, as `init` does. Then start each `regrow node`, and attach
     #[arg(long, conflicts_with = "check")]
     pub no_start: bool,
-    // Saves the work in an archive that would be refused (no gain was measured). Off, since the job can then end with
-    // code 0 and wrong files. Turn it on only after checking that the results do not depend on the files that the
-    // refusal names. See journal/undoing-files.md.
     /// Go on even if some files cannot be put back as at the archive. The results may then be wrong
     #[arg(long)]
     pub accept_wrong_files: bool,
@@ -320,9 +296,7 @@ pub struct JobOptions {
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,
-    // Gives graphs and alerts (no gain was measured). Off, since anyone who can reach the port can read it without the
-    // job's key. Serving cost 30 ms of CPU time in 8 s of hostile calls. Turn it on where Prometheus watches the
-    // cluster and the figures are no secret. See journal/seeing.md.
+    // Off by default, since the port is read without the job's key.
     /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     pub metrics_port: Option<u16>,

@@ -166,8 +166,7 @@ impl Data {
     }
 }
 
-// MPICH's switch, which lets a program give a collective one buffer for both sending and receiving (no gain was measured).
-// It is not set by default, since MPI forbids that. Set it for a program that needs it under MPICH too. See journal/mpich-suite.md.
+// MPICH's switch, which lets a program give a collective one buffer for both sending and receiving, though MPI forbids that.
 #[cold]
 fn is_alias_check_off() -> bool {
     std::env::var("MPIR_CVAR_COLL_ALIAS_CHECK").is_ok_and(|value| value == "0")
