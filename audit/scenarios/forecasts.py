@@ -28,26 +28,16 @@ def finish(job):
     require(not found, f"{found[:1]} and {len(found) - 1} more", 32)
 
 
-def time_every_step(job, options):
-    load(job, options, program="regular", pause=-1)
+@scenario("exact-clock", [32])
+def exact_clock(job):
+    """Every step is timed, and sends its readings. Two ranks die."""
+    load(job, "--machines 6", program="regular", pause=-1)
     job.advance(1000)
     job.kill_ranks(2, 5)
     job.advance(3000)
     finish(job)
     tick = max(float(path.read_text()) for path in job.folder.glob("*.tick"))
     require(tick <= clock.RESOLUTION, f"MPI_Wtick is {tick} s", 32)
-
-
-@scenario("exact-clock", [32])
-def exact_clock(job):
-    """Every step is timed, and sends its readings. Two ranks die."""
-    time_every_step(job, "--machines 6")
-
-
-@scenario("clock-slack", [32])
-def clock_slack(job):
-    """The same with the option that once let clocks tick, which must change nothing."""
-    time_every_step(job, "--machines 6 --clock-slack 10s")
 
 
 def is_lost(job, name):

@@ -4,8 +4,6 @@ use regrow_tests::{Job, Program};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
-/// This once let clocks tick. It must still be accepted, and change nothing.
-const SLACK: &str = "--clock-slack 10s";
 
 #[test]
 fn they_are_replayed_from_a_checkpoint() {
@@ -73,46 +71,30 @@ fn python_is_replayed_from_its_start_and_from_checkpoints() {
 
 #[test]
 fn no_interval_is_off_by_more_than_the_resolution() {
-    let job = Job::run("-n 2 --machines 3 -k 2 --clock-slack 100ms", &Program::new("intervals.c", "first"));
-    job.finish().assert_passed();
-}
-
-#[test]
-fn nor_is_one_with_the_default_options() {
     Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "first")).finish().assert_passed();
 }
 
 #[test]
 fn timers_whose_kind_is_only_in_a_global_variable_have_the_right_totals() {
-    let jobs = ["", SLACK].map(|slack| {
-        Job::run(
-            format!("-n 2 --machines 3 -k 2 {slack}").trim_end(),
-            &Program::new("shared_timers.c", "global"),
-        )
-    });
-    jobs.into_iter().for_each(|job| job.finish().assert_passed());
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "global")).finish().assert_passed();
 }
 
 #[test]
 fn a_clock_goes_on_after_a_failure_that_strikes_just_as_readings_become_rare() {
-    for slack in ["", SLACK] {
-        let options = format!("-n 2 --machines 3 -k 2 --checkpoint-every 1h {slack}");
-        let mut job = Job::run(options.trim_end(), &Program::new("slowing_down.c", ""));
-        job.wait_for_line("slowing down").kill_rank(0).wait_for_recovery();
-        job.tell("go");
-        job.finish().assert_passed();
-    }
+    let mut job =
+        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("slowing_down.c", ""));
+    job.wait_for_line("slowing down").kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    job.finish().assert_passed();
 }
 
 #[test]
-fn nor_is_one_if_the_program_asks_for_the_resolution_only_at_its_end() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("intervals.c", "late"))
-        .finish()
-        .assert_passed();
+fn intervals_are_exact_if_the_program_asks_for_the_resolution_only_at_its_end() {
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("intervals.c", "late")).finish().assert_passed();
 }
 
 #[test]
-fn nor_is_one_with_protection_off() {
+fn intervals_are_exact_with_protection_off() {
     Job::run("-n 2 --machines 2 --protection off", &Program::new("intervals.c", "first"))
         .finish()
         .assert_passed();
@@ -121,27 +103,25 @@ fn nor_is_one_with_protection_off() {
 #[test]
 fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_the_resolution() {
     let jobs = ["20 first", "20 last"]
-        .map(|args| Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("timers.c", args)));
+        .map(|args| Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.c", args)));
     jobs.into_iter().for_each(|job| job.finish().assert_passed());
 }
 
 #[test]
 fn so_has_each_timer_of_a_loop_in_fortran() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("timers.f90", ""))
-        .finish()
-        .assert_passed();
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.f90", "")).finish().assert_passed();
 }
 
 #[test]
 fn a_rank_that_reads_three_clocks_before_each_send_and_never_waits_gets_to_its_end() {
     let program = Program::new("many_readings.c", "200000");
-    Job::run(&format!("-n 2 --machines 3 --slots 1 -k 2 {SLACK}"), &program).finish().assert_passed();
+    Job::run("-n 2 --machines 3 --slots 1 -k 2", &program).finish().assert_passed();
 }
 
 #[test]
 fn a_program_that_sends_the_readings_of_its_clocks_outlasts_ranks_and_two_machines_at_once() {
     for (interval, seed) in [("1h", 9), ("1s", 10)] {
-        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval} {SLACK}");
+        let options = format!("-n 5 --machines 5 --spares 2 --checkpoint-every {interval}");
         let mut job = Job::run(&options, &Program::new("sent_timings.c", ""));
         job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
         job.kill_at_random(3, seed).wait_for_recovery();
@@ -152,10 +132,7 @@ fn a_program_that_sends_the_readings_of_its_clocks_outlasts_ranks_and_two_machin
 
 #[test]
 fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_right_log() {
-    let mut job = Job::run(
-        &format!("-n 2 --machines 5 --checkpoint-every 1h {SLACK}"),
-        &Program::new("stamps.c", "log"),
-    );
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("stamps.c", "log"));
     for kill in 1..=5 {
         job.wait_for_file(&format!("held.{kill}")).kill_rank(1);
     }
@@ -164,9 +141,7 @@ fn a_rank_that_is_killed_just_after_writing_such_readings_to_its_log_leaves_the_
 
 #[test]
 fn files_that_are_named_by_clocks_have_different_names() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("stamps.c", "names"))
-        .finish()
-        .assert_passed();
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("stamps.c", "names")).finish().assert_passed();
 }
 
 #[test]
@@ -187,21 +162,19 @@ fn processor_time_goes_on_after_a_restore_in_every_thread() {
 
 #[test]
 fn a_reading_beside_a_thread_that_is_in_mpi_is_not_ahead_of_the_next() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("steady_clocks.c", "beside"))
-        .finish()
-        .assert_passed();
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("steady_clocks.c", "beside")).finish().assert_passed();
 }
 
 #[test]
 fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
-    for (readings, slack) in [("few", SLACK), ("few", ""), ("thousands", ""), ("many", "")] {
-        replay_team_timers("team_timers.c", readings, slack);
+    for readings in ["few", "thousands", "many"] {
+        replay_team_timers("team_timers.c", readings);
     }
 }
 
 #[test]
 fn so_it_may_with_a_runtime_like_llvms() {
-    replay_team_timers("team_timers_of_llvm.c", "few", "");
+    replay_team_timers("team_timers_of_llvm.c", "few");
 }
 
 #[test]
@@ -230,23 +203,20 @@ fn replay_what_is_passed_round(what: &str) {
     job.stop().assert_passed();
 }
 
-fn replay_team_timers(source: &str, readings: &str, slack: &str) {
-    let options = format!("-n 2 --machines 3 -k 2 --checkpoint-every 1h {slack}");
-    let mut job = Job::run(options.trim_end(), &Program::new(source, readings));
+fn replay_team_timers(source: &str, readings: &str) {
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new(source, readings));
     job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
     job.stop().assert_passed();
 }
 
 #[test]
 fn timers_that_share_a_place_in_no_fixed_order_have_the_right_totals() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::new("shared_timers.c", "local"))
-        .finish()
-        .assert_passed();
+    Job::run("-n 2 --machines 3 -k 2", &Program::new("shared_timers.c", "local")).finish().assert_passed();
 }
 
 #[test]
 fn the_clocks_of_an_interpreted_program_are_exact() {
-    Job::run(&format!("-n 2 --machines 3 -k 2 {SLACK}"), &Program::script("exact_readings.py")).finish();
+    Job::run("-n 2 --machines 3 -k 2", &Program::script("exact_readings.py")).finish();
 }
 
 #[test]

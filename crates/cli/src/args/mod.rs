@@ -283,11 +283,6 @@ pub struct JobOptions {
           value_parser = PossibleValuesParser::new(["daemon", "loggers", "carry"])
               .try_map(|word| serde_json::from_value::<Mode>(word.into())))]
     pub receipts: Option<Mode>,
-    // Gains nothing now. It made clocks tick, which was removed because timers' totals came out wrong, so there is no
-    // reason to give it. See journal/bug-timers-under-ticks.md.
-    /// Has no effect, since clocks are always exact. It is accepted so that older scripts go on working
-    #[arg(long, value_name = "TIME", value_parser = duration)]
-    pub clock_slack: Option<Duration>,
     // Keeps someone who can read or alter the network's traffic from reading or altering the job (a gain that has no
     // figure). Off, since the handshake alone stops other users and other jobs, and encryption adds 0.44 us to a frame,
     // or 0.14 of a core on each machine at the target rate (calculated), and rules out lanes between machines. Its
