@@ -19,21 +19,19 @@ pub fn send(to: MachineId, bytes: &[u8], message: impl Fn(Part) -> Message, cx: 
 /// The parts that have come of the latest parcel from one sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Parcel {
-    digest: u32,
+    /// Its length and digest, which tell it from the one before.
+    whole: (u64, u32),
     parts: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Parcel {
     /// Gives the whole, if this completes it.
     pub fn add(&mut self, part: Part, body: &[u8]) -> Option<Vec<u8>> {
-        if std::mem::replace(&mut self.digest, part.digest) != part.digest {
+        if std::mem::replace(&mut self.whole, (part.len, part.digest)) != self.whole {
             self.parts.clear();
         }
         self.parts.insert(part.at, body.to_vec());
-        if self.parts.values().map(|part| part.len() as u64).sum::<u64>() < part.len {
-            return None;
-        }
-        let whole = Vec::from_iter(std::mem::take(self).parts.into_values()).concat();
-        (crc32fast::hash(&whole) == part.digest).then_some(whole)
+        let is_whole = self.parts.values().map(|part| part.len() as u64).sum::<u64>() == part.len;
+        is_whole.then(|| Vec::from_iter(std::mem::take(self).parts.into_values()).concat())
     }
 }

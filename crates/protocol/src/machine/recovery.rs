@@ -185,8 +185,8 @@ impl Recovery {
     pub fn want(&self, cx: &Context<impl World>) -> Option<Want> {
         let log = match &self.reading {
             _ if !cx.config.carries => return None,
-            Some(reading) => Some(reading.log),
-            None => self.choose_log(cx)?.map(|(log, _)| log),
+            Some(reading) if !cx.roster.is_lost(reading.from) => Some(reading.log),
+            _ => self.choose_log(cx)?.map(|(log, _)| log),
         };
         // Every incarnation but 0 has its log saved before it shares a receipt.
         let first = (cx.roster.first_incarnation() == 0).then_some((0, 0));
@@ -333,14 +333,9 @@ impl Recovery {
 
     fn finish(&mut self, gathers: &Gathers, cx: &Context<impl World>) -> Progress {
         let (carried, legacy) = match self.want(cx).map(|want| (want, gathers.found(want))) {
-            None => (Some(&[][..]), Vec::new()),
+            None => (&[][..], Vec::new()),
             Some((_, None)) => return Progress::Working,
             Some((want, Some(found))) => (found.rest(want.origin, want.start), found.encode()),
-        };
-        let Some(carried) = carried else {
-            return Progress::Hopeless(
-                "no copy of its receipts can be read (some were only on lost machines)".into(),
-            );
         };
         let checkpoint = self.checkpoint.take().flatten();
         let start = checkpoint.as_ref().map_or(ORIGIN, |(_, manifest)| manifest.receipts);
@@ -351,6 +346,7 @@ impl Recovery {
             }
             None => (if self.is_loading { start } else { ORIGIN }, Vec::new()),
         };
+        // These end early only if too many machines were lost. If the rest mattered, the digests will halt the job.
         receipts.extend_from_slice(carried);
         // A batch may have ended in the middle of a receipt, on which nothing can have depended.
         receipts.truncate(Receipt::all(&receipts).last().map_or(0, |(_, end)| end));

@@ -55,11 +55,9 @@ impl Stretches {
         self.0.iter().map(|(&(origin, start), receipts)| Stretch { origin, start, receipts })
     }
 
-    /// All of `origin`'s receipts from `start`. `None` if they have a gap.
-    pub fn rest(&self, origin: IncarnationId, start: u64) -> Option<&[u8]> {
-        let is_whole = self.0.range((origin, start)..=(origin, u64::MAX)).all(|(&(_, at), _)| at == start);
-        let first = self.reaching(origin, start);
-        is_whole.then(|| first.map_or(&[][..], |first| &first.receipts[(start - first.start) as usize..]))
+    /// The receipts of `origin` from `start` up to the first gap.
+    pub fn rest(&self, origin: IncarnationId, start: u64) -> &[u8] {
+        self.reaching(origin, start).map_or(&[], |first| &first.receipts[(start - first.start) as usize..])
     }
 
     /// A list for [`Stretch::all`].
@@ -100,9 +98,8 @@ mod tests {
             prop_assert!(read.eq(each.iter().copied()));
             prop_assert!(Stretch::all(&list).all(|it| it.start == u64::from(it.receipts[0])));
             prop_assert!(Stretch::all(&list).all(|it| !each.contains(&(it.origin.rank, it.end() as u8))));
-            let later = Vec::from_iter(each.range((0, start)..(1, 0)).map(|&(_, byte)| byte));
-            let is_whole = later.iter().copied().eq(start..start + later.len() as u8);
-            prop_assert_eq!(union.rest(origin(0), start.into()), is_whole.then_some(&later[..]));
+            let rest = Vec::from_iter((start..).take_while(|&byte| each.contains(&(0, byte))));
+            prop_assert_eq!(union.rest(origin(0), start.into()), rest);
         }
     }
 }
