@@ -1,7 +1,7 @@
 //! Takes machines out of the job without a moment in which it can lose fewer.
 //!
 //! ```text
-//!  order --> Preparing --all of its ranks are movable--> Leaving --no set or vote names it--> Done
+//!  order --> Preparing --all of its ranks are movable--> Leaving --nothing counts on it--> Done
 //!                |                                          |
 //!                +--- a rank is immovable, or real losses leave too few machines: called off
 //! ```

@@ -166,7 +166,7 @@ impl Ledger {
             let reason = if was_doomed { format!("{reason}, in a rehearsal") } else { reason.into() };
             self.record(What::MachineLost { machine, rack, reason, silent_ms });
             self.strike_off(id);
-            self.note_lost_holder();
+            self.note_lost_holder(id);
             self.degraded = self.protected;
         }
     }

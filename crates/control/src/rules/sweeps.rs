@@ -4,15 +4,17 @@
 //! whatever replica sets it touches, until a sweep has shown that all such receipts of its time are saved.
 
 use super::Ledger;
+use regrow_protocol::MachineId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Sweeps {
     carries: bool,
-    /// The latest era that has been swept, and how many machines have been lost since.
+    /// The latest era that has been swept, and the rack of each machine that has been lost since.
     era: u64,
-    losses: usize,
+    losses: Vec<String>,
 }
 
 impl Ledger {
@@ -32,15 +34,24 @@ impl Ledger {
     }
 
     pub(super) fn note_swept(&mut self) {
-        (self.sweeps.era, self.sweeps.losses) = (self.roster.era, 0);
+        (self.sweeps.era, self.sweeps.losses) = (self.roster.era, Vec::new());
     }
 
-    pub(super) fn note_lost_holder(&mut self) {
-        self.sweeps.losses += usize::from(self.sweeps.carries);
+    pub(super) fn note_lost_holder(&mut self, id: MachineId) {
+        self.sweeps.losses.extend(self.sweeps.carries.then(|| self.roster.machines[&id].rack.clone()));
     }
 
     /// How many holders of one receipt may be gone, if this many machines have failed that are not yet lost.
     pub(super) fn holders_gone(&self, suspects: usize) -> usize {
-        if self.sweeps.carries { self.sweeps.losses + suspects } else { 0 }
+        if self.sweeps.carries { self.sweeps.losses.len() + suspects } else { 0 }
+    }
+
+    /// Whether some receipt might have no holder left, if these live machines failed.
+    pub(super) fn may_be_last_holders(&self, failing: &BTreeSet<MachineId>) -> bool {
+        let racks = failing.iter().map(|id| &self.roster.machines[id].rack).chain(&self.sweeps.losses);
+        let is_one_of_enough =
+            BTreeSet::from_iter(racks).len() == 1 && self.roster.has_enough_racks(|_| true);
+        // With k = 1 a receipt stays with its rank.
+        self.k > 1 && self.holders_gone(failing.len()) >= self.k && !is_one_of_enough
     }
 }

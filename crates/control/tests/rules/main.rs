@@ -7,6 +7,7 @@ mod placing;
 mod ranks;
 mod rounds;
 mod stores;
+mod sweeps;
 
 use regrow_control::{Berth, Command, Founder, JobState, Ledger, Silence, What, deal_ranks};
 use regrow_protocol::roster::{Circumstance, End, Machine, Placement, Proposal, Urgency};

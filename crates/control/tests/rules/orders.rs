@@ -13,11 +13,11 @@ impl Job {
         self.0.roster().orders.answers.last().unwrap().1.clone()
     }
 
-    fn drain<const N: usize>(&mut self, machines: [u64; N]) -> Option<String> {
+    pub fn drain<const N: usize>(&mut self, machines: [u64; N]) -> Option<String> {
         self.order(Task::Drain { machines: ids(machines), is_forced: false })
     }
 
-    fn kill<const N: usize>(&mut self, machines: [u64; N], is_forced: bool) -> Option<String> {
+    pub fn kill<const N: usize>(&mut self, machines: [u64; N], is_forced: bool) -> Option<String> {
         self.order(Task::Kill { victims: Victims::Machines(ids(machines), Failure::Crash), is_forced })
     }
 
@@ -28,7 +28,7 @@ impl Job {
         })
     }
 
-    fn ready(&mut self, rank: Rank) -> &mut Job {
+    pub fn ready(&mut self, rank: Rank) -> &mut Job {
         let order = self.0.roster().prepares_for(self.rank(rank).machine).unwrap();
         let set = self.rank(rank).sets.last().unwrap().version;
         self.propose(rank, |incarnation_id| Proposal::Movable { incarnation_id, order, set })

@@ -1,0 +1,68 @@
+//! Repairs and drains in a job that carries receipts.
+
+use super::{Job, ids, machine};
+use regrow_control::{Command, Ledger, What};
+use regrow_protocol::roster::Proposal;
+
+impl Job {
+    /// Its machines form two replica sets that share none.
+    fn carrying() -> Job {
+        Job::of(Ledger::new(3, true).carrying(true), (0..10).map(|id| machine(id, 0)))
+    }
+
+    fn era(&self) -> u64 {
+        self.0.roster().era
+    }
+
+    fn sweep(&mut self, era: u64) -> &mut Job {
+        self.decide(Command::Propose(Proposal::Swept { era }))
+    }
+
+    fn is_restored(&self) -> bool {
+        self.0.events().iter().any(|event| matches!(event.what, What::RedundancyRestored { .. }))
+    }
+}
+
+#[test]
+fn a_restart_a_join_and_the_loss_of_a_spare_each_begin_an_era_and_a_repair_does_not() {
+    let mut job = Job::carrying();
+    let eras =
+        [job.era(), job.crash(0, 9, 0).era(), job.join(10, machine(10, 0)).era(), job.silence([10]).era()];
+    assert!(eras[0] == 0 && eras.is_sorted_by(|one, next| one < next), "{eras:?}");
+    assert_eq!(job.repair().era(), eras[3]);
+}
+
+#[test]
+fn a_loss_is_repaired_only_by_a_sweep_of_the_current_era() {
+    let mut job = Job::carrying();
+    let earlier = job.silence([2]).era();
+    let era = job.crash(0, 9, 0).repair().sweep(earlier).era();
+    assert_eq!((job.can_lose(), job.is_restored()), (1, false));
+    assert_eq!((job.sweep(era).can_lose(), job.is_restored()), (2, true));
+}
+
+#[test]
+fn machines_that_share_no_replica_set_all_count_against_what_the_job_can_lose() {
+    let mut job = Job::carrying();
+    assert_eq!([&Job::on(10), &job].map(|job| job.0.can_lose(&ids([2, 7]))), [1, 0]);
+    job.silence([2]).repair();
+    assert_eq!([ids([2]), ids([7])].map(|suspects| job.0.can_lose(&suspects)), [1, 0]);
+}
+
+#[test]
+fn a_drained_machine_stays_until_a_sweep_has_followed_the_move_of_its_ranks() {
+    let mut job = Job::carrying();
+    assert_eq!(job.drain([2]), None);
+    let era = job.ready(4).ready(5).repair().era();
+    assert_eq!((job.lost(), job.can_lose()), (vec![], 2));
+    assert_eq!((job.sweep(era).lost(), job.can_lose()), (vec![2], 2));
+}
+
+#[test]
+fn a_rehearsal_may_take_k_machines_only_from_one_rack() {
+    let job =
+        |carries| Job::of(Ledger::new(3, true).carrying(carries), (0..15).map(|id| machine(id, id / 3)));
+    assert_eq!(job(false).kill([0, 4, 8], false), None);
+    assert!(job(true).kill([0, 4, 8], false).is_some());
+    assert_eq!(job(true).kill([0, 1, 2], false), None);
+}
