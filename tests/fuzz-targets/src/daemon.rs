@@ -6,9 +6,9 @@ use regrow_control::{Berth, Command, Ledger};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::{
     ArchiveStore, Config, Consensus, Exit, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
-    RankEvent, RankProcesses, Rings, SenderLogs, Task, VaultEvent, Vaults,
+    RankEvent, RankProcesses, RingState, Rings, SenderLogs, Stretch, Task, VaultEvent, Vaults,
 };
-use regrow_protocol::message::{Message, Pressure, Wait};
+use regrow_protocol::message::{GatherId, Message, Part, Pressure, Wait, Want, Writer};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
@@ -56,6 +56,15 @@ enum Step {
         kept_from: u64,
     },
     Inlet(Mark),
+    /// What every ring shows from now on. Any range of it holds these receipts of rank 0.
+    Ring {
+        safe: u64,
+        end: u64,
+        shared: u64,
+        incarnation: u32,
+        start: u64,
+        receipts: Vec<u8>,
+    },
 }
 
 enum Answer {
@@ -72,10 +81,17 @@ struct Alone {
     fetched: BTreeMap<Rank, Manifest>,
     outlet: OutletState,
     inlet: Option<Mark>,
+    ring: RingState,
+    /// A list of stretches.
+    in_ring: Vec<u8>,
 }
 
 pub fn feed(bytes: &[u8]) {
-    let (mut machine, mut world) = start();
+    [false, true].into_iter().for_each(|carries| run(bytes, carries));
+}
+
+fn run(bytes: &[u8], carries: bool) {
+    let (mut machine, mut world) = start(carries);
     let mut now = Time::ZERO;
     for step in decode_all(bytes) {
         world.settle(&mut machine, now);
@@ -91,16 +107,7 @@ pub fn feed(bytes: &[u8]) {
             Step::Exit => tell(0, RankEvent::Exited(Exit::Orderly(0))),
             Step::NeighbourSends(len) => tell(1, appended(0, len)),
             Step::NeighbourIsFull => tell(1, RankEvent::Pressure(Pressure::Full)),
-            Step::Crash => {
-                let incarnation_id =
-                    IncarnationId { rank: 0, incarnation: world.ledger.roster().ranks[0].incarnation };
-                world.propose(Proposal::Crashed {
-                    incarnation_id,
-                    signal: 9,
-                    progress: 0,
-                    circumstance: Circumstance::Running,
-                });
-            }
+            Step::Crash => world.crash(),
             Step::Asked { first, last, hops } => {
                 world.send(Peer::Machine(ME), &Message::Awaited { first, last, of: 0, hops }, &[]);
             }
@@ -123,10 +130,54 @@ pub fn feed(bytes: &[u8]) {
                 world.outlet = OutletState { claimed, shipped: shipped.min(claimed), kept_from };
             }
             Step::Inlet(mark) => world.inlet = Some(Mark { position: mark.position.min(FURTHEST), ..mark }),
+            Step::Ring { safe, end, shared, incarnation, start, receipts } => {
+                world.ring = RingState { safe: safe.min(FURTHEST), end: end.min(FURTHEST), shared };
+                Stretch { origin: IncarnationId { rank: 0, incarnation }, start, receipts: &receipts }
+                    .encode(&mut world.in_ring);
+            }
             Step::CheckpointFallsDue => now += CHECKPOINT_EVERY,
         }
     }
     world.settle(&mut machine, now);
+}
+
+/// Any frames about carried receipts, from another machine, during a recovery. Each has its length in a byte before it.
+pub fn feed_carried(mut bytes: &[u8]) {
+    let (mut machine, mut world) = start(true);
+    world.settle(&mut machine, Time::ZERO);
+    world.crash();
+    machine.handle_roster(world.ledger.roster().clone(), Time::ZERO, &mut world);
+    while let Some(frame) = bytes.split_off_first().and_then(|&len| bytes.split_off(..usize::from(len))) {
+        if let Some((
+            message @ (Message::Carried { .. }
+            | Message::Gather { .. }
+            | Message::Gathered { .. }
+            | Message::Sweep { .. }
+            | Message::Swept { .. }),
+            body,
+        )) = Message::decode(frame)
+        {
+            machine.handle_message(Peer::Machine(MachineId(2)), &message, body, Time::ZERO, &mut world);
+        }
+    }
+    world.settle(&mut machine, Time::ZERO);
+}
+
+pub fn carried_samples() -> Vec<Vec<u8>> {
+    let origin = IncarnationId { rank: 0, incarnation: 0 };
+    let writer = Writer { incarnation_id: IncarnationId { rank: 1, ..origin }, set: 1 };
+    let mut list = Vec::new();
+    [4, 0, 2].into_iter().for_each(|start| Stretch { origin, start, receipts: &[1, 7] }.encode(&mut list));
+    let part = Part { at: 0, len: list.len() as u64, digest: Mark::START.after(&list).digest };
+    let id = GatherId { era: 1, by: MachineId(2), number: 0 };
+    let messages = [
+        Message::Carried { writer, safe: 0, start: 0, end: 1, part },
+        Message::Gather { id, wants: vec![Want { origin, start: 1 }] },
+        Message::Gathered { id, part },
+        Message::Swept { era: 1, number: 1, wants_next: true },
+        Message::Sweep { era: 1, number: 2 },
+    ];
+    vec![messages.map(|message| encode(&[encode(&message), list.clone()].concat())).concat()]
 }
 
 pub fn samples() -> Vec<Vec<u8>> {
@@ -174,7 +225,22 @@ pub fn samples() -> Vec<Vec<u8>> {
             Step::Exit,
         ])
     };
+    let ring = |safe, end, start| {
+        let receipts = encode(&Receipt::Missed { through: 7 });
+        encode(&[
+            Step::Report(Report::Carried(Receipt::Missed { through: 7 })),
+            Step::Ring { safe, end, shared: 2, incarnation: 0, start, receipts },
+            Step::Crash,
+            Step::Appended { to_itself: false, len: 5 },
+            Step::CheckpointFallsDue,
+            Step::Crash,
+            Step::CheckpointFallsDue,
+            Step::Exit,
+        ])
+    };
     vec![
+        ring(1, 2, 0),
+        ring(u64::MAX, 9, u64::MAX - 1),
         lanes(ORIGIN + 10, ORIGIN + 12),
         lanes(u64::MAX, ORIGIN + 9),
         lanes(0, FURTHEST),
@@ -196,11 +262,11 @@ pub fn samples() -> Vec<Vec<u8>> {
     ]
 }
 
-fn start() -> (Machine, Alone) {
+fn start(carries: bool) -> (Machine, Alone) {
     let (name, address) = (String::from("alone"), ([127, 0, 0, 1], 1).into());
     let machine =
         roster::Machine { name: name.clone(), rack: name.clone(), address, pid: 0, platform: 0, lost: false };
-    let mut ledger = Ledger::new(1, true);
+    let mut ledger = Ledger::new(1, true).carrying(carries);
     ledger.apply(
         0,
         [&Command::Start(vec![Berth { name, ranks: 0..2, machine: Some((ME, machine)), voter: None }])],
@@ -209,7 +275,7 @@ fn start() -> (Machine, Alone) {
         me: ME,
         replicas: 1,
         protected: true,
-        carries: false,
+        carries,
         checkpoint_every: CHECKPOINT_EVERY,
         archive_every: None,
         wait_for_machines: Duration::from_secs(300),
@@ -224,11 +290,24 @@ fn start() -> (Machine, Alone) {
             fetched: BTreeMap::new(),
             outlet: OutletState { claimed: 0, shipped: 0, kept_from: 0 },
             inlet: None,
+            ring: RingState::default(),
+            in_ring: Vec::new(),
         },
     )
 }
 
 impl Alone {
+    fn crash(&mut self) {
+        let incarnation_id =
+            IncarnationId { rank: 0, incarnation: self.ledger.roster().ranks[0].incarnation };
+        self.propose(Proposal::Crashed {
+            incarnation_id,
+            signal: 9,
+            progress: 0,
+            circumstance: Circumstance::Running,
+        });
+    }
+
     fn settle(&mut self, machine: &mut Machine, now: Time) {
         loop {
             machine.handle_roster(self.ledger.roster().clone(), now, self);
@@ -249,7 +328,17 @@ impl Alone {
     }
 }
 
-impl Rings for Alone {}
+impl Rings for Alone {
+    fn ring(&mut self, _: Rank) -> RingState {
+        self.ring
+    }
+
+    fn read_ring(&mut self, _: Rank, _: Range<u64>, mut each: impl FnMut(Stretch)) {
+        for stretch in Stretch::all(&self.in_ring) {
+            each(stretch);
+        }
+    }
+}
 
 impl Lanes for Alone {
     fn outlet(&mut self, _: Rank, _: Rank) -> OutletState {

@@ -50,6 +50,7 @@ pub const TARGETS: &[Target] = &[
         samples: || vec![vec![1, 0, 0, 64, 1, 2, 1, 0, 9, 0]],
     },
     Target { name: "daemon", feed: daemon::feed, samples: daemon::samples },
+    Target { name: "gathers", feed: daemon::feed_carried, samples: daemon::carried_samples },
     Target { name: "rank", feed: rank::feed, samples: rank::samples },
 ];
 

@@ -82,9 +82,13 @@ pub fn capture(lone: &mut Lone, taken: usize) -> Vec<Act> {
 
 /// Two loggers acknowledge every receipt so far.
 pub fn save(lone: &mut Lone) -> Vec<Act> {
+    save_with_ring(lone, 0)
+}
+
+/// Two loggers acknowledge every receipt so far, and this much of the ring.
+pub fn save_with_ring(lone: &mut Lone, ring: u64) -> Vec<Act> {
     let end = lone.machine.unsaved(0).expect("rank 0 is hosted").end;
-    let saved =
-        Message::Saved { writer: writer(lone), end, ring: 0, sent: lone.now, gap: false, urgent: true };
+    let saved = Message::Saved { writer: writer(lone), end, ring, sent: lone.now, gap: false, urgent: true };
     [ME, B].into_iter().flat_map(|logger| lone.hear(logger, saved.clone(), &[])).collect()
 }
 

@@ -1,8 +1,8 @@
 //! One real [`Machine`]. The test plays its ranks, its disk, the consensus group and every other machine.
 
 use regrow_protocol::machine::{
-    ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
-    RankProcesses, Rings, SenderLogs, TICK, Task, VaultEvent, Vaults,
+    ArchiveStore, Assurance, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
+    RankEvent, RankProcesses, RingState, Rings, SenderLogs, Stretch, TICK, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
@@ -43,6 +43,8 @@ pub enum Act {
     /// Each with the rank at the far end.
     CloseOutlet(Rank),
     CloseInlet(Rank),
+    SealRing(Rank),
+    Assure(Rank, Assurance),
     PermitEffect(Rank, Time),
     RequestCapture(Rank),
     Pin(CheckpointId, Manifest),
@@ -68,8 +70,19 @@ pub struct Lone {
     pub disk_hangs: bool,
     /// In each stream of its sender logs, what is before this has spilled and cannot be read at once.
     pub spilled: u64,
-    /// What its ranks have committed at each inlet. They claim nothing at their outlets.
+    /// What its ranks have committed at each inlet.
     pub committed: Option<Mark>,
+    /// How far they have shipped at each outlet. They leave the rest to the daemon.
+    pub shipped: u64,
+    pub ring: Ring,
+}
+
+/// That of each of its ranks. A record takes up one position.
+#[derive(Clone, Default)]
+pub struct Ring {
+    pub records: Vec<Stretch<'static>>,
+    pub safe: u64,
+    pub shared: u64,
 }
 
 /// With k = 2, and no checkpoint that a test does not ask for.
@@ -121,6 +134,8 @@ impl Lone {
             disk_hangs: false,
             spilled: 0,
             committed: None,
+            shipped: 0,
+            ring: Ring::default(),
         };
         lone.decide(|roster| roster.machines = Arc::new(machines.into()));
         lone
@@ -146,6 +161,7 @@ impl Lone {
             hosts.sort();
             hosts.dedup();
             (roster.hosts, roster.round) = (Arc::new(hosts), roster.round + 1);
+            roster.era += u64::from(sets.len() > 1);
             roster.version = sets.iter().map(|set| set.version).fold(roster.version, u64::max);
         })
     }
@@ -176,8 +192,17 @@ impl Lone {
 
     /// Any call of the machine, with the flush that follows each.
     pub fn step(&mut self, happen: impl FnOnce(&mut Machine, Time, &mut Acts)) -> Vec<Act> {
-        let Lone { room, is_computing, disk_hangs, spilled, committed, .. } = *self;
-        let mut acts = Acts { done: Vec::new(), room, is_computing, disk_hangs, spilled, committed };
+        let Lone { room, is_computing, disk_hangs, spilled, committed, shipped, .. } = *self;
+        let mut acts = Acts {
+            done: Vec::new(),
+            room,
+            is_computing,
+            disk_hangs,
+            spilled,
+            committed,
+            shipped,
+            ring: self.ring.clone(),
+        };
         happen(&mut self.machine, self.now, &mut acts);
         self.machine.flush(self.now, &mut acts);
         self.room = acts.room;
@@ -202,13 +227,32 @@ pub struct Acts {
     disk_hangs: bool,
     spilled: u64,
     committed: Option<Mark>,
+    shipped: u64,
+    ring: Ring,
 }
 
-impl Rings for Acts {}
+impl Rings for Acts {
+    fn ring(&mut self, _rank: Rank) -> RingState {
+        RingState { safe: self.ring.safe, end: self.ring.records.len() as u64, shared: self.ring.shared }
+    }
+
+    fn read_ring(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
+        assert!(!self.done.contains(&Act::Stop(rank)), "its ring is gone");
+        self.ring.records[range.start as usize..range.end as usize].iter().for_each(|&stretch| each(stretch));
+    }
+
+    fn seal_ring(&mut self, rank: Rank, _roster: &Roster) {
+        self.done.push(Act::SealRing(rank));
+    }
+
+    fn assure(&mut self, rank: Rank, assurance: Assurance) {
+        self.done.push(Act::Assure(rank, assurance));
+    }
+}
 
 impl Lanes for Acts {
     fn outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {
-        OutletState { kept_from: u64::MAX, ..OutletState::default() }
+        OutletState { claimed: self.shipped, shipped: self.shipped, kept_from: u64::MAX }
     }
 
     fn close_outlet(&mut self, rank: Rank, to: Rank) -> OutletState {

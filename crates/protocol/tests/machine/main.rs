@@ -3,10 +3,12 @@
 mod archiving;
 mod backlogs;
 mod captures;
+mod carrying;
 mod checkpoint_replicator;
 mod cuts;
 mod diverging;
 mod endings;
+mod gathers;
 mod hosting;
 mod lanes;
 mod leases;
@@ -18,3 +20,4 @@ mod recovery;
 mod replica;
 mod restarts;
 mod sending;
+mod sweeps;
