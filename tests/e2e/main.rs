@@ -3,6 +3,7 @@
 mod absent;
 mod archives;
 mod batch;
+mod binding;
 mod builds;
 mod busy_scripts;
 mod child_pipes;

@@ -23,6 +23,7 @@
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
+mod affinity;
 mod background;
 mod canary;
 mod children;

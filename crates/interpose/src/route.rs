@@ -279,6 +279,10 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
         Kind::Descriptor if !files::concerns_us(call) && threads::is_inside() => None,
         Kind::Descriptor if !files::concerns_us(call) => script::ids::list_in_rank(call),
+        Kind::Identity if let Some(cpus) = crate::affinity::meant_by(call) => {
+            let call = call.with(1, size_of_val(&cpus)).with(2, cpus.as_ptr() as usize);
+            answer(call, kind).or_else(|| Some(call.execute()))
+        }
         Kind::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))

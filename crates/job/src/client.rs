@@ -83,6 +83,8 @@ pub struct RankReport {
     /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
     pub replayed_percent: u8,
     pub stopped: Option<Stop>,
+    /// Those that it is bound to, if it is.
+    pub cpus: Vec<crate::binding::Cpu>,
     /// Why its latest checkpoint could not be restored on another machine.
     pub rooted: Option<String>,
 }

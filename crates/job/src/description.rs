@@ -1,5 +1,6 @@
 //! What a job is. `regrow init` writes it once, and each `regrow resume` writes another for its leg.
 
+use crate::binding::Binding;
 use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
 use crate::{InputCheck, Resumed};
 use regrow_control::{Config, Founder};
@@ -93,6 +94,7 @@ pub struct Program {
     pub cwd: PathBuf,
     /// What it has beyond [`Description::environment`], or in place of that.
     pub variables: BTreeMap<String, String>,
+    pub binding: Option<Binding>,
 }
 
 impl Description {

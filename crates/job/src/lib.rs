@@ -30,6 +30,7 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+pub mod binding;
 mod client;
 mod costs;
 mod delays;

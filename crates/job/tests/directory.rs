@@ -21,6 +21,7 @@ fn description() -> Description {
             args: vec!["two words".into()],
             ranks: 2,
             cwd: "/".into(),
+            binding: None,
             variables: [("B".into(), "c".into())].into(),
         }],
         regrow_lib: "/opt/regrow/lib".into(),

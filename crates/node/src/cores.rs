@@ -2,6 +2,7 @@
 
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Roster;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,13 +53,17 @@ impl Cores {
     }
 }
 
+/// With `--machines`, several machines share one computer.
+pub fn is_one_computer(other: SocketAddr, here: SocketAddr) -> bool {
+    other.ip() == here.ip() || other.ip().is_loopback()
+}
+
 /// How many daemons and ranks share the computer of the machine `me`.
 pub fn on_this_computer(me: MachineId, roster: &Roster) -> (usize, usize) {
-    let here = roster.machines.get(&me).map(|machine| machine.address.ip());
-    // With `--machines`, several share one computer.
+    let here = roster.machines.get(&me).map(|machine| machine.address);
     let is_here = |id: &MachineId| {
         roster.machines.get(id).is_some_and(|machine| {
-            !machine.lost && (Some(machine.address.ip()) == here || machine.address.ip().is_loopback())
+            !machine.lost && here.is_some_and(|here| is_one_computer(machine.address, here))
         })
     };
     let daemons = roster.machines.keys().filter(|id| is_here(id)).count();

@@ -46,6 +46,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             lateness: rank_process.gauges.lateness,
             replayed_percent: rank_process.replayed_percent(),
             stopped: state.stops.stop_of(status.incarnation_id),
+            cpus: rank_process.cpus.clone(),
             rooted: rank_process
                 .rooted
                 .clone()

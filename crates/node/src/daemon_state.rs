@@ -57,6 +57,7 @@ pub struct DaemonState {
     pub fence: Option<Fence>,
     pub roster: Arc<Roster>,
     pub cores: Cores,
+    pub binder: Option<crate::binding::Binder>,
     pub rank_processes: BTreeMap<Rank, RankProcess>,
     pub fetched: BTreeMap<Rank, Fetched>,
     /// What ranks that have stopped left on their boards, for a successor on this machine.
@@ -281,7 +282,12 @@ impl RankProcesses for DaemonIo<'_> {
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
         let undo = regrow_undo::Undo::in_job(state.job.path());
         let job = state.job.description();
+        let cpus = state
+            .binder
+            .as_mut()
+            .map(|it| it.bind(state.job.description(), &state.name, incarnation_id.rank));
         let spawn_config = SpawnConfig {
+            cpus: cpus.unwrap_or_default(),
             carrying: regrow_protocol::carry::Settings::new(job.receipts, job.k, state.me, &state.roster),
             undo: undo.directory(),
             ranks_here: own_disks::ranks_here(state.me, &state.roster),
@@ -313,6 +319,7 @@ impl RankProcesses for DaemonIo<'_> {
     fn stop(&mut self, rank: Rank) {
         self.unpin(rank);
         self.state.fetched.remove(&rank);
+        self.state.binder.iter_mut().for_each(|binder| binder.release(rank));
         if let Some(mut rank_process) = self.state.rank_processes.remove(&rank) {
             rank_process.evict();
             // Another rank's script may have kept these ids, and signal whoever is given them next.

@@ -17,6 +17,7 @@
 #![deny(unsafe_code)]
 
 mod archivist;
+mod binding;
 mod blocking;
 mod checkpoint;
 mod clients;
@@ -78,6 +79,7 @@ mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 
+pub use binding::Topology;
 pub use code::{check_build, clear_store_after_daemon, keep_build, other_command, start as start_rank};
 pub use life::run;
 pub use linkage::{Linkage, inspect};

@@ -34,9 +34,11 @@ pub struct Launcher {
     descriptors: Rlimit,
 }
 
-/// The files that a rank inherits, apart from its doorbell.
+/// What a rank inherits, apart from its doorbell.
 pub struct Inherited<'a> {
     pub rank: regrow_protocol::Rank,
+    /// With none, it has the daemon's.
+    pub cpus: &'a [regrow_job::binding::Cpu],
     pub link: &'a RankFiles,
     pub staging: &'a File,
     pub receipts: &'a File,
@@ -151,7 +153,13 @@ impl Launcher {
         let handover = Handover::plan(&inherited);
 
         let (daemon, descriptors) = (rustix::process::getpid(), self.descriptors);
+        let mut cpus = rustix::thread::CpuSet::new();
+        files.cpus.iter().for_each(|&cpu| cpus.set(cpu as usize));
         let prepare = move || {
+            if cpus.count() > 0 {
+                // They may have been taken from the job since. To run elsewhere costs only speed.
+                let _ = rustix::thread::sched_setaffinity(None, &cpus);
+            }
             rustix::process::setpgid(None, None)?;
             rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
             if rustix::process::getppid() != Some(daemon) {

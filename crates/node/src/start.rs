@@ -184,6 +184,7 @@ pub fn start(
             fence: None,
             roster: Arc::default(),
             cores: Cores::Shared,
+            binder: crate::binding::Binder::of(description, blocking)?,
             rank_processes: BTreeMap::new(),
             fetched: BTreeMap::new(),
             writes_made: BTreeMap::new(),

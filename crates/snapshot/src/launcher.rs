@@ -20,7 +20,7 @@ static AT_START_UP: extern "C" fn() = {
     extern "C" fn note() {
         note_streams(current_streams());
         Layout::own();
-        crate::thread::note_given_cores();
+        crate::affinity::note_given();
     }
     note
 };

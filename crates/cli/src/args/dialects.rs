@@ -14,12 +14,15 @@ const WHOLE_ENVIRONMENT: &str =
 pub struct Segment<'a> {
     pub job: Vec<String>,
     pub program: Vec<String>,
+    /// The whole job's if they stand before mpiexec's first program.
+    pub binding: Vec<String>,
     pub command: &'a [String],
 }
 
 enum Meaning {
     Job(String),
     Program(String),
+    Binding(String),
     /// It asks for what Regrow does anyway, or tunes a part of another MPI that Regrow does not have.
     Nothing,
     /// The job can run without it, but the user must hear what happens instead.
@@ -44,6 +47,7 @@ pub fn translate(words: &[String]) -> Result<Segment<'_>> {
             _ if attached.is_some() => return Err(refusal!("{flag} takes no value.")),
             Meaning::Job(option) => segment.job.push(option),
             Meaning::Program(option) => segment.program.push(option),
+            Meaning::Binding(option) => segment.binding.push(option),
             Meaning::Nothing => {}
             Meaning::Unheeded(instead) => say(format_args!("warning: {flag} has no effect: {instead}")),
         }
@@ -58,7 +62,7 @@ fn split(word: &str) -> (&str, Option<&str>) {
 }
 
 fn meaning<'a>(flag: &str, mut value: impl FnMut() -> Result<&'a str>) -> Result<Meaning> {
-    use Meaning::{Job, Nothing, Program, Unheeded};
+    use Meaning::{Binding, Job, Nothing, Program, Unheeded};
     let name = flag.trim_start_matches('-');
     // MPICH's flags for the environment begin with a `g` if they are for all programs.
     let scoped = if name.starts_with('g') { Job } else { Program };
@@ -85,10 +89,38 @@ fn meaning<'a>(flag: &str, mut value: impl FnMut() -> Result<&'a str>) -> Result
         "l" | "prepend-rank" => Job("--tag-output".into()),
         "k" => Job(format!("-k={}", value()?)),
 
-        "genvall" | "envall" | "oversubscribe" | "allow-run-as-root" | "q" | "quiet" | "disable-x" => Nothing,
-        "use-hwthread-cpus" => Nothing,
-        "bind-to" | "map-by" | "rank-by" => value().map(|_| Nothing)?,
-        "mca" | "gmca" | "prtemca" => value().and_then(|_| value()).map(|_| Nothing)?,
+        "bind-to" | "binding" | "cpu-bind" | "cpu_bind" => Binding(format!("--bind-to={}", value()?)),
+        "bind-to-core" | "bind-to-socket" | "bind-to-none" => {
+            Binding(format!("--{}", name.replace("to-", "to=")))
+        }
+        "map-by" => Binding(format!("--map-by={}", value()?)),
+        "bycore" | "bysocket" | "byslot" | "bynode" => Binding(name.replace("by", "--map-by=")),
+        "npersocket" => Binding(format!("--map-by=ppr:{}:socket", value()?)),
+        "cpus-per-rank" | "cpus-per-proc" | "cpus-per-task" => {
+            Binding(format!("--cpus-per-rank={}", value()?))
+        }
+        "cpu-set" | "cpu-list" => Binding(format!("--cpu-set={}", value()?)),
+        "rank-by" => match value()? {
+            "slot" | "core" | "fill" => Nothing,
+            _ => Unheeded("ranks are numbered in the order in which they are mapped"),
+        },
+        "membind" => match value()? {
+            "none" | "firsttouch" => Nothing,
+            _ => Unheeded("memory lies near the CPU that first touches it. Start the program with numactl"),
+        },
+        "report-bindings" | "display-map" => Unheeded("`regrow status` shows each rank's machine and CPUs"),
+
+        "use-hwthread-cpus" | "genvall" | "envall" | "oversubscribe" | "allow-run-as-root" | "q"
+        | "quiet" | "disable-x" => Nothing,
+        "mca" | "gmca" | "prtemca" => match (value()?, value()?) {
+            ("hwloc_base_binding_policy" | "hwloc_default_binding_policy", to) => {
+                Binding(format!("--bind-to={to}"))
+            }
+            ("rmaps_base_mapping_policy" | "rmaps_default_mapping_policy", by) => {
+                Binding(format!("--map-by={by}"))
+            }
+            _ => Nothing,
+        },
         "launcher" | "bootstrap" | "rmk" => match value()? {
             "ssh" | "slurm" | "fork" => Nothing,
             _ => Unheeded("daemons are started with srun under Slurm, and otherwise with ssh"),

@@ -1,5 +1,6 @@
 //! The command line of `regrow`.
 
+pub mod binding;
 pub mod dialects;
 pub mod help;
 pub mod programs;
@@ -208,6 +209,9 @@ pub struct ResumeOptions {
     pub accept_wrong_files: bool,
     #[command(flatten)]
     pub on: MachineOptions,
+    // With any of these, all programs are bound anew.
+    #[command(flatten)]
+    pub binding: binding::BindingOptions,
     /// Replicas [default: as before]
     #[arg(short, value_parser = value_parser!(u32).range(1..=16))]
     pub k: Option<u32>,
@@ -244,6 +248,8 @@ pub struct JobOptions {
 
     #[command(flatten)]
     pub on: MachineOptions,
+    #[command(flatten)]
+    pub binding: binding::BindingOptions,
 
     /// Where each machine keeps checkpoints and spilled log, on its own disk
     /// [default: under /var/tmp, or with --machines in the job directory]
@@ -311,12 +317,12 @@ pub struct JobOptions {
     /// Instead of PROGRAM: a file with a line such as `-n 8 ./ocean in.nml` for each program
     #[arg(long, value_name = "FILE", conflicts_with = "command")]
     pub configfile: Option<PathBuf>,
-    /// The program and its arguments, after `--`. Others may follow, each after a `:`. Each may begin with its own -n, --env and --cwd
+    /// The program and its arguments, after `--`. Others may follow, each after a `:`. Each may begin with its own -n, --env, --cwd and binding
     #[arg(value_name = "PROGRAM", required_unless_present = "configfile", trailing_var_arg = true)]
     pub command: Vec<String>,
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct MachineOptions {
     /// Lines of `host[:slots] [port=P] [rack=R] [spare]` [default: under Slurm, the allocation]
     #[arg(long, value_name = "FILE", group = "where")]

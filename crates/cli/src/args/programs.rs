@@ -16,6 +16,8 @@ pub struct ProgramOptions {
     pub variables: Vec<(String, String)>,
     #[arg(long, value_name = "DIR")]
     pub cwd: Option<PathBuf>,
+    #[command(flatten)]
+    pub binding: super::binding::BindingOptions,
     /// Never empty.
     #[arg(skip)]
     pub command: Vec<String>,
@@ -38,7 +40,7 @@ pub fn segments(words: &[String]) -> impl Iterator<Item = &[String]> {
     words.split(|word| word == ":")
 }
 
-fn parse(words: &[String]) -> Result<ProgramOptions> {
+pub(super) fn parse(words: &[String]) -> Result<ProgramOptions> {
     let segment = dialects::translate(words)?;
     if let Some(option) = segment.job.first() {
         return Err(refusal!(
@@ -49,11 +51,12 @@ fn parse(words: &[String]) -> Result<ProgramOptions> {
             "a program is missing beside a `:`. Write: -n 8 ./ocean : -n 2 ./io-server. To pass `:` as an argument, start the program from a script."
         ));
     }
-    let options = ProgramOptions::try_parse_from(&segment.program).map_err(|error| {
-        let text = error.to_string();
-        let problem = text.lines().next().unwrap_or_default().trim_start_matches("error: ");
-        refusal!("in the options of {}: {problem}.", segment.command[0])
-    })?;
+    let options =
+        ProgramOptions::try_parse_from([segment.program, segment.binding].concat()).map_err(|error| {
+            let text = error.to_string();
+            let problem = text.lines().next().unwrap_or_default().trim_start_matches("error: ");
+            refusal!("in the options of {}: {problem}.", segment.command[0])
+        })?;
     Ok(ProgramOptions { command: segment.command.to_vec(), ..options })
 }
 

@@ -27,6 +27,12 @@ For the whole job:
   -gwdir DIR                the working directory
   -l, --tag-output          start each line of output with its rank
 
+For the whole job, or after a `:` for one program:
+  -bind-to WHAT             none, hwthread, core, numa or socket, perhaps with `:N`; or user:0+1,2+3
+  -map-by WHAT              deal a machine's ranks round its parts: socket, numa:PE=4, ppr:2:socket
+  --cpus-per-rank N         bind each rank to N cores
+  --cpu-set LIST            use only these CPUs
+
 The options of `regrow run` work too. See docs/launching.md.";
 
 pub fn mpiexec(args: &[String]) -> Result<i32> {
@@ -51,16 +57,21 @@ fn translate(args: &[String]) -> Result<Vec<String>> {
     let mut segments = programs::segments(args).map(dialects::translate).collect::<Result<Vec<_>>>()?;
     let listed;
     if let Some(file) = take(&mut segments[0].job, "--configfile=") {
-        let Ok([Segment { job, program, command: [] }]) = <[_; 1]>::try_from(segments) else {
+        let Ok([Segment { job, program, binding, command: [] }]) = <[_; 1]>::try_from(segments) else {
             return Err(refusal!("{file} lists the programs, so name none beside it."));
         };
         listed = programs::read_configfile(file.as_ref())?;
         segments = programs::segments(&listed).map(dialects::translate).collect::<Result<_>>()?;
         // Intel MPI's files begin with a line that has only the job's options.
         let heading = segments.extract_if(.., |it| it.command.is_empty() && it.program.is_empty());
-        let job = Vec::from_iter(job.into_iter().chain(heading.flat_map(|it| it.job)));
+        let job = Vec::from_iter(
+            job.into_iter().chain(binding).chain(heading.flat_map(|it| [it.job, it.binding].concat())),
+        );
         segments.iter_mut().for_each(|it| it.program = [&program[..], &it.program].concat());
         segments.iter_mut().take(1).for_each(|it| it.job = [&job[..], &it.job].concat());
+    } else {
+        let Segment { job, binding, .. } = &mut segments[0];
+        job.append(binding);
     }
     if segments.iter().all(|segment| segment.command.is_empty()) {
         return Err(refusal!("no program was named. Try: mpiexec -n 4 ./program"));
@@ -70,9 +81,9 @@ fn translate(args: &[String]) -> Result<Vec<String>> {
         line.retain(|earlier| earlier != option);
         line.push(option.clone());
     }
-    for (index, Segment { program, command, .. }) in segments.iter().enumerate() {
+    for (index, Segment { program, binding, command, .. }) in segments.iter().enumerate() {
         let start = if index == 0 { "--" } else { ":" };
-        line.extend([&[start.into()], &program[..], &["--".into()], command].concat());
+        line.extend([&[start.into()], &program[..], binding, &["--".into()], command].concat());
     }
     Ok(line)
 }

@@ -2,7 +2,7 @@
 
 use crate::args::RunOptions;
 use crate::args::programs::ProgramOptions;
-use crate::launch::{Litter, Manner, checks, describe, input, launch, machines};
+use crate::launch::{Litter, Manner, binding, checks, describe, input, launch, machines};
 use crate::random;
 use crate::signals::Signals;
 use crate::words::{Result, say};
@@ -25,6 +25,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let mut description = describe::describe(options, &programs, id, &describe::absolute(&path)?)?;
     description.has_launcher = true;
     checks::system_if_used(&description)?;
+    binding::check(&description, &options.on)?;
     checks::ports(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;

@@ -90,6 +90,8 @@ pub struct RankStatus<'a> {
     pub replayed_percent: u8,
     pub stopped: Option<Stop>,
     pub exit: Option<i32>,
+    /// Empty unless it is bound.
+    pub cpus: Vec<u32>,
 }
 
 pub fn status(question: &Question) -> Result<i32> {
@@ -213,6 +215,7 @@ pub fn ranks(survey: &Survey) -> Vec<RankStatus<'_>> {
             replayed_percent: if placement.recovering { report.replayed_percent } else { 100 },
             stopped: report.stopped.filter(|_| survey.end.is_none()),
             exit: placement.exit,
+            cpus: report.cpus,
         }
     });
     statuses.collect()
@@ -313,6 +316,15 @@ impl Status<'_> {
             parts.push(table(
                 "RANK MACHINE STATE PID INCARNATION CHECKPOINTS LOG SPILLED DELIVERIES SAVED",
                 ranks,
+            ));
+        }
+        if self.ranks.iter().any(|rank| !rank.cpus.is_empty()) {
+            let row = |it: &RankStatus| {
+                [it.rank.to_string(), it.machine.to_owned(), spans(it.cpus.iter().copied())]
+            };
+            parts.push(table(
+                "RANK MACHINE CPUS",
+                self.ranks.iter().filter(|it| !it.cpus.is_empty()).map(row),
             ));
         }
         if !self.delays.is_empty() {

@@ -1,6 +1,7 @@
 //! Checks the user's options, and turns them into a job's description.
 
 use crate::args::JobOptions;
+use crate::args::binding::Variables;
 use crate::args::programs::ProgramOptions;
 use crate::launch::input::Input;
 use crate::launch::installation::Installation;
@@ -42,9 +43,10 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
     // The first program that has no -n takes the slots that the others leave.
     let (least, open) =
         (total(programs.iter().map(|it| it.ranks)), wanted.iter().position(|it| it.ranks.is_none()));
-    let tasks = Allocation::of(&options.on)?.map(|slurm| slurm.tasks(&options.on).max(least));
+    let on = &super::binding::mapped_slots(&wanted[0].binding.over(&options.binding), &options.on)?;
+    let tasks = Allocation::of(on)?.map(|slurm| slurm.tasks(on).max(least));
     let ranks = if open.is_some() { tasks } else { Some(least) };
-    let hosts = machines::founders(&options.on, ranks, id)?;
+    let hosts = machines::founders(on, ranks, id)?;
     let slots = hosts.iter().filter(|host| !host.spare).map(|host| host.slots.unwrap_or(1));
     let ranks = ranks.unwrap_or_else(|| total(slots).max(least));
     if ranks > MOST_RANKS {
@@ -133,7 +135,15 @@ fn describe_program(
     }
     let variable = |name: &str| variables.get(name).or(environment.get(name)).map(String::as_str);
     let path = program::find(&own.command[0], variable("PATH").unwrap_or_default(), &cwd)?;
-    Ok(Program { path, args: own.command[1..].to_vec(), ranks: own.ranks.unwrap_or(1), cwd, variables })
+    let binding = own.binding.over(&job.binding).binding(Variables(&variable))?;
+    Ok(Program {
+        binding,
+        path,
+        args: own.command[1..].to_vec(),
+        ranks: own.ranks.unwrap_or(1),
+        cwd,
+        variables,
+    })
 }
 
 fn trusted(programs: &[String]) -> Result<Vec<String>> {

@@ -29,6 +29,7 @@ use crate::tokens;
 use crate::warming::Warming;
 use mio::Registry;
 use regrow_job::Pauses;
+use regrow_job::binding::Cpu;
 use regrow_protocol::machine::{Misses, RankEvent};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::receipt::Receipt;
@@ -67,6 +68,7 @@ pub struct SpawnConfig<'a> {
     /// See [`Board::pause`].
     pub pause: [u64; 2],
     pub ranks_here: u64,
+    pub cpus: Vec<Cpu>,
     pub carrying: regrow_protocol::carry::Settings,
     pub launcher: &'a Arc<Launcher>,
     pub registry: &'a Arc<Registry>,
@@ -79,6 +81,8 @@ pub struct RankProcess {
     pub link: DaemonEnd,
     pub log: Log,
     pub lanes: Ends,
+    /// Those that it is bound to, if it is.
+    pub cpus: Vec<Cpu>,
     pub restored_deliveries: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
@@ -208,7 +212,7 @@ impl RankProcess {
         }
         let input = Arc::<input::Input>::default();
         let spawn = {
-            let input = input.clone();
+            let (input, cpus) = (input.clone(), spawn_config.cpus.clone());
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
             let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
@@ -222,6 +226,7 @@ impl RankProcess {
                 let input = if incarnation_id.rank == 0 { input.open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
                     rank: incarnation_id.rank,
+                    cpus: &cpus,
                     link: &link_files,
                     staging: staging.file(),
                     receipts: &receipts,
@@ -247,6 +252,7 @@ impl RankProcess {
             link,
             log,
             lanes: Ends::default(),
+            cpus: spawn_config.cpus.clone(),
             restored_deliveries: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.deliveries),
             payload_bytes: 0,
             pauses: Pauses::default(),

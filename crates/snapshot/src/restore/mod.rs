@@ -164,7 +164,7 @@ pub(crate) unsafe fn take_over(message: NonZeroUsize) {
         let handover = *(message.get() as *const Handover);
         launcher::note_streams(handover.streams);
         handover.vdso.make_current();
-        crate::thread::note_given_cores();
+        crate::affinity::note_given();
         let _ = syscall!(SYS_munmap, handover.script_start, handover.script_len);
     }
 }

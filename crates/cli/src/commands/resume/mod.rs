@@ -8,11 +8,12 @@ mod files;
 mod inputs;
 
 use crate::args::ResumeOptions;
+use crate::args::binding::{BindingOptions, Variables};
 use crate::console;
 use crate::contact::address;
 use crate::contact::survey::Survey;
 use crate::launch::slurm::Allocation;
-use crate::launch::{Manner, build, checks, describe, launch, machines};
+use crate::launch::{Manner, binding, build, checks, describe, launch, machines};
 use crate::random;
 use crate::signals::Signals;
 use crate::words::way_on::when;
@@ -64,6 +65,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     choice.fallback.take_if(|_| files.are_copies());
     inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
+        binding::check(&description, &options.on)?;
         await_ports(&description, last.description())?;
     }
 
@@ -195,7 +197,11 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     if options.ranks.is_some_and(|ranks| ranks != old.ranks) {
         return Err(refusal!("the job has {} ranks, and that cannot change. Leave out -n.", old.ranks));
     }
-    let on = &options.on;
+    let mut programs = old.programs.clone();
+    for program in programs.iter_mut().filter(|_| options.binding != BindingOptions::default()) {
+        program.binding = options.binding.binding(Variables(&|_| None))?;
+    }
+    let on = &binding::mapped_slots(&options.binding, &options.on)?;
     let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || Allocation::of(on)?.is_some() {
         machines::founders(on, Some(old.ranks), random)?
     } else {
@@ -212,6 +218,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     Ok(Description {
         k: describe::replicas(k, old.protection, &hosts)?,
         hosts,
+        programs,
         has_launcher: !options.no_start,
         store,
         has_own_store: old.has_own_store && options.store.is_none(),

@@ -1,0 +1,81 @@
+//! Gives each incarnation of a bound rank its CPUs, from among the daemon's own.
+
+mod choice;
+mod claims;
+#[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "has no event loop")]
+mod tests;
+mod topology;
+
+pub use topology::Topology;
+
+use crate::blocking::Blocking;
+use choice::Place;
+use claims::Claims;
+use regrow_job::Description;
+use regrow_job::binding::{Binding, Cpu};
+use regrow_protocol::Rank;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+
+/// How often a choice is made again because another daemon has been quicker.
+const ATTEMPTS: usize = 64;
+
+pub struct Binder {
+    topology: Topology,
+    claims: Claims,
+}
+
+impl Binder {
+    /// `None` if the job binds no rank.
+    #[expect(clippy::disallowed_methods, reason = "it may wait")]
+    pub fn of(job: &Description, _: &Blocking) -> io::Result<Option<Binder>> {
+        if job.programs.iter().all(|program| program.binding.is_none()) {
+            return Ok(None);
+        }
+        let claims = Claims::new(File::options().write(true).open(claims::DEVICE)?);
+        Ok(Some(Binder { topology: Topology::own()?, claims }))
+    }
+
+    /// The CPUs on which `rank` is to run on the machine `name`, which is this one. There are none if it is not bound.
+    pub fn bind(&mut self, job: &Description, name: &str, rank: Rank) -> Vec<Cpu> {
+        let binding = job.program_of(rank).binding.as_ref();
+        binding.map(|binding| self.claim(binding, place(job, name, rank), rank)).unwrap_or_default()
+    }
+
+    pub fn release(&mut self, rank: Rank) {
+        self.claims.release(rank);
+    }
+
+    fn claim(&mut self, binding: &Binding, place: Place, rank: Rank) -> Vec<Cpu> {
+        let (topology, mut share) = (self.topology.only(&binding.only), Vec::new());
+        for _ in 0..ATTEMPTS {
+            self.release(rank);
+            let loads =
+                BTreeMap::from_iter(topology.cpus().into_iter().map(|cpu| (cpu, self.claims.count(cpu))));
+            share = choice::share(binding, place, &topology, |cpu| loads[&cpu]);
+            if share.iter().all(|&cpu| self.claims.add(cpu, loads[&cpu], rank)) {
+                break;
+            }
+        }
+        choice::widen(&share, binding.within, &topology)
+    }
+}
+
+fn place(job: &Description, name: &str, rank: Rank) -> Place {
+    let dealt = Vec::from_iter(job.hosts.iter().zip(regrow_control::deal_ranks(job.ranks, &job.hosts)));
+    let (home, _) = dealt.iter().find(|(_, ranks)| ranks.contains(&rank)).expect("every rank is dealt");
+    let beside = dealt.iter().filter(|(host, _)| crate::cores::is_one_computer(host.address, home.address));
+    let ranks = Vec::from_iter(beside.flat_map(|(_, ranks)| ranks.clone()));
+    let index = ranks.partition_point(|&other| other < rank);
+    let share =
+        |&rank: &Rank| job.program_of(rank).binding.as_ref().map_or(0, |it| it.share.count() as usize);
+    Place {
+        index,
+        ranks: ranks.len(),
+        wanted_before: ranks[..index].iter().map(share).sum(),
+        wanted: ranks.iter().map(share).sum(),
+        has_moved: home.name != name,
+    }
+}
