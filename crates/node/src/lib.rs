@@ -64,6 +64,7 @@ mod rehearsal;
 mod relay;
 #[expect(unsafe_code, reason = "locks memory")]
 mod resident;
+mod rings;
 #[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
 mod script;
 mod start;

@@ -190,7 +190,7 @@ impl Runtime {
         let timing = if is_protected { Timing::Ahead } else { Timing::After };
         link.daemon().into_iter().for_each(|daemon| daemon.set_muted(is_protected));
         Runtime {
-            engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing),
+            engine: Engine::new(link.place().1, UNEXPECTED_LIMIT).with_timing(timing).with_carrying(true),
             checkpointer: Checkpointer::new(),
             outside: Outside::new(setup.as_ref().map(|it| it.created), link.place()),
             milestones: Vec::new(),

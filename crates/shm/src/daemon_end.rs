@@ -1,6 +1,5 @@
 //! The daemon's end of the link to one rank.
 
-use crate::Address;
 use crate::holds::{Counts, Moment};
 use crate::lane::Grant;
 use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
@@ -8,6 +7,7 @@ use crate::receipt_ring::{self, Total};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::tally::{Counted, Follower};
+use crate::{Address, RingReader};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::lateness::Awaited;
 use regrow_protocol::rank::Report;
@@ -25,6 +25,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 pub struct DaemonEnd {
+    pub ring: RingReader,
     empty_pages: Writer,
     inbox: Writer,
     outbox: Reader,
@@ -96,13 +97,14 @@ impl DaemonEnd {
         file.write_all_at(&VERSION.to_le_bytes(), std::mem::offset_of!(Header, version) as u64)?;
         file.write_all_at(&encoded, std::mem::offset_of!(Header, setup) as u64)?;
 
-        let mapping = Arc::new(Mapping::among_others(file.as_fd())?);
+        let mapping = Arc::new(Mapping::among_others(file.as_fd(), setup.log_end() as usize)?);
         // SAFETY: the mapping is new, and is kept beside the rings.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
         let (grants, ranks_grants) =
             rustix::net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let wake = crate::wake_socket::create()?;
         let end = DaemonEnd {
+            ring: RingReader::open(file.as_fd(), setup)?,
             urgent: 0,
             grants,
             address: Address::of(wake.as_fd())?,

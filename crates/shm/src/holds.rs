@@ -43,6 +43,8 @@ pub struct Hold {
 pub struct Reasons {
     /// That of the receipts since the last send.
     pending: Option<Reason>,
+    /// Likewise for what may be observations, which count only if a send has to wait for them.
+    observed: Option<Reason>,
     of_latest_hold: Reason,
     /// What the latest send that was held needed.
     latest: Clearance,
@@ -60,20 +62,37 @@ impl Count {
 
 impl Reasons {
     pub fn new() -> Reasons {
-        Reasons { pending: Some(Reason::Start), of_latest_hold: Reason::Start, latest: Clearance::default() }
+        Reasons {
+            pending: Some(Reason::Start),
+            observed: None,
+            of_latest_hold: Reason::Start,
+            latest: Clearance::default(),
+        }
     }
 
     #[inline]
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
-        self.pending = Some(occasion.reason().min(self.pending.unwrap_or(Reason::Start)));
+        match occasion.reason() {
+            reason @ (Reason::Poll | Reason::Choice | Reason::Clock) => add(&mut self.observed, reason),
+            reason => add(&mut self.pending, reason),
+        }
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
             (if was_forecast { &counts.missed } else { &counts.unforecast })[outcome as usize].add(1);
         }
     }
 
-    /// Only calls on files that [pass](regrow_protocol::rank::Engine::pass) lead to a receipt with no occasion.
+    /// Call for each receipt that is not carried. Some polls make those, and so do calls on files that
+    /// [pass](regrow_protocol::rank::Engine::pass), which have no occasion.
     pub fn note_receipt(&mut self) {
-        self.pending.get_or_insert(Reason::File);
+        self.pending.get_or_insert(self.observed.filter(|&it| it == Reason::Poll).unwrap_or(Reason::File));
+    }
+
+    /// Call before a send that follows observations.
+    #[inline]
+    pub fn end_observations(&mut self, is_held: bool) {
+        if let Some(reason) = self.observed.take().filter(|_| is_held) {
+            add(&mut self.pending, reason);
+        }
     }
 
     /// Call when a send begins a new [`Report::Hold`](regrow_protocol::rank::Report::Hold).
@@ -86,6 +105,11 @@ impl Reasons {
         let reason = if needs.holds > cleared.holds { self.of_latest_hold } else { Reason::Forecast };
         (reason, std::mem::replace(&mut self.latest, needs) != needs)
     }
+}
+
+#[inline]
+fn add(first: &mut Option<Reason>, reason: Reason) {
+    *first = Some(reason.min(first.unwrap_or(Reason::Start)));
 }
 
 impl Counts {

@@ -7,13 +7,16 @@
 //!
 //! The daemon hands out empty pages. The rank fills them as `runs` says, and describes each
 //! append in the outbox, in order with its receipts. The daemon sends straight from the pages.
+//! The [ring of carried receipts](crate::carrying::ring) follows, and is mapped apart.
 
+use crate::carrying::ring::{self, KeptRing};
 use crate::doorbell::Doorbell;
 use crate::holds::{Counts, Moment};
 use crate::ring::{Positions, Ring};
 use crate::stopwatch::Stopwatches;
 use crate::sync::{AtomicU32, AtomicU64};
 use crate::tally::Counters;
+use regrow_protocol::carry::{Mode, Settings};
 use regrow_protocol::lateness::Awaited;
 use regrow_protocol::{Incarnation, Rank};
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap, mremap, munmap};
@@ -56,7 +59,7 @@ pub struct Setup {
     pub appnum: u32,
     pub first_placement: regrow_protocol::FirstPlacement,
     pub protected: bool,
-    pub carrying: regrow_protocol::carry::Settings,
+    pub carrying: Settings,
     /// Whether this is the first incarnation since the job was resumed.
     pub is_resumed: bool,
     pub machine: String,
@@ -165,6 +168,25 @@ impl Setup {
     }
 
     pub(crate) fn file_size(&self) -> u64 {
+        self.ring_start() + (ring::HEADER + self.ring_capacity()) as u64
+    }
+
+    pub(crate) fn map_ring(&self, file: BorrowedFd, address: usize) -> io::Result<KeptRing> {
+        KeptRing::map(file, self.ring_start(), self.ring_capacity(), address)
+    }
+
+    fn ring_start(&self) -> u64 {
+        self.log_end().next_multiple_of(HUGE_PAGE as u64)
+    }
+
+    /// It is no larger than the log may be, so that a job which is short of memory stays small.
+    fn ring_capacity(&self) -> usize {
+        let is_used = self.protected && self.carrying.mode != Mode::Daemon;
+        let log = self.page_size as usize * self.pages as usize;
+        if is_used { 1 << log.clamp(1, ring::LARGEST).ilog2() } else { 0 }
+    }
+
+    pub(crate) fn log_end(&self) -> u64 {
         LOG_START as u64 + u64::from(self.page_size) * u64::from(self.pages)
     }
 }
@@ -188,9 +210,9 @@ impl Mapping {
     }
 
     /// One of a daemon's many. The kernel would not align them.
-    pub fn among_others(file: BorrowedFd) -> io::Result<Mapping> {
+    pub fn among_others(file: BorrowedFd, len: usize) -> io::Result<Mapping> {
         static MAPPED: AtomicUsize = AtomicUsize::new(0);
-        Mapping::near(file, usize::MAX, |len| {
+        Mapping::near(file, len, |len| {
             ASIDE + MAPPED.fetch_add(len.next_multiple_of(HUGE_PAGE), Relaxed) % ASIDE_SPAN
         })
     }

@@ -6,6 +6,8 @@
 
 #[expect(unsafe_code, reason = "borrows an inherited descriptor")]
 mod board;
+#[expect(unsafe_code, reason = "maps shared memory")]
+mod carrying;
 #[expect(unsafe_code, reason = "reads shared memory")]
 mod daemon_end;
 mod doorbell;
@@ -35,6 +37,8 @@ mod tally;
 mod wake_socket;
 
 pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Want, host_of, start_of};
+pub use carrying::reader::RingReader;
+pub use carrying::ring::LARGEST as LARGEST_RING;
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use holds::{Counts, Hold, Moment};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};

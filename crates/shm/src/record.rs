@@ -33,7 +33,7 @@ pub enum Record {
     /// The rank waits for its receipts to be saved, and for a lease.
     Effect,
     Abort(i32),
-    /// The rank has had to pass over a lane, for want of descriptors or of address space.
+    /// The rank has had to pass over a lane, for want of descriptors, of address space, or of room in its ring.
     RefusedLane,
     /// Something that the user should know.
     Warn(String),

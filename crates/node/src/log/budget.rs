@@ -2,7 +2,7 @@
 
 use regrow_job::Description;
 use regrow_job::tuning::{Claim, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, SMALLEST_LOG_BUDGET};
-use regrow_shm::{LOG_START, SMALL_PAGE, Setup};
+use regrow_shm::{HUGE_PAGE, LARGEST_RING, LOG_START, SMALL_PAGE, Setup};
 use rustix::process::{Resource, getrlimit};
 
 /// A budget that is chosen has pages of the size that a fixed one of this much would have.
@@ -67,5 +67,7 @@ fn mappable(job: &Description) -> u64 {
     let limit = |resource| getrlimit(resource).current.unwrap_or(u64::MAX);
     let ranks = job.ranks.div_ceil(job.hosts.iter().filter(|host| !host.spare).count().max(1) as u32).max(1);
     // The rest is for the ranks of lost machines, and for the daemon itself.
-    (limit(Resource::As) / 4 / u64::from(ranks)).min(limit(Resource::Fsize).saturating_sub(LOG_START as u64))
+    let in_file = limit(Resource::Fsize).saturating_sub((LOG_START + HUGE_PAGE + SMALL_PAGE) as u64);
+    let with_ring = in_file.min(limit(Resource::As) / 4 / u64::from(ranks));
+    with_ring - (with_ring / 2).min(LARGEST_RING as u64)
 }

@@ -120,6 +120,12 @@ impl Carrier {
         }
     }
 
+    /// Whether there has been an observation since the last append.
+    #[inline]
+    pub fn has_observed(&self) -> bool {
+        self.observed.is_some()
+    }
+
     /// Whether the next append has to wait for the observations before it after all.
     #[inline]
     pub fn must_hold(&self) -> bool {

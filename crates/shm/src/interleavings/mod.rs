@@ -3,7 +3,6 @@
 
 mod lanes;
 
-use crate::layout::Mapping;
 use crate::{DaemonEnd, RankEnd, Record, Setup, sync};
 use regrow_protocol::Mark;
 use regrow_protocol::rank::{Port, Report};
@@ -32,7 +31,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             pages: 2,
         };
         let (mut daemon_end, file) = DaemonEnd::create(&setup).unwrap();
-        let mut rank_end = RankEnd::new(Mapping::new(file.link.as_fd()).unwrap(), setup);
+        let mut rank_end = RankEnd::of(file.link.as_fd()).unwrap();
         let process = loom::thread::spawn(move || {
             rank(&mut rank_end);
             rank_end.wake_daemon();

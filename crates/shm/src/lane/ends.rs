@@ -96,6 +96,11 @@ impl Inlet {
         self.commits.compare_exchange(commits, commits + 1, AcqRel, Relaxed).is_ok()
     }
 
+    #[inline]
+    pub(crate) fn is_open(&self) -> bool {
+        self.commits.load(Acquire) & CLOSED == 0
+    }
+
     /// The latest mark that was committed. The outer `None` is for one that is damaged, or moves too fast to be read.
     pub fn taken(&self) -> Option<Option<Mark>> {
         const TRIES: usize = if cfg!(loom) { 1 } else { 1000 };

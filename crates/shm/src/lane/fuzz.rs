@@ -1,6 +1,6 @@
 //! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-fuzz-targets`.
 
-use super::frame::{Frame, HEADER};
+use super::frame::{CARRIED, Frame, HEADER};
 use super::{FURTHEST, LaneMemory, MOST_STREAMS, Outlet, Stream};
 use std::os::unix::fs::FileExt;
 
@@ -8,14 +8,17 @@ use std::os::unix::fs::FileExt;
 pub fn frames(bytes: &[u8]) {
     let (mut rest, mut at) = (bytes, 0);
     while let Ok(Some(frame)) = Frame::split_off(&mut rest, 4) {
-        assert!(frame.stream < 4 && bytes[at..].starts_with(&[&frame.header()[..], frame.bytes].concat()));
+        assert!(
+            frame.streams() < 1 << 4 && bytes[at..].starts_with(&[&frame.header()[..], frame.bytes].concat())
+        );
         at += HEADER + frame.bytes.len();
     }
 }
 
 pub fn frame_samples() -> Vec<Vec<u8>> {
-    let encode = |stream, bytes| [&Frame { stream, position: 1 << 32, bytes }.header()[..], bytes].concat();
-    vec![[encode(3, &[7; 20]), encode(0, &[]), encode(1, &[1])].concat()]
+    let encode =
+        |stream, bytes| [&Frame { stream, position: 9, carried: 1, bytes }.header()[..], bytes].concat();
+    vec![[encode(3, &[7; 20]), encode(0, &[]), encode(CARRIED, &[2; 9]), encode(1, &[1])].concat()]
 }
 
 /// The bytes are repeated over the whole header. Then the daemon does all that it ever does with a lane's memory.

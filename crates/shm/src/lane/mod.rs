@@ -29,7 +29,7 @@ pub use grant::{Grant, Role};
 pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::IncomingLanes;
-pub(crate) use sending::OutgoingLanes;
+pub(crate) use sending::{Cargo, OutgoingLanes};
 
 /// The most streams that reach one rank by lanes, which bounds its rings.
 pub const MOST_INLETS: usize = 32;

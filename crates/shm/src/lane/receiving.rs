@@ -1,9 +1,10 @@
 //! The lanes that bring streams to a rank. While it waits, it reads their sockets for their other receivers too.
 
-use super::frame::{Frame, HEADER};
+use super::frame::{CARRIED, Frame, HEADER, count_carried};
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, cost};
 use crate::Address;
+use crate::carrying::Carrying;
 use crate::ring::{Corrupt, Reader, Writer};
 use crate::{fd, sync};
 use regrow_protocol::lane::{Fit, Merger};
@@ -26,8 +27,10 @@ struct Lane {
     ring: Reader,
     /// A copy of the oldest frame in the ring. Other ranks could change the original after it was checked.
     oldest: Vec<u8>,
-    /// Once that has been checked: its position in the stream, and where the ring goes on.
-    checked: Option<(u64, u64)>,
+    /// Once that has been checked: its position in the stream, if it is a piece, and where the ring goes on.
+    checked: Option<(Option<u64>, u64)>,
+    /// Counts the frames of carried receipts that have been kept.
+    carried: u16,
     /// Whether the oldest piece in the ring cannot be taken yet.
     is_blocked: bool,
     /// The credit that the sender could have, and what was last put in the lane's memory.
@@ -100,6 +103,7 @@ impl IncomingLanes {
             ring,
             oldest: Vec::new(),
             checked: None,
+            carried: 0,
             is_blocked: false,
             credit,
             credit_given: 0,
@@ -140,7 +144,11 @@ impl IncomingLanes {
 
     /// Passes the next piece of some stream to `consume`, or gives that back.
     #[inline]
-    pub fn take<T, F: FnOnce(Rank, &[u8], Mark) -> T>(&mut self, consume: F) -> Option<T> {
+    pub fn take<T, F: FnOnce(Rank, &[u8], Mark) -> T>(
+        &mut self,
+        carrying: &mut Carrying,
+        consume: F,
+    ) -> Option<T> {
         for _ in 0..self.lanes.len() {
             self.turn = if self.turn + 1 < self.lanes.len() { self.turn + 1 } else { 0 };
             let lane = &mut self.lanes[self.turn];
@@ -153,6 +161,19 @@ impl IncomingLanes {
             {
                 let bytes = &lane.oldest[HEADER..];
                 let len = bytes.len();
+                let Some(at) = at else {
+                    // In a lane that is broken, an earlier frame may be missing.
+                    let is_open =
+                        || !lane.memory.is_broken() && lane.memory.stream(lane.index).inlet.is_open();
+                    if !carrying.keep(bytes, is_open) {
+                        lane.memory.note_broken();
+                        lane.is_blocked = true;
+                        break;
+                    }
+                    count_carried(&mut lane.carried);
+                    lane.pass(next, len);
+                    continue;
+                };
                 match self.merger.fit(lane.source, at, bytes) {
                     Fit::Stale => lane.pass(next, len),
                     Fit::Next(fresh, end) if lane.memory.stream(lane.index).inlet.commit(end) => {
@@ -233,15 +254,20 @@ impl IncomingLanes {
 
 impl Lane {
     #[inline]
-    fn peek(&mut self) -> Result<Option<(u64, u64)>, Corrupt> {
+    fn peek(&mut self) -> Result<Option<(Option<u64>, u64)>, Corrupt> {
         if self.checked.is_none()
             && let Some((record, next)) = self.ring.peek()?
         {
             record.clone_into(&mut self.oldest);
             let mut rest = &self.oldest[..];
             let frame = Frame::split_off(&mut rest, MOST_STREAMS)?;
-            let frame = frame.filter(|frame| frame.stream == self.index && rest.is_empty()).ok_or(Corrupt)?;
-            self.checked = Some((frame.position, next));
+            let frame = frame.filter(|frame| frame.streams() >> self.index & 1 == 1 && rest.is_empty());
+            let at = match frame.ok_or(Corrupt)? {
+                Frame { stream: CARRIED, .. } => None,
+                Frame { position, carried, .. } if carried == self.carried => Some(position),
+                _ => return Err(Corrupt),
+            };
+            self.checked = Some((at, next));
         }
         Ok(self.checked)
     }
@@ -276,7 +302,7 @@ impl Lane {
             for (index, frame) in frames.iter_mut().enumerate().take(rings.len()) {
                 let credit = self.memory.stream(index).credit().load(Acquire);
                 self.memory.stream(index).credit_told().store(credit, Relaxed);
-                *frame = Frame { stream: index, position: credit, bytes: &[] }.header();
+                *frame = Frame { stream: index, position: credit, carried: 0, bytes: &[] }.header();
             }
             let frames = frames[..rings.len()].as_flattened();
             if rustix::net::send(socket, frames, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
@@ -305,12 +331,16 @@ impl Connection {
         };
         let (mut rest, mut stirred) = (&buffer[..end], 0u64);
         while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.len())?) {
-            let (ring, _) = &mut self.rings[frame.stream];
-            ring.resume();
-            if !ring.push([&unsplit[..HEADER + frame.bytes.len()]]) {
-                return Err(Corrupt);
+            let mut streams = frame.streams();
+            stirred |= streams;
+            while streams != 0 {
+                let (ring, _) = &mut self.rings[streams.trailing_zeros() as usize];
+                ring.resume();
+                if !ring.push([&unsplit[..HEADER + frame.bytes.len()]]) {
+                    return Err(Corrupt);
+                }
+                streams &= streams - 1;
             }
-            stirred |= 1 << frame.stream;
         }
         for (index, (_, doorbell)) in self.rings.iter().enumerate() {
             if stirred >> index & 1 == 1 && index != own && memory.stream(index).receiver.ring() {

@@ -1,14 +1,16 @@
 //! The lanes on which a rank ships, straight from the pages of its sender log.
 
-use super::frame::LONGEST_PIECE;
+use super::frame::{Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, cost};
 use super::wire::ring::copy_to_ring;
 use super::wire::tcp::Connection;
 use crate::Address;
+use crate::carrying::Carrying;
 use crate::layout::Mapping;
 use crate::ring::Writer;
 use regrow_protocol::Rank;
+use regrow_protocol::carry::Due;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
 use std::ops::Range;
 
@@ -16,6 +18,13 @@ use std::ops::Range;
 const FULL_BATCH: usize = 48 << 10;
 /// A stream that is further behind than this is left to the daemon.
 const MOST_PIECES: usize = 4096;
+
+/// What a rank ships from.
+pub struct Cargo<'a> {
+    pub log: &'a Mapping,
+    pub cleared: Clearance,
+    pub carrying: &'a mut Carrying,
+}
 
 /// A place is an offset in the sender log.
 pub struct Stream {
@@ -25,6 +34,9 @@ pub struct Stream {
     pub backlog: Backlog<usize>,
     pub credit: u64,
     spent: u64,
+    /// What it has had of the rank's table, and in how many frames.
+    cursor: u64,
+    carried: u16,
 }
 
 enum Way {
@@ -84,7 +96,15 @@ impl OutgoingLanes {
         for (index, (rank, origin)) in to.iter().enumerate().filter_map(|(index, to)| Some((index, (*to)?))) {
             self.routes[rank as usize] = Some((self.lanes.len() as u8, streams.len() as u8));
             memory.outlet(index).keep_from(origin + self.appended[rank as usize]);
-            streams.push(Stream { index, origin, backlog: Backlog::default(), credit: 0, spent: 0 });
+            streams.push(Stream {
+                index,
+                origin,
+                backlog: Backlog::default(),
+                credit: 0,
+                spent: 0,
+                cursor: 0,
+                carried: 0,
+            });
         }
         let way = match socket {
             Some(socket) => Way::Socket(Box::new(Connection::new(socket))),
@@ -144,6 +164,11 @@ impl OutgoingLanes {
         self.is_stirred
     }
 
+    #[inline]
+    pub fn has_lane_to(&self, to: Rank) -> bool {
+        self.routes[to as usize].is_some()
+    }
+
     /// Takes note of bytes that are now in the log, and says whether they have a lane.
     #[inline]
     pub fn append(&mut self, to: Rank, log: Range<usize>, needs: Clearance) -> bool {
@@ -180,7 +205,7 @@ impl OutgoingLanes {
 
     /// Ships what has just been appended for `to`, unless it should wait for more. `is_whole` ends a message.
     #[inline]
-    pub fn ship_latest(&mut self, to: Rank, is_whole: bool, log: &Mapping, cleared: Clearance) {
+    pub fn ship_latest(&mut self, to: Rank, is_whole: bool, cargo: &mut Cargo) {
         let Some((lane, _)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
         if let Way::Socket(it) = &mut lane.way {
@@ -192,7 +217,7 @@ impl OutgoingLanes {
                 return;
             }
         }
-        lane.ship(log, cleared);
+        lane.ship(cargo);
         if let Way::Socket(connection) = &mut lane.way {
             connection.batching.note_written(crate::clock());
         }
@@ -200,7 +225,7 @@ impl OutgoingLanes {
 
     /// Ships all that may leave. The rank is about to wait or poll, or is doing so.
     #[inline]
-    pub fn ship_all(&mut self, log: &Mapping, cleared: Clearance) {
+    pub fn ship_all(&mut self, cargo: &mut Cargo) {
         if !std::mem::take(&mut self.is_stirred) {
             return;
         }
@@ -209,7 +234,7 @@ impl OutgoingLanes {
                 connection.batching.end(crate::clock);
             }
             if lane.is_busy {
-                lane.ship(log, cleared);
+                lane.ship(cargo);
                 self.is_stirred |= lane.is_busy;
             }
         }
@@ -230,22 +255,37 @@ impl Stream {
         }
     }
 
-    /// Claims the next bytes that may leave, and gives their position and their place in the log.
+    /// The next bytes that may leave, if there is credit for them and for `extra`: their position and their place in the log.
     #[inline]
-    pub fn claim(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Range<usize>)> {
-        let outlet = memory.outlet(self.index);
-        let Some(at) = outlet.next() else {
+    fn next(&mut self, memory: &LaneMemory, cleared: Clearance, extra: u64) -> Option<(u64, Range<usize>)> {
+        self.backlog.pieces.front()?;
+        let Some(at) = memory.outlet(self.index).next() else {
             self.backlog.pieces.clear();
             return None;
         };
         let piece = self.backlog.next(at, cleared)?;
         let len = LONGEST_PIECE.min((piece.at + piece.len - at) as usize);
         let start = piece.place + (at - piece.at) as usize;
-        if self.spent + cost(len) > self.credit || !outlet.claim(at, len as u64) {
+        (self.spent + extra + cost(len) <= self.credit).then_some((at, start..start + len))
+    }
+
+    /// Claims the next bytes that may leave, and gives their frame and their place in the log. It must be [ready](prepare).
+    #[inline]
+    pub fn claim<'a>(
+        &mut self,
+        memory: &LaneMemory,
+        log: &'a Mapping,
+        cleared: Clearance,
+    ) -> Option<(Frame<'a>, Range<usize>)> {
+        let (position, place) = self.next(memory, cleared, 0)?;
+        if !memory.outlet(self.index).claim(position, place.len() as u64) {
             return None;
         }
-        self.spent += cost(len);
-        Some((at, start..start + len))
+        self.spent += cost(place.len());
+        Some((
+            Frame { stream: self.index, position, carried: self.carried, bytes: log.written(place.clone()) },
+            place,
+        ))
     }
 
     pub fn is_short_of_credit(&self) -> bool {
@@ -253,19 +293,57 @@ impl Stream {
     }
 }
 
+/// Begins a write. Gives a bit for each stream that is ready to be claimed from, and any frame that must go first.
+#[inline]
+pub fn prepare<'a>(
+    streams: &mut [Stream],
+    memory: &LaneMemory,
+    cargo: &'a mut Cargo,
+) -> (u64, Option<Frame<'a>>) {
+    let (cleared, mut ready, mut least) = (cargo.cleared, 0, u64::MAX);
+    for stream in streams.iter_mut() {
+        if stream.next(memory, cleared, 0).is_some() {
+            (ready, least) = (ready | 1 << stream.index, least.min(stream.cursor));
+        }
+    }
+    if ready == 0 {
+        return (0, None);
+    }
+    let candidates = streams.iter_mut().filter(move |stream| ready >> stream.index & 1 == 1);
+    let (bytes, cursor) = match cargo.carrying.frame_or_give_up(least, Due::Cleared(cleared)) {
+        Some(([], _)) => return (ready, None),
+        Some(frame) => frame,
+        None => {
+            candidates.for_each(|stream| stream.leave_to_daemon(stream.backlog.pieces.len(), memory));
+            return (0, None);
+        }
+    };
+    let mut addressed = 0;
+    for stream in candidates.filter(|stream| stream.cursor < cursor) {
+        if stream.next(memory, cleared, cost(bytes.len())).is_some() {
+            (stream.cursor, stream.spent) = (cursor, stream.spent + cost(bytes.len()));
+            count_carried(&mut stream.carried);
+            addressed |= 1 << stream.index;
+        } else {
+            ready &= !(1 << stream.index);
+        }
+    }
+    (ready, (addressed != 0).then_some(Frame::of_carried(addressed, bytes)))
+}
+
 impl Lane {
-    fn ship(&mut self, log: &Mapping, cleared: Clearance) {
+    fn ship(&mut self, cargo: &mut Cargo) {
         let Lane { streams, way, memory, .. } = self;
         let is_stuck = match way {
             Way::Rings(rings) => {
                 for stream in streams.iter_mut().filter(|stream| !stream.backlog.pieces.is_empty()) {
                     let (ring, receiver) = &mut rings[stream.index];
-                    copy_to_ring(stream, ring, receiver, memory, log, cleared);
+                    copy_to_ring(stream, ring, receiver, memory, cargo);
                 }
                 false
             }
             Way::Socket(connection) => {
-                if connection.ship(streams, memory, log, cleared).is_err() {
+                if connection.ship(streams, memory, cargo).is_err() {
                     memory.note_broken();
                     streams.iter().for_each(|stream| _ = memory.outlet(stream.index).close());
                 }

@@ -22,6 +22,7 @@ impl RankEnd {
         if counters.receipts() != Default::default() {
             self.counters.set_receipts(counters, counters.receipts());
         }
+        self.carrying.take_over();
         self.header().from_rank.missed.load(Acquire)
     }
 }

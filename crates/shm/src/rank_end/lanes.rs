@@ -1,8 +1,7 @@
 //! Taking lanes from the daemon, and shipping on them.
 
 use super::RankEnd;
-use crate::lane::{self, Grant, LaneMemory, OutgoingLanes, Role, Socket};
-use crate::layout::Mapping;
+use crate::lane::{self, Cargo, Grant, LaneMemory, OutgoingLanes, Role, Socket};
 use crate::record::Record;
 use crate::sync;
 use regrow_protocol::lane::Clearance;
@@ -18,17 +17,20 @@ impl RankEnd {
         }
         if self.sending.is_stirred() {
             self.ship_from_log(OutgoingLanes::ship_all);
+            if self.carrying.has_given_up {
+                self.wake_daemon();
+            }
         }
     }
 
     /// The rank reads its log only in here, and no page loses its memory meanwhile. See [`DaemonEnd::release`](crate::DaemonEnd::release).
     #[inline]
-    pub(super) fn ship_from_log(&mut self, ship: impl FnOnce(&mut OutgoingLanes, &Mapping, Clearance)) {
+    pub(super) fn ship_from_log(&mut self, ship: impl FnOnce(&mut OutgoingLanes, &mut Cargo)) {
         self.header().from_rank.is_shipping.store(1, Relaxed);
         sync::fence(SeqCst);
         self.follow_releases();
         let cleared = self.cleared();
-        ship(&mut self.sending, &self.mapping, cleared);
+        ship(&mut self.sending, &mut Cargo { log: &self.mapping, cleared, carrying: &mut self.carrying });
         self.header().from_rank.is_shipping.store(0, Release);
     }
 

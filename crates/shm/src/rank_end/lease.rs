@@ -17,12 +17,13 @@ impl RankEnd {
         }
     }
 
-    /// Waits until every receipt so far is saved, and this incarnation is sure to be the only one
-    /// that changes files for at least `slack`. It must not be muted.
+    /// Waits until every receipt so far is saved, all that the rank has kept is safe, and this incarnation is sure to
+    /// be the only one that changes files for at least `slack`. It must not be muted.
     pub fn await_lease(&mut self, slack: Duration) {
         self.note_outside_use(true);
         // Either a daemon that ends the lease sees that, or we see that it has.
         sync::fence(SeqCst);
+        self.has_unsaved |= self.carrying.has_unsafe();
         while self.has_unsaved || crate::clock() + slack >= self.lease_end() {
             let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
             self.tell(&Record::Effect);

@@ -10,6 +10,7 @@ mod port;
 mod tests;
 mod wait;
 
+use crate::carrying::Carrying;
 use crate::fd;
 use crate::holds::Reasons;
 use crate::lane::{IncomingLanes, OutgoingLanes};
@@ -50,6 +51,7 @@ pub struct RankEnd {
     /// How many records have been written since it was last woken for that reason.
     unhurried: u32,
     gate: Gate,
+    carrying: Carrying,
     spin: Spin,
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
@@ -88,10 +90,10 @@ impl RankEnd {
             return Err(io::Error::other("the library and the daemon are from different versions of Regrow"));
         }
         let setup: Setup = postcard::from_bytes(&mapping.header().setup).map_err(io::Error::other)?;
-        Ok(RankEnd::new(mapping, setup))
+        Ok(RankEnd::new(mapping, Carrying::open(link, &setup)?, setup))
     }
 
-    pub(crate) fn new(mapping: Mapping, setup: Setup) -> RankEnd {
+    fn new(mapping: Mapping, carrying: Carrying, setup: Setup) -> RankEnd {
         // SAFETY: the mapping is kept beside the rings, and one process at a time is the rank.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
         RankEnd {
@@ -106,6 +108,7 @@ impl RankEnd {
             is_urgent: false,
             unhurried: 0,
             gate: Gate::new(setup.incarnation),
+            carrying,
             spin: Spin::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
@@ -130,6 +133,7 @@ impl RankEnd {
     pub fn discard_after_restore(self) {
         self.sending.discard_after_restore();
         self.receiving.discard_after_restore();
+        self.carrying.discard_after_restore();
         std::mem::forget(self.mapping);
     }
 

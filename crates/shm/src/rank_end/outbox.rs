@@ -81,7 +81,7 @@ impl RankEnd {
             sync::fence(SeqCst);
             self.is_urgent = self.header().from_daemon.inbox_is_full.load(Relaxed) != 0;
         }
-        if std::mem::take(&mut self.is_urgent) {
+        if std::mem::take(&mut self.is_urgent) | std::mem::take(&mut self.carrying.has_given_up) {
             self.unhurried = 0;
             let Header { from_rank, daemon_doorbell, .. } = self.header();
             from_rank.urgent.store(from_rank.urgent.load(Relaxed).wrapping_add(1), Release);

@@ -61,7 +61,11 @@ impl Port for RankEnd {
             }
             self.inbox.advance(next);
         }
-        self.receiving.take(consume)
+        let consumed = self.receiving.take(&mut self.carrying, consume);
+        if std::mem::take(&mut self.carrying.is_full) {
+            self.tell(&Record::RefusedLane);
+        }
+        consumed
     }
 
     fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
@@ -92,7 +96,14 @@ impl Port for RankEnd {
                 self.needs_page = true;
                 break;
             };
+            if self.carrying.carrier.has_observed() {
+                // The daemon's path carries nothing, so those bytes wait in any case. This way that is counted.
+                let must_hold = self.carrying.carrier.must_hold() || !self.sending.has_lane_to(to);
+                self.reasons.end_observations(must_hold);
+                must_hold.then(|| self.gate.demand_hold());
+            }
             let (hold, needs) = self.gate.before_append(to);
+            self.carrying.carrier.note_append(needs);
             if let Some(hold) = hold.filter(|_| self.setup.protected) {
                 self.reasons.note_hold();
                 self.tell(&Record::Report(hold));
@@ -115,7 +126,7 @@ impl Port for RankEnd {
             self.is_urgent |= !has_lane;
             let is_whole = parts.iter().all(|part| part.is_empty());
             if has_lane {
-                self.ship_from_log(|sending, log, cleared| sending.ship_latest(to, is_whole, log, cleared));
+                self.ship_from_log(|sending, cargo| sending.ship_latest(to, is_whole, cargo));
             }
             if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
                 self.mention(&Record::Appended { to, span });
@@ -131,7 +142,7 @@ impl Port for RankEnd {
     }
 
     fn report(&mut self, report: Report) {
-        if let Report::Receipt(_) | Report::Foreseen { .. } = report {
+        if let Report::Receipt(_) | Report::Carried(_) | Report::Foreseen { .. } = report {
             if !self.setup.protected {
                 return;
             }
@@ -146,7 +157,7 @@ impl Port for RankEnd {
         }
         let can_wait = match report {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
-            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
+            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) | Report::Carried(_) => true,
             _ => false,
         };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
@@ -157,6 +168,9 @@ impl Port for RankEnd {
             } else if !std::mem::replace(&mut self.has_stamped, true) {
                 self.tell(&Record::Stamp(Some(crate::clock())));
             }
+        }
+        if !self.is_muted {
+            self.carrying.note_report(&report);
         }
         self.gate.note_report(&report);
         self.receiving.note_report(&report);

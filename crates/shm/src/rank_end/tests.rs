@@ -124,7 +124,7 @@ fn no_page_loses_its_memory_while_the_rank_ships() {
     let (mut daemon, mut rank) = link(0, 4096);
     assert!(daemon.give_page(0));
     rank.append(1, [&[7; 4096], &[]]);
-    rank.ship_from_log(|_, log, _| assert!(!daemon.release(&[0]) && log.written(0..4096) == [7; 4096]));
+    rank.ship_from_log(|_, cargo| assert!(!daemon.release(&[0]) && cargo.log.written(0..4096) == [7; 4096]));
     assert!(daemon.release(&[0]) && rank.mapping.written(0..4096) == [0; 4096]);
 }
 

@@ -1,12 +1,9 @@
 //! A lane within a machine: a copy into each receiver's ring.
 
 use crate::Address;
-use crate::lane::frame::Frame;
 use crate::lane::memory::LaneMemory;
-use crate::lane::sending::Stream;
-use crate::layout::Mapping;
+use crate::lane::sending::{Cargo, Stream, prepare};
 use crate::ring::Writer;
-use regrow_protocol::lane::Clearance;
 use std::sync::atomic::Ordering::Acquire;
 
 #[inline]
@@ -15,18 +12,24 @@ pub fn copy_to_ring(
     ring: &mut Writer,
     receiver: &Address,
     memory: &LaneMemory,
-    log: &Mapping,
-    cleared: Clearance,
+    cargo: &mut Cargo,
 ) {
     let shared = memory.stream(stream.index);
     if stream.is_short_of_credit() {
         stream.credit = shared.credit().load(Acquire);
     }
-    while let Some((at, place)) = stream.claim(memory, cleared) {
-        let frame = Frame { stream: stream.index, position: at, bytes: log.written(place) };
+    let (log, cleared, index) = (cargo.log, cargo.cleared, stream.index);
+    let (1.., carried) = prepare(std::slice::from_mut(stream), memory, cargo) else { return };
+    let give_up = || {
+        memory.outlet(index).close();
+        memory.note_broken();
+    };
+    if carried.is_some_and(|frame| !ring.push([&frame.header(), frame.bytes])) {
+        return give_up();
+    }
+    while let Some((frame, _)) = stream.claim(memory, log, cleared) {
         if !ring.push([&frame.header(), frame.bytes]) {
-            memory.outlet(stream.index).close();
-            return memory.note_broken();
+            return give_up();
         }
         memory.outlet(stream.index).note_shipped();
         if shared.receiver.ring() {

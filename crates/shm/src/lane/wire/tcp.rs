@@ -4,9 +4,7 @@ use crate::lane::batching::Batching;
 use crate::lane::frame::{Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
-use crate::lane::sending::Stream;
-use crate::layout::Mapping;
-use regrow_protocol::lane::Clearance;
+use crate::lane::sending::{Cargo, Stream, prepare};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use std::io::IoSlice;
@@ -42,9 +40,9 @@ impl Connection {
         &mut self,
         streams: &mut [Stream],
         memory: &LaneMemory,
-        log: &Mapping,
-        cleared: Clearance,
+        cargo: &mut Cargo,
     ) -> Result<(), Errno> {
+        let (log, cleared) = (cargo.log, cargo.cleared);
         self.batched = 0;
         if streams.iter().any(|stream| stream.is_short_of_credit() && !stream.backlog.pieces.is_empty()) {
             self.read_credit(streams)?;
@@ -56,21 +54,24 @@ impl Connection {
         while self.unwritten.is_empty() {
             streams.iter().for_each(|stream| memory.outlet(stream.index).note_shipped());
             self.frames.clear();
-            for stream in streams.iter_mut() {
+            let (ready, carried) = prepare(streams, memory, cargo);
+            for stream in streams.iter_mut().filter(|stream| ready >> stream.index & 1 == 1) {
                 while self.frames.len() < MOST_FRAMES_IN_A_WRITE
-                    && let Some((position, place)) = stream.claim(memory, cleared)
+                    && let Some((frame, place)) = stream.claim(memory, log, cleared)
                 {
-                    let frame = Frame { stream: stream.index, position, bytes: log.written(place.clone()) };
                     self.frames.push((frame.header(), place));
                 }
             }
-            if self.frames.is_empty() {
+            if self.frames.is_empty() && carried.is_none() {
                 break;
             }
-            let mut slices = [IoSlice::new(&[]); 2 * MOST_FRAMES_IN_A_WRITE];
-            let mut slices = &mut slices[..2 * self.frames.len()];
-            for (pair, (header, place)) in slices.as_chunks_mut().0.iter_mut().zip(&self.frames) {
-                *pair = [header, log.written(place.clone())].map(IoSlice::new);
+            let carried = carried.map(|frame| (frame.header(), frame.bytes));
+            let pieces = self.frames.iter().map(|(header, place)| (header, log.written(place.clone())));
+            let frames = carried.iter().map(|(header, bytes)| (header, *bytes)).chain(pieces);
+            let mut slices = [IoSlice::new(&[]); 2 * (1 + MOST_FRAMES_IN_A_WRITE)];
+            let mut slices = &mut slices[..2 * (carried.iter().len() + self.frames.len())];
+            for (pair, (header, bytes)) in slices.as_chunks_mut().0.iter_mut().zip(frames) {
+                *pair = [header, bytes].map(IoSlice::new);
             }
             let written = write(&self.socket, slices)?;
             IoSlice::advance_slices(&mut slices, written);

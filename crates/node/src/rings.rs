@@ -1,0 +1,33 @@
+//! Lets the protocol reach the rings in which the ranks keep carried receipts.
+
+use crate::daemon_state::DaemonIo;
+use regrow_protocol::Rank;
+use regrow_protocol::machine::{Assurance, RingState, Rings, Stretch};
+use regrow_protocol::roster::Roster;
+use std::ops::Range;
+
+impl Rings for DaemonIo<'_> {
+    fn ring(&mut self, rank: Rank) -> RingState {
+        self.rank_process(rank).map(|process| process.link.ring.state()).unwrap_or_default()
+    }
+
+    fn read_ring(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
+        let Some(process) = self.rank_process(rank) else { return };
+        let read = process.link.ring.read(range, |entry| {
+            each(Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes })
+        });
+        process.has_damaged_ring |= read.is_err();
+    }
+
+    fn seal_ring(&mut self, rank: Rank, roster: &Roster) {
+        if let Some(process) = self.rank_process(rank) {
+            process.link.ring.seal(roster.has_replaced(process.incarnation_id));
+        }
+    }
+
+    fn assure(&mut self, rank: Rank, assurance: Assurance) {
+        if let Some(process) = self.rank_process(rank) {
+            process.link.ring.assure(assurance);
+        }
+    }
+}
