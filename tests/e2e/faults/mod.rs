@@ -2,6 +2,7 @@
 //!
 //! They need user namespaces, in which they cut the network and mount disks.
 
+mod carrying;
 mod copies;
 mod disks;
 mod halting;
