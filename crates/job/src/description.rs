@@ -4,6 +4,7 @@ use crate::binding::Binding;
 use crate::tuning::{FIRST_INTERVAL, FIRST_LOG_BUDGET};
 use crate::{InputCheck, Resumed};
 use regrow_control::{Config, Founder};
+use regrow_protocol::carry::Mode;
 use regrow_protocol::roster::Machine;
 use regrow_protocol::{FirstPlacement, MachineId, Rank};
 use serde::{Deserialize, Serialize};
@@ -66,7 +67,7 @@ pub struct Description {
     /// False for no log, receipts or checkpoints.
     pub protection: bool,
     #[serde(default)]
-    pub receipts: regrow_protocol::carry::Mode,
+    pub receipts: Mode,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
     /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.
@@ -159,6 +160,11 @@ impl Description {
         fields.into_iter().find(|(_, is_possible)| !is_possible).map(|(name, _)| name)
     }
 
+    /// Whether ranks may hand receipts to other machines before those are saved.
+    pub fn carries(&self) -> bool {
+        self.protection && self.receipts != Mode::Daemon
+    }
+
     pub fn first_interval(&self) -> Duration {
         self.checkpoint_every.unwrap_or(FIRST_INTERVAL)
     }
@@ -183,6 +189,7 @@ impl Description {
         Config {
             first_life,
             protected: self.protection,
+            carries: self.carries(),
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,
             past: self.resumed.as_ref().map(|resumed| resumed.past.clone()),

@@ -159,7 +159,7 @@ pub fn start(
             me,
             replicas: description.k as usize,
             protected: description.protection,
-            carries: false,
+            carries: description.carries(),
             checkpoint_every: description.first_interval(),
             archive_every: description.archive_every,
             wait_for_machines: description.wait_for_machines,

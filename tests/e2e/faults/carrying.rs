@@ -1,7 +1,7 @@
 //! Sends do not wait for the receipts of clock readings and polls, so every fault strikes while some exist only as carried.
 //! Each message of `observations.c` holds what its sender has observed.
 
-use regrow_tests::{Cluster, DiskCall, Job, Program, Way, assert_no_orphans};
+use regrow_tests::{Cluster, DiskCall, Job, Program, assert_no_orphans};
 use std::collections::BTreeSet;
 
 const PAIRS: &str = "-n 10 --machines 5 --spares 2";

@@ -414,8 +414,6 @@ impl DaemonIo<'_> {
     }
 }
 
-impl machine::Rings for DaemonIo<'_> {}
-
 impl machine::Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {
         if let Some(process) = self.rank_process(rank) {
