@@ -180,5 +180,6 @@ fn nothing_is_carried_if_k_is_1_or_if_sends_are_to_wait() {
     for (mode, k, is_held) in [(Mode::Carry, 1, false), (Mode::Daemon, 3, true), (Mode::Loggers, 3, true)] {
         let mut member = Member::with(IncarnationId { rank: 0, incarnation: 0 }, Holder::default(), mode, k);
         assert_eq!((member.observe(1).carrier.must_hold(), member.send()), (is_held, vec![]));
+        assert_eq!(member.ring.is_empty(), is_held, "a crash must not lose what no send has waited for");
     }
 }

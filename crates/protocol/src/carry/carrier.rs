@@ -132,16 +132,14 @@ impl Carrier {
         let (Some(observed), own) = (self.observed, &self.table[OWN]) else { return false };
         let from = self.due.back().map_or(0, |due| due.1).max(own.end);
         let is_too_much = observed > from && (from < own.start || observed - from > self.settings.bounds.own);
-        self.settings.mode != Mode::Carry || self.settings.replicas > 1 && is_too_much
+        self.settings.mode != Mode::Carry || is_too_much
     }
 
     /// Call with what each append needs.
     #[inline]
     pub fn note_append(&mut self, needs: Clearance) {
-        // With k = 1 a receipt is safe as soon as the daemon can read it.
         if let Some(observed) = self.observed.take()
             && self.settings.mode == Mode::Carry
-            && self.settings.replicas > 1
         {
             self.due.pop_back_if(|due| due.0 == needs);
             self.due.push_back((needs, observed));
@@ -201,6 +199,9 @@ impl Carrier {
     #[inline]
     pub fn keep_own(&mut self, record: Range<u64>) {
         (self.shared, self.ring_end) = (self.scratch.own_end, record.end);
+        if self.settings.replicas == 1 {
+            self.table[OWN].note_safe(self.shared);
+        }
         self.grow(OWN, self.shared, record.start);
     }
 
