@@ -13,10 +13,9 @@ impl Rings for DaemonIo<'_> {
 
     fn read_ring(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
         let Some(process) = self.rank_process(rank) else { return };
-        let read = process.link.ring.read(range, |entry| {
+        process.link.ring.read(range, |entry| {
             each(Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes })
         });
-        process.has_damaged_ring |= read.is_err();
     }
 
     fn seal_ring(&mut self, rank: Rank, roster: &Roster) {

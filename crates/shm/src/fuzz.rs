@@ -35,7 +35,11 @@ pub fn link(bytes: &[u8]) {
     overwrite(&word.repeat(size_of::<Header>() / 8), 0);
     overwrite(written, std::mem::offset_of!(Header, rings) + 2 * size_of::<Positions>());
     overwrite(records, OUTBOX_START);
+    overwrite(&bytes[..bytes.len().min(512)], setup().ring_start() as usize);
 
+    let kept = daemon.ring.state();
+    daemon.ring.read(kept.safe..kept.end, |_| {});
+    daemon.ring.seal(false);
     daemon.look();
     while let Ok(Some(_)) = daemon.next_record(&mut Default::default()) {}
     daemon.deliver(0, records, Mark::START);

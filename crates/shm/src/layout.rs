@@ -175,7 +175,7 @@ impl Setup {
         KeptRing::map(file, self.ring_start(), self.ring_capacity(), address)
     }
 
-    fn ring_start(&self) -> u64 {
+    pub(crate) fn ring_start(&self) -> u64 {
         self.log_end().next_multiple_of(HUGE_PAGE as u64)
     }
 

@@ -93,7 +93,7 @@ impl RankProcess {
             other => other,
         });
         let with_output = death.is_some() || self.may_read();
-        if self.listen(with_output, now, news, registry).is_err() || self.has_damaged_ring {
+        if self.listen(with_output, now, news, registry).is_err() || self.link.ring.is_damaged() {
             tracing::warn!(
                 "rank {} has overwritten the memory that it shares with its daemon",
                 self.incarnation_id.rank

@@ -104,7 +104,6 @@ pub struct RankProcess {
     /// At its latest capture.
     pub open_files: Vec<regrow_undo::copies::OpenFile>,
     pub has_left_unsynced: bool,
-    pub has_damaged_ring: bool,
     pub left: BTreeMap<Destination, LeftOutput>,
     /// Something has happened to the process or its pipes, which has not been looked at.
     pub stirred: bool,
@@ -269,7 +268,6 @@ impl RankProcess {
             flaw: None,
             open_files: Vec::new(),
             has_left_unsynced: false,
-            has_damaged_ring: false,
             left: BTreeMap::new(),
             stirred: false,
             has_unread: false,

@@ -106,16 +106,28 @@ impl Carrier {
     #[inline]
     pub fn note_report(&mut self, report: &Report) {
         let (Report::Receipt(receipt) | Report::Carried(receipt)) = report else { return };
+        let is_observation = matches!(report, Report::Carried(_)) && receipt.holds_sends();
+        self.add_own(|bytes| receipt.encode(bytes), is_observation);
+    }
+
+    /// The same, for a receipt that has been encoded already.
+    #[inline]
+    pub fn note_encoded(&mut self, receipt: &[u8], is_observation: bool) {
+        self.add_own(|bytes| bytes.extend_from_slice(receipt), is_observation);
+    }
+
+    #[inline]
+    fn add_own(&mut self, encode: impl FnOnce(&mut Vec<u8>), is_observation: bool) {
         let own = &mut self.table[OWN];
         if self.settings.mode != Mode::Daemon {
             own.trim();
-            receipt.encode(&mut own.bytes);
+            encode(&mut own.bytes);
         }
         let made = own.filled();
         if made - own.start.max(own.end) > self.settings.bounds.frame {
             self.skip_to(made);
         }
-        if matches!(report, Report::Carried(_)) && receipt.holds_sends() {
+        if is_observation {
             self.observed = Some(made);
         }
     }

@@ -49,10 +49,20 @@ impl Carrying {
     #[inline]
     pub fn note_report(&mut self, report: &Report) {
         if let Report::Receipt(_) | Report::Carried(_) = report {
-            self.follow();
-            self.carrier.note_report(report);
-            self.ring.header().from_rank.made.store(self.carrier.made(), Relaxed);
+            self.add_own(|carrier| carrier.note_report(report));
         }
+    }
+
+    #[inline]
+    pub fn note_encoded(&mut self, receipt: &[u8], is_observation: bool) {
+        self.add_own(|carrier| carrier.note_encoded(receipt, is_observation));
+    }
+
+    #[inline]
+    fn add_own(&mut self, add: impl FnOnce(&mut Carrier)) {
+        self.follow();
+        add(&mut self.carrier);
+        self.ring.header().from_rank.made.store(self.carrier.made(), Relaxed);
     }
 
     /// Whether the rank has anything in its ring that it does not know to be safe.

@@ -14,26 +14,43 @@ pub struct RingReader {
     ring: KeptRing,
     state: RingState,
     freed: u64,
+    is_damaged: bool,
 }
 
 impl RingReader {
     pub(crate) fn open(link: BorrowedFd, setup: &Setup) -> io::Result<RingReader> {
-        Ok(RingReader { ring: setup.map_ring(link, 0)?, state: RingState::default(), freed: 0 })
+        Ok(RingReader {
+            ring: setup.map_ring(link, 0)?,
+            state: RingState::default(),
+            freed: 0,
+            is_damaged: false,
+        })
     }
 
     /// Each figure only grows.
     pub fn state(&mut self) -> RingState {
         let (from_rank, old) = (&self.ring.header().from_rank, self.state);
         let (safe, shared) = (from_rank.safe.load(Acquire), from_rank.shared.load(Acquire));
-        let end = self.ring.end().clamp(old.end, self.freed + self.ring.capacity());
-        self.state = RingState { safe: safe.clamp(old.safe, end), end, shared: shared.max(old.shared) };
+        let (end, made) = (self.ring.end(), from_rank.made.load(Relaxed));
+        self.is_damaged |= !(safe.max(old.end)..=self.freed + self.ring.capacity()).contains(&end)
+            || !(old.shared..=made).contains(&shared);
+        if !self.is_damaged {
+            self.state = RingState { safe: safe.max(old.safe), end, shared };
+        }
         self.state
     }
 
-    pub fn read(&self, range: Range<u64>, mut each: impl FnMut(Entry)) -> Result<(), Corrupt> {
-        self.ring.read(range, |record| {
+    /// It stops at a record that is damaged.
+    pub fn read(&mut self, range: Range<u64>, mut each: impl FnMut(Entry)) {
+        let read = self.ring.read(range, |record| {
             Entry::all(record).try_for_each(|entry| entry.map(&mut each).map_err(|_| Corrupt))
-        })
+        });
+        self.is_damaged |= read.is_err();
+    }
+
+    /// Whether the program has been found to have written over it.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
     }
 
     /// From now on it gets nothing from a lane whose inlet has been closed, and after the last seal nothing at all.

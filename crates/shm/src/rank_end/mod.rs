@@ -69,6 +69,8 @@ pub struct RankEnd {
     has_stamped: bool,
     captures: u32,
     scratch: Vec<u8>,
+    /// Room for a receipt.
+    encoded: Vec<u8>,
     is_muted: bool,
     mapping: Mapping,
 }
@@ -122,6 +124,7 @@ impl RankEnd {
             has_stamped: false,
             captures: 0,
             scratch: Vec::with_capacity(256),
+            encoded: Vec::new(),
             is_muted: false,
             setup,
             mapping,

@@ -2,7 +2,7 @@
 
 use super::RankEnd;
 use crate::holds::Hold;
-use crate::layout::{MAPPED_AHEAD, Mapping, Setup};
+use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
 use crate::tally::Counted;
@@ -20,6 +20,30 @@ const CORRUPT: &str = "the program has overwritten the memory that it shares wit
 const FEW_PAGES: u64 = 32;
 
 impl RankEnd {
+    /// Reports a receipt that the daemon need not decode.
+    #[inline]
+    fn pass_on(&mut self, receipt: &Receipt, is_observation: bool) {
+        if self.is_muted {
+            return;
+        }
+        let (mut short, mut long) = ([0; _], std::mem::take(&mut self.encoded));
+        let encoded = match receipt {
+            Receipt::Short(receipt) => receipt.encode(&mut short),
+            _ => {
+                long.clear();
+                receipt.encode(&mut long);
+                &long
+            }
+        };
+        self.carrying.note_encoded(encoded, is_observation);
+        if encoded.len() <= RECEIPT_RING / 2 {
+            self.mention_receipts(encoded);
+        } else {
+            self.mention(&Record::Report(Report::Carried(receipt.clone())));
+        }
+        self.encoded = long;
+    }
+
     /// Gives the reason, and has the daemon time the hold. That wakes nobody.
     #[cold]
     fn note_held(&mut self, needs: Clearance, cleared: Clearance) -> Reason {
@@ -150,14 +174,18 @@ impl Port for RankEnd {
         }
         // A daemon that a reading woke would take the rank's core inside the very interval that the program is timing.
         // Whatever has to wait for one of these receipts wakes the daemon.
-        if let Report::Receipt(Receipt::Short(short)) = report {
-            self.reasons.note_receipt();
-            self.gate.note_report(&report);
-            return self.mention_receipts(short.encode(&mut [0; _]));
+        match &report {
+            Report::Carried(receipt) => return self.pass_on(receipt, receipt.holds_sends()),
+            Report::Receipt(receipt @ Receipt::Short(_)) => {
+                self.reasons.note_receipt();
+                self.gate.note_report(&report);
+                return self.pass_on(receipt, false);
+            }
+            _ => {}
         }
         let can_wait = match report {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
-            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) | Report::Carried(_) => true,
+            Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
             _ => false,
         };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
