@@ -95,7 +95,7 @@ pub fn raise(fence: Fence, words: &str) {
         log.write(&file, format!("\n{epoch} {words}").as_bytes())
     });
     if Fence::AT_RESTART.contains(&fence) {
-        // The successor may have only a copy of the job directory.
+        // A successor may have looked already, or have only a copy of the job directory.
         board.hand_in_passing_fence();
     }
     match fence.ends_with_checkpoint() {

@@ -30,6 +30,7 @@ struct Layout {
     saved_fence: u32,
     is_fenced: u32,
     has_passing_fence: u32,
+    has_unsaved_fence: u32,
     awaited_ranks: u32,
     has_lock_gaps: u32,
     has_rank_left: u32,
@@ -184,11 +185,12 @@ impl<F: AsFd> Board<F> {
         self.set_word(at!(saved_fence), number);
     }
 
-    /// Returns once the daemon has made such a receipt of a fence that the next checkpoint ends. It does not wait for that to
-    /// be saved, since the daemon's answer could be taken for that to a rank which waits for later receipts.
+    /// Returns once such a receipt is saved, of a fence that the next checkpoint ends. The loggers of an incarnation that has
+    /// been replaced refuse it, so nothing is done behind a fence that a successor has missed.
     pub fn hand_in_passing_fence(&self) {
         self.set_word(at!(has_passing_fence), 1);
-        while self.word(at!(has_passing_fence)) != 0 && !self.is_dismissed() {
+        let is_pending = || self.word(at!(has_passing_fence)) != 0 || self.word(at!(has_unsaved_fence)) != 0;
+        while is_pending() && !self.is_dismissed() {
             let _ = rustix::thread::nanosleep(&rustix::time::Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
         }
     }
@@ -196,9 +198,14 @@ impl<F: AsFd> Board<F> {
     pub fn take_passing_fence(&self) -> bool {
         let is_there = self.word(at!(has_passing_fence)) != 0;
         if is_there {
+            self.set_word(at!(has_unsaved_fence), 1);
             self.set_word(at!(has_passing_fence), 0);
         }
         is_there
+    }
+
+    pub fn note_passing_fence_saved(&self) {
+        self.set_word(at!(has_unsaved_fence), 0);
     }
 
     /// Whether this incarnation has inherited such a receipt.

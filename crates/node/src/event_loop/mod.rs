@@ -108,6 +108,7 @@ impl EventLoop {
         let patience = crate::timeouts::call_timeout(self.state.job.description().failure_timeout);
         for rank_process in self.state.rank_processes.values_mut() {
             rank_process.pacing.end_rest();
+            rank_process.check_passing_fence(&self.machine);
             rank_process
                 .check_log(now, patience)
                 .into_iter()

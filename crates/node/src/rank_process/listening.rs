@@ -1,5 +1,6 @@
 //! Turns what a rank does, through three different channels, into one ordered list of events.
 
+use super::passing_fence::PassingFence;
 use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
 use crate::tokens;
@@ -53,6 +54,7 @@ impl RankProcess {
             self.next_look_at_board = now + TICK / 2;
             news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
             if self.board.take_passing_fence() {
+                self.passing_fence = PassingFence::Taken;
                 news.events.push(RankEvent::Inserted(Receipt::Fence));
             }
             let wanted = self.board.wanted_fence();

@@ -8,6 +8,7 @@ mod lingering;
 mod listening;
 pub mod own_disks;
 mod pacing;
+mod passing_fence;
 mod slow_start;
 
 pub use computers::this_host;
@@ -129,6 +130,7 @@ pub struct RankProcess {
     next_look_at_board: Time,
     /// The number of the script's latest fence that has been made a receipt.
     fence: u32,
+    passing_fence: passing_fence::PassingFence,
     pid: u32,
     ranks: u32,
     phase: Phase,
@@ -274,6 +276,7 @@ impl RankProcess {
             pacing: Default::default(),
             next_look_at_board: Time::ZERO,
             fence: 0,
+            passing_fence: Default::default(),
             pid: 0,
             board,
             inherited: Some(receipts_file),
