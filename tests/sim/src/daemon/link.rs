@@ -177,7 +177,8 @@ impl Port for Link {
 }
 
 impl System for Link {
-    fn print(&mut self, to: Destination, text: &[u8]) {
+    fn print(&mut self, to: Destination, place: usize, text: &[u8]) {
+        self.diary.push(Entry::Line { to, place, text: text.to_vec() });
         self.diary.push(Entry::Wrote(to, text.len() as u64));
         self.pipe.push((to, text.to_vec()));
     }

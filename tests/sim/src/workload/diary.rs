@@ -11,6 +11,12 @@ pub enum Entry {
     Sent(u64, Letter),
     /// This many bytes went into the sender log, or were printed.
     Wrote(Destination, u64),
+    /// It printed this, which has this place in its own account. A replay gives a line the same place, even in a race.
+    Line {
+        to: Destination,
+        place: usize,
+        text: Vec<u8>,
+    },
     Saw(Sight),
     /// With the number of its earlier acts.
     Did(usize, Act),

@@ -58,7 +58,7 @@ impl Port for Wires {
 }
 
 impl System for Wires {
-    fn print(&mut self, _: Destination, _: &[u8]) {}
+    fn print(&mut self, _: Destination, _: usize, _: &[u8]) {}
 
     fn clock(&mut self) -> u64 {
         0

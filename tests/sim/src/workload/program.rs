@@ -15,7 +15,7 @@ use std::time::Duration;
 
 /// All that a program can reach.
 pub trait System: Port {
-    fn print(&mut self, to: Destination, text: &[u8]);
+    fn print(&mut self, to: Destination, place: usize, text: &[u8]);
 
     /// Something that differs from one reading to the next, and between incarnations.
     fn clock(&mut self) -> u64;
@@ -191,14 +191,15 @@ impl Program {
                     self.winner = system.clock() % 3;
                 }
                 let line = |thread: u64| format!("thread {thread} has {:08x}\n", self.record.state as u32);
-                system.print(Destination::Stdout, line((self.winner + turn) % 3).as_bytes());
+                let start = self.record.stdout.len() - turn as usize * line(turn).len();
+                system.print(Destination::Stdout, start, line((self.winner + turn) % 3).as_bytes());
                 self.record.stdout.extend(line(turn).into_bytes());
             }
             Op::Remark => {
                 let unrecorded = system.clock();
                 let line = format!("remark {:x}\n", unrecorded >> (unrecorded % 32));
                 self.record.stderr.extend_from_slice(line.as_bytes());
-                system.print(Destination::Stderr, line.as_bytes());
+                system.print(Destination::Stderr, self.next, line.as_bytes());
             }
             Op::Effect => step = Step::Effect,
             Op::Compute(time) => step = Step::Compute(time),
@@ -393,8 +394,10 @@ impl Program {
     fn print(&mut self, system: &mut impl System, to: Destination) {
         let line = format!("{:08x}\n", self.record.state as u32);
         let kept = if to == Destination::Stdout { &mut self.record.stdout } else { &mut self.record.stderr };
+        // Remarks shift the lines of stderr, each of which has an op to itself.
+        let place = if to == Destination::Stdout { kept.len() } else { self.next };
         kept.extend_from_slice(line.as_bytes());
-        system.print(to, line.as_bytes());
+        system.print(to, place, line.as_bytes());
     }
 
     /// Lets something that timing decided shape all that follows, in a program that is sensitive to it.
