@@ -6,9 +6,9 @@ use crate::Promise;
 use crate::env::Packet;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::Peer;
-use regrow_protocol::message::Message;
+use regrow_protocol::message::{Message, Part};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Bug {
     /// Receipts count as saved as soon as they are sent.
     ReleaseEarly,
@@ -76,6 +76,57 @@ pub enum Bug {
     InletLosesDigest,
     /// What a rank sends after a capture takes a lane at once.
     CaptureIsNoHold,
+    // From here on they are bugs of carrying and of logger lanes, but for the last two.
+    /// A rank carries only its own receipts.
+    PassNothingOn,
+    /// A lane between two ranks on one machine carries nothing.
+    CarryNothingWithinMachine,
+    /// A receipt counts as safe on k-1 machines.
+    CountTooFewHolders,
+    /// A receipt counts as safe on k machines of one rack.
+    IgnoreRacks,
+    /// A lane goes on after it has lost a frame of carried receipts.
+    TakeAfterLostFrame,
+    /// Loggers get a rank's receipts without the carried ones that those depend on.
+    LogWithoutCarried,
+    /// The carried receipts that a daemon passes on lack the rank's own.
+    LeaveOwnOut,
+    /// Output does not wait for the carried receipts that the rank has just taken.
+    PrintUnsafe,
+    /// Nor does what a daemon ships to another rank.
+    ResendUnsafe,
+    /// What a crashed rank had kept is lost.
+    DropRingAtCrash,
+    /// A machine answers a gather, and its ranks go on taking from the replaced incarnation's lanes.
+    TakeAfterGather,
+    /// An answer to a gather lacks the receipts that the wanted ones depend on.
+    HandOverWantedOnly,
+    /// A gather does not wait for some machines.
+    GatherFromTooFew,
+    /// The answers to a gather still count after another loss.
+    KeepOldAnswers,
+    /// A successor does not wait for what it has inherited to be saved again.
+    TrustGathered,
+    /// A holder frees a receipt as soon as that is safe.
+    FreeBeforeSweep,
+    /// Bytes whose frame would be too long leave without one.
+    ShipPastBound,
+    /// A rank whose ring is full takes payloads all the same.
+    TakeWithFullRing,
+    /// An ask on logger lanes lacks the receipts that the rank was passed.
+    AskForOwnOnly,
+    /// One logger's answer to an ask counts for all.
+    OneAnswerForAll,
+    /// Loggers' answers clear the hold that follows a capture.
+    AskAcrossCapture,
+    /// A logger goes on answering the asks of an incarnation that has been replaced.
+    AnswerAfterSeal,
+    /// A gather overlooks what was kept on logger lanes.
+    ForgetAsks,
+    /// A loss counts as repaired before a sweep has ended.
+    RepairWithoutSweep,
+    /// A rank goes on asking loggers that have been declared lost.
+    AskLostLoggers,
     /// A source says that it has sent no more, because its daemon has not read of what left on a lane.
     FenceIgnoresClaims,
     /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
@@ -89,6 +140,28 @@ impl Bug {
             Bug::ReleaseEarly | Bug::ForgetMisses | Bug::IgnoreForeseen | Bug::ShipUncleared => {
                 Promise::SavedFirst
             }
+            Bug::TrustGathered | Bug::OneAnswerForAll => Promise::SavedFirst,
+            Bug::PassNothingOn
+            | Bug::CarryNothingWithinMachine
+            | Bug::CountTooFewHolders
+            | Bug::IgnoreRacks
+            | Bug::TakeAfterLostFrame
+            | Bug::LogWithoutCarried
+            | Bug::LeaveOwnOut
+            | Bug::PrintUnsafe
+            | Bug::ResendUnsafe
+            | Bug::DropRingAtCrash
+            | Bug::TakeAfterGather
+            | Bug::HandOverWantedOnly
+            | Bug::GatherFromTooFew
+            | Bug::KeepOldAnswers
+            | Bug::FreeBeforeSweep
+            | Bug::RepairWithoutSweep
+            | Bug::ShipPastBound
+            | Bug::TakeWithFullRing
+            | Bug::AskForOwnOnly
+            | Bug::AskLostLoggers
+            | Bug::ForgetAsks => Promise::PastIsCarried,
             Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
             Bug::TrimEarly
             | Bug::LeaveTailOut
@@ -97,7 +170,9 @@ impl Bug {
             | Bug::CommitEarly
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
-            Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
+            Bug::AnswerAfterSeal | Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => {
+                Promise::NewGroundIsNew
+            }
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour | Bug::CommitAfterClose => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
@@ -106,29 +181,37 @@ impl Bug {
             Bug::IgnoreWindows | Bug::HoardCheckpoints => Promise::BoundedMemory,
             Bug::LongLease => Promise::OneLeaseHolder,
             Bug::NeverSettle | Bug::NeverScrub => Promise::RedundancyReturns,
-            Bug::CutEarly | Bug::IsolateChild | Bug::CaptureIsNoHold => Promise::OneCut,
+            Bug::CutEarly | Bug::IsolateChild | Bug::CaptureIsNoHold | Bug::AskAcrossCapture => {
+                Promise::OneCut
+            }
             Bug::HoldForLaggard => Promise::CutsAreBrief,
         }
     }
 
     /// Bends a packet on its way, and may forge an answer to it.
     pub(crate) fn tamper(self, packet: &mut Packet) -> Option<Packet> {
+        let (from, to, at_once) = (packet.to, packet.from, packet.sent);
+        let answer = |message| Some(Packet { from, to, sent: at_once, message, body: Vec::new() });
+        let saved = |writer, end, sent| {
+            answer(Message::Saved { writer, end, ring: 0, sent, gap: false, urgent: true })
+        };
         match (self, &mut packet.message) {
             (Bug::ReleaseEarly, &mut Message::Receipts { writer, at, sent, .. }) => {
-                let message = Message::Saved {
-                    writer,
-                    end: at + packet.body.len() as u64,
-                    ring: 0,
-                    sent,
-                    gap: false,
-                    urgent: true,
-                };
-                let (from, to) = (packet.to, packet.from);
-                return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
+                return saved(writer, at + packet.body.len() as u64, sent);
+            }
+            (Bug::TrustGathered, &mut Message::Receipts { writer, span, sent, .. }) => {
+                return saved(writer, span.inherited, sent);
             }
             (Bug::VerdictUnasked, &mut Message::Awaited { first, hops: 0, .. }) => {
-                let (from, to, message) = (packet.to, packet.from, Message::InVain(first));
-                return Some(Packet { from, to, sent: packet.sent, message, body: Vec::new() });
+                return answer(Message::InVain(first));
+            }
+            (Bug::GatherFromTooFew, &mut Message::Gather { id, .. }) if matches!(from, Peer::Machine(id) if id.0 % 3 == 0) =>
+            {
+                return answer(Message::Gathered { id, part: Part { at: 0, len: 0, digest: 0 } });
+            }
+            (Bug::LogWithoutCarried, Message::Carried { start, end, .. }) => *end = *start,
+            (Bug::LogWithoutCarried, Message::Receipts { carrying: Some(it), .. }) => {
+                it.ring_safe = it.ring_end
             }
             (Bug::NeverPassOn, Message::Awaited { of, hops: 1.., .. }) => *of = u32::MAX,
             (Bug::WipedReplica, Message::Sealed { receipts, checkpoint, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>

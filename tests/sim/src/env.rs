@@ -3,7 +3,7 @@
 use crate::agenda::Agenda;
 use crate::checkers::{Checkers, Fact};
 use crate::meter::Meter;
-use crate::network::{Network, Node, node};
+use crate::network::{Network, Node, end, node};
 use crate::rng::Rng;
 use crate::{Bug, Moment, Scenario, consensus, console, daemon, faults};
 use regrow_protocol::machine::Peer;
@@ -53,6 +53,8 @@ pub struct Env {
     pub neglected: Option<IncarnationId>,
     /// The moment that the next fault is waiting for, and how many more of them to let pass.
     pub ambush: Option<(Moment, usize)>,
+    /// Where each incarnation has run.
+    pub homes: BTreeMap<IncarnationId, Node>,
     pub fails_next_start: bool,
     /// Whether lingering ranks may exit.
     pub may_finish: bool,
@@ -86,6 +88,7 @@ impl Env {
             uninformed: None,
             neglected: None,
             ambush: None,
+            homes: BTreeMap::new(),
             fails_next_start: false,
             may_finish: false,
             stored: BTreeMap::new(),
@@ -138,7 +141,10 @@ impl Env {
         if let Some(meter) = &mut self.meter {
             meter.count_packet(&packet);
         }
-        if self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
+        let is_lost_batch = matches!(packet.message, Message::Receipts { .. } | Message::Carried { .. })
+            && from != to
+            && end(from).is_some_and(|from| self.now < self.network.sites[from].loses_batches_until);
+        if is_lost_batch || self.censor.as_ref().is_some_and(|censor| censor(from, to, &packet.message)) {
             return;
         }
         let [first, repeat] = self.network.arrivals(from, to, self.now, &mut self.rng);

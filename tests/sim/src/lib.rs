@@ -31,7 +31,7 @@ pub mod workload;
 
 pub use bugs::Bug;
 pub use checkers::{Promise, Violation};
-pub use daemon::LaneSettings;
+pub use daemon::{CarrySettings, LaneSettings};
 pub use faults::{Fault, Moment, Trigger};
 pub use network::{Cut, Weather};
 pub use scenario::{Focus, Layout, Scenario};

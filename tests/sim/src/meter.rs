@@ -17,6 +17,11 @@ pub struct Traffic {
     pub payloads: u64,
     /// All that the data path sends, but for the bodies of payloads.
     pub protocol: Flow,
+    /// The pieces on lanes to other machines, and the bytes of carried receipts ahead of them.
+    pub lanes: Flow,
+    /// These are part of `protocol`.
+    pub gathers: Flow,
+    pub sweeps: Flow,
     pub control_sent: Flow,
     pub control_received: Flow,
     pub checkpoints_sent: u64,
@@ -60,8 +65,19 @@ impl Meter {
         let is_payload = matches!(packet.message, Message::Payload { .. });
         let sender = &mut self.machines[from];
         sender.payloads += u64::from(is_payload);
-        sender.protocol.add(self.scratch.len() + if is_payload { 0 } else { packet.body.len() });
+        let len = self.scratch.len() + if is_payload { 0 } else { packet.body.len() };
+        sender.protocol.add(len);
+        match packet.message {
+            Message::Gather { .. } | Message::Gathered { .. } => sender.gathers.add(len),
+            Message::Sweep { .. } | Message::Swept { .. } => sender.sweeps.add(len),
+            _ => {}
+        }
         self.connect(Channel::Data, from, to);
+    }
+
+    pub fn count_lane_piece(&mut self, from: Node, carried: usize) {
+        self.machines[from].payloads += 1;
+        self.machines[from].lanes.add(carried);
     }
 
     pub fn count_control(&mut self, from: Node, to: Node, bytes: usize, is_frame: bool) {

@@ -65,6 +65,7 @@ pub struct Site {
     pub cut: Option<(Cut, u64)>,
     /// Whatever was on its way then is lost.
     pub reset: Time,
+    pub loses_batches_until: Time,
     /// Since when it has been connected to the present console.
     pub console: Option<Time>,
     /// The latest arrival on each connection from here, which later packets usually follow.
@@ -96,6 +97,7 @@ impl Network {
             health: Health::Up,
             cut: None,
             reset: Time::ZERO,
+            loses_batches_until: Time::ZERO,
             console: None,
             last_arrival: BTreeMap::new(),
             last_departure: BTreeMap::new(),

@@ -1,10 +1,11 @@
 //! Everything that a run depends on, and how a seed draws it.
 
-use crate::daemon::{Archive, LaneSettings};
+use crate::daemon::{Archive, CarrySettings, LaneSettings};
 use crate::rng::Rng;
 use crate::workload::{Op, Workload};
 use crate::{Bug, Fault, Trigger, Weather, faults};
 use regrow_control::Founder;
+use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::{Exit, Limits};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub struct Scenario {
     pub inbox_size: usize,
     pub log_size: usize,
     pub lanes: Option<LaneSettings>,
+    pub carrying: CarrySettings,
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,
     /// When the user asks the job to stop.
@@ -97,6 +99,9 @@ pub struct Focus {
     /// Make every run a short one that lives by its forecasts, with zombies and ranks that recover together
     #[arg(long, conflicts_with = "marathon")]
     pub forecasts: bool,
+    /// Make every run a short one whose ranks read clocks and poll, on lanes, while loggers hear little and holders fail
+    #[arg(long, conflicts_with_all = ["marathon", "forecasts", "no_lanes"])]
+    pub readings: bool,
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
@@ -137,6 +142,7 @@ impl Scenario {
             inbox_size: 1 << 20,
             log_size: 1 << 20,
             lanes: None,
+            carrying: CarrySettings::roomy(Mode::default()),
             checkpoint_every: Duration::from_secs(1 << 20),
             archive_every: None,
             stop_after: None,
@@ -173,7 +179,9 @@ impl Scenario {
             scenario.workload.follow_prints_with(&crate::workload::RACE);
         }
         let rng = &mut Rng::new(seed.rotate_left(16) ^ 1);
-        if (!rng.one_in(5) || focus.lanes) && !focus.no_lanes {
+        if focus.readings {
+            scenario.lanes = Some(LaneSettings::draw_lasting(rng));
+        } else if (!rng.one_in(5) || focus.lanes) && !focus.no_lanes {
             scenario.lanes = Some(LaneSettings::draw(rng, scenario.log_size));
             for _ in 0..rng.pick(&[0, 0, 1, 2]) {
                 let fault = faults::on_a_lane(scenario.protected, rng);
@@ -184,6 +192,14 @@ impl Scenario {
             scenario
                 .faults
                 .splice(..0, (0..rng.between(2, 5)).map(|_| faults::on_a_lane(scenario.protected, rng)));
+        }
+        let rng = &mut Rng::new(seed.rotate_left(48) ^ 2);
+        let other = if focus.readings { Mode::Carry } else { Mode::Daemon };
+        let mode = rng.pick(&[Mode::Carry, Mode::Carry, Mode::Carry, Mode::Loggers, other, other]);
+        scenario.carrying = CarrySettings::draw(rng, mode);
+        scenario.limits.between_sweeps = rng.millis(5, 1000);
+        if rng.one_in(4) {
+            scenario.limits.parcel = rng.scale(64, 4096) as u64;
         }
         scenario
     }
@@ -203,6 +219,8 @@ impl Scenario {
             return Scenario { archive_every: scenario.protected.then_some(every), stop_after, ..scenario };
         } else if focus.forecasts {
             return Scenario::draw_for_forecasts(seed, rng, focus);
+        } else if focus.readings {
+            return Scenario::draw_for_readings(seed, rng, focus);
         }
         let replicas = rng.pick(&[1, 2, 2, 2, 3, 3, 3, 4]);
         let is_large = rng.one_in(100);
@@ -269,6 +287,42 @@ impl Scenario {
         scenario.limits.piece = rng.scale(16, 256) as u64;
         if focus.diverging {
             scenario.draw_misfortune(rng, focus);
+        }
+        scenario
+    }
+
+    /// Keeps receipts unsaved for many steps, on clusters where they take several hops to become safe.
+    fn draw_for_readings(seed: u64, rng: &mut Rng, focus: Focus) -> Scenario {
+        let (ranks, replicas) = (rng.between(3, 7), rng.pick(&[2, 3, 3, 3, 4]));
+        let hosts = if rng.one_in(2) { ranks } else { rng.between(2, ranks) };
+        // Beyond nine machines, the trees have a second level.
+        let machines =
+            hosts.max(2 * replicas - 1) + if rng.one_in(20) { rng.between(8, 16) } else { rng.between(1, 3) };
+        let mut scenario = Scenario {
+            seed,
+            machines,
+            spares: machines - hosts,
+            racks: rng.pick(&[1, 2, 3, 3, 3, 4, machines]),
+            layout: rng.pick(&[Layout::Dealt, Layout::Blocks, Layout::Blocks, Layout::SpareRack]),
+            replaced: rng.pick(&[0, 100, 100]),
+            real_control: focus.real_control,
+            checkpoint_every: rng.millis(100, 20_000),
+            failure_timeout: rng.millis(if focus.real_control { 900 } else { 20 }, 900),
+            latency: rng.micros(20, 4000),
+            reaction: rng.micros(2, 500),
+            deliberation: rng.millis(1, 50),
+            stale_rosters: rng.pick(&[0, 0, 10, 50]),
+            weather: if rng.one_in(2) { Weather::default() } else { draw_weather(rng) },
+            faults: faults::among_holders(rng),
+            ..Scenario::calm(Workload::draw_timed(rng, ranks as u32), replicas)
+        };
+        scenario.limits.batch = rng.scale(16, 4096) as u64;
+        if rng.one_in(8) {
+            scenario.workload.linger(rng.below(ranks) as u32);
+        }
+        scenario.draw_misfortune(rng, focus);
+        if focus.drains {
+            scenario.faults = faults::amid_drains(&scenario.faults, rng);
         }
         scenario
     }

@@ -201,6 +201,7 @@ impl Sim {
                 shares_directory: true,
                 contacts: self.daemons.iter().map(|daemon| daemon.description.address).collect(),
                 protected: scenario.protected,
+                carries: scenario.carries(),
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),
                 failure_timeout: scenario.failure_timeout,

@@ -8,6 +8,7 @@ fn assert_caught(bug: Bug) {
     let archives = [Promise::OneCut, Promise::CutsAreBrief].contains(&bug.breaks());
     let focus = Focus {
         forecasts: bug == Bug::NeverPassOn,
+        readings: bug >= Bug::PassNothingOn,
         archives,
         races: bug == Bug::TrustJoin,
         ..Focus::default()
@@ -30,8 +31,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last two take more luck than seeds have, and have stories in lanes.rs and forecasts.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::FenceIgnoresClaims, Bug::SkipFence], Bug::value_variants());
+            // The last four take more luck than seeds have, and have stories in carrying.rs, lanes.rs and forecasts.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -72,4 +73,27 @@ caught! {
     committing_at_a_closed_inlet_is_caught: CommitAfterClose,
     an_inlet_that_loses_the_digest_is_caught: InletLosesDigest,
     a_lane_that_crosses_a_cut_is_caught: CaptureIsNoHold,
+    carrying_only_a_ranks_own_receipts_is_caught: PassNothingOn,
+    carrying_nothing_within_a_machine_is_caught: CarryNothingWithinMachine,
+    counting_too_few_holders_is_caught: CountTooFewHolders,
+    counting_holders_of_one_rack_is_caught: IgnoreRacks,
+    taking_a_payload_after_a_lost_frame_is_caught: TakeAfterLostFrame,
+    logging_without_the_carried_receipts_is_caught: LogWithoutCarried,
+    passing_on_a_ring_without_its_ranks_receipts_is_caught: LeaveOwnOut,
+    printing_before_carried_receipts_are_safe_is_caught: PrintUnsafe,
+    resending_before_carried_receipts_are_safe_is_caught: ResendUnsafe,
+    dropping_a_crashed_ranks_ring_is_caught: DropRingAtCrash,
+    taking_from_a_zombie_after_a_gather_is_caught: TakeAfterGather,
+    handing_over_only_the_wanted_receipts_is_caught: HandOverWantedOnly,
+    gathering_from_too_few_machines_is_caught: GatherFromTooFew,
+    keeping_a_gathers_answers_after_a_loss_is_caught: KeepOldAnswers,
+    sending_before_an_inheritance_is_saved_again_is_caught: TrustGathered,
+    freeing_carried_receipts_before_a_sweep_is_caught: FreeBeforeSweep,
+    shipping_without_a_frame_that_is_too_long_is_caught: ShipPastBound,
+    taking_a_payload_with_a_full_ring_is_caught: TakeWithFullRing,
+    an_ask_that_lacks_what_the_rank_was_passed_is_caught: AskForOwnOnly,
+    clearing_a_send_at_the_first_answer_is_caught: OneAnswerForAll,
+    an_ask_that_crosses_a_cut_is_caught: AskAcrossCapture,
+    answering_a_zombies_asks_after_a_gather_is_caught: AnswerAfterSeal,
+    a_gather_that_overlooks_logger_lanes_is_caught: ForgetAsks,
 }

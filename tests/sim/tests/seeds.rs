@@ -119,6 +119,31 @@ fn every_promise_holds_when_ranks_are_struck_on_their_lanes() {
 }
 
 #[test]
+fn every_promise_holds_when_the_holders_of_carried_receipts_are_struck() {
+    let focus =
+        |seed| Focus { readings: true, drains: seed % 4 == 0, archives: seed % 5 == 0, ..Focus::default() };
+    let summary = run(0..600, |seed| Scenario::draw_with(seed, focus(seed)));
+    for what in [
+        "unsafe receipts passed on",
+        "receipts inherited before they were safe",
+        "observations that could not be carried",
+        "pieces that got no frame",
+        "full rings",
+        "frames refused",
+        "rings freed",
+        "claims that loggers had cleared",
+        "zombies' asks answered",
+        "asks refused",
+        "corrected choices",
+        "fault: rack lost",
+        "machines drained",
+        "resumed runs that finished",
+    ] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
 fn every_promise_holds_while_machines_are_drained() {
     let summary = run(0..400, |seed| {
         Scenario::draw_with(seed, Focus { drains: true, real_control: seed % 4 == 0, ..Focus::default() })

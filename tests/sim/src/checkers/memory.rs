@@ -102,7 +102,7 @@ mod tests {
     use std::ops::Range;
 
     const WINDOW: u64 = 23;
-    const LANE: Route = Route::Lane { outcomes: 0 };
+    const LANE: Route = Route::Lane;
 
     fn shipped(incarnation: Incarnation, route: Route, range: Range<u64>) -> Fact<'static> {
         let incarnation_id = IncarnationId { rank: 1, incarnation };

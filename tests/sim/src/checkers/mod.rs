@@ -4,6 +4,8 @@
 //! a disk, a rank or the console, and what the programs themselves say that they sent and received.
 
 mod answer;
+mod carried;
+mod copies;
 mod cut;
 mod durable;
 mod ground;
@@ -24,10 +26,10 @@ pub use memory::weigh;
 
 use crate::Scenario;
 use crate::workload::{Entry, Record};
-use regrow_protocol::machine::{Manifest, Tail};
+use regrow_protocol::machine::{Manifest, Stretch, Tail};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{End, Roster};
-use regrow_protocol::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Rank, Time};
+use regrow_protocol::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, ORIGIN, Rank, Time};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -42,6 +44,8 @@ pub enum Promise {
     SavedFirst,
     /// Every later incarnation inherits the receipts that anything has depended on.
     SavedForGood,
+    /// Whoever has a payload or a receipt has every receipt that it depends on, unless that is safe.
+    PastIsCarried,
     /// All incarnations of a rank, and all that others got from it, agree on one history.
     OneHistory,
     /// A restarted rank follows forecasts until no predecessor can ship more than it has sent again.
@@ -75,10 +79,7 @@ pub type Taken = BTreeMap<Rank, u64>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     Daemon,
-    /// The rank had reported this many receipts of outcomes before it wrote them. Its daemon may have read fewer.
-    Lane {
-        outcomes: usize,
-    },
+    Lane,
 }
 
 /// Something that happened. `taken` is `None` if the rank has exited and needs nothing more.
@@ -97,6 +98,7 @@ pub enum Fact<'a> {
     /// With the receipts to replay, which start `at` this position.
     Started {
         incarnation_id: IncarnationId,
+        machine: MachineId,
         at: u64,
         receipts: &'a [u8],
         taken: Option<&'a Taken>,
@@ -113,8 +115,15 @@ pub enum Fact<'a> {
         incarnation_id: IncarnationId,
         receipt: &'a Receipt,
     },
-    /// The latest receipt came from the rank, and is not one that its daemon wrote.
-    WasReported(IncarnationId),
+    /// The latest receipt, of this length, came from the rank, and is not one that its daemon wrote.
+    WasReported(IncarnationId, u64),
+    /// The machine has come to hold these carried receipts.
+    Kept {
+        machine: MachineId,
+        stretches: &'a [Stretch<'a>],
+        /// Otherwise they are one of the answers to a gather, and may depend on the others.
+        is_complete: bool,
+    },
     /// A logger was given these receipts, and told that a checkpoint covers all before `base`.
     Handed {
         logger: MachineId,
@@ -246,6 +255,8 @@ struct Common {
     races: bool,
 }
 
+type TentativePiece = (IncarnationId, Destination, u64, Vec<u8>);
+
 type Verdict = Result<(), String>;
 
 /// Fails a check with this message, unless the condition holds.
@@ -263,10 +274,14 @@ pub struct Checkers {
     /// The first, after which the run stops.
     pub violation: Option<Violation>,
     common: Common,
+    copies: copies::Copies,
     saved: saved::Saved,
+    carried: carried::Carried,
     inherited: inherited::Inherited,
     history: history::History,
     ground: ground::Ground,
+    /// What each rank has shipped on lanes, and to whom and at which position, that is not yet part of its history.
+    tentative: BTreeMap<Rank, Vec<TentativePiece>>,
     answer: answer::Answer,
     survivors: survivors::Survivors,
     durable: durable::Durable,
@@ -294,10 +309,13 @@ impl Checkers {
         Checkers {
             violation: None,
             common,
+            copies: Default::default(),
             saved: Default::default(),
+            carried: Default::default(),
             inherited: Default::default(),
             history: Default::default(),
             ground: Default::default(),
+            tentative: Default::default(),
             answer: Default::default(),
             survivors: Default::default(),
             durable: Default::default(),
@@ -321,7 +339,11 @@ impl Checkers {
                     *latest = placement.incarnation.max(*latest);
                 }
             }
-            Fact::BeyondLimits => self.common.is_beyond_limits = true,
+            Fact::BeyondLimits => {
+                self.common.is_beyond_limits = true;
+                // All k holders of a receipt may be lost, though every replica set can be read.
+                self.common.diverges |= self.common.scenario.carries();
+            }
             _ => {}
         }
         if self.violation.is_none() {
@@ -342,13 +364,18 @@ impl Checkers {
             return self.output.observe(fact, common).map_err(Promise::OutputOnce.broken());
         }
         if common.scenario.protected {
-            let relied = self.saved.observe(fact, common).map_err(Promise::SavedFirst.broken())?;
+            self.copies.observe(fact, common).map_err(Promise::PastIsCarried.broken())?;
+            let relied =
+                self.saved.observe(fact, &self.copies, common).map_err(Promise::SavedFirst.broken())?;
+            if common.scenario.carries() {
+                self.carried.observe(fact, &self.copies, common).map_err(Promise::PastIsCarried.broken())?;
+            }
             self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
             self.redundancy.observe(fact, relied, common).map_err(Promise::RedundancyReturns.broken())?;
             self.durable.observe(fact, common).map_err(Promise::FreedAfterDurable.broken())?;
         }
-        self.history.observe(fact, common).map_err(Promise::OneHistory.broken())?;
-        self.ground.observe(fact, common).map_err(Promise::NewGroundIsNew.broken())?;
+        self.check_history(fact)?;
+        let common = &self.common;
         self.survivors.observe(fact, common).map_err(Promise::SurvivorsGoOn.broken())?;
         self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
         self.memory.observe(fact, common).map_err(Promise::BoundedMemory.broken())?;
@@ -358,13 +385,61 @@ impl Checkers {
         self.output.observe(fact, common).map_err(Promise::OutputOnce.broken())
     }
 
+    /// What leaves on a lane joins its rank's history once all that it depends on is safe. Until then it may be lost
+    /// together with all who have seen it.
+    fn check_history(&mut self, fact: &Fact) -> Result<(), Violation> {
+        let Checkers { common, history, ground, carried, copies, tentative, .. } = self;
+        let mut judge = |fact: &Fact| {
+            history.observe(fact, common).map_err(Promise::OneHistory.broken())?;
+            ground.observe(fact, common).map_err(Promise::NewGroundIsNew.broken())
+        };
+        let rank = match *fact {
+            _ if !common.scenario.carries() => return judge(fact),
+            Fact::Shipped { incarnation_id, .. }
+            | Fact::Appended { incarnation_id, .. }
+            | Fact::NewGround(incarnation_id)
+            | Fact::Exited { incarnation_id, .. } => incarnation_id.rank,
+            Fact::Delivered { source, .. } => source,
+            _ => return judge(fact),
+        };
+        let pieces = tentative.entry(rank).or_default();
+        if let Fact::Shipped { incarnation_id, to, at, bytes, route: Route::Lane } = *fact {
+            pieces.push((incarnation_id, to, at, bytes.to_vec()));
+        }
+        let safe = pieces.extract_if(.., |(by, to, at, bytes)| {
+            carried.is_safe(*by, *to, *at + bytes.len() as u64, copies)
+        });
+        for (incarnation_id, to, at, ref bytes) in safe {
+            judge(&Fact::Shipped { incarnation_id, to, at, bytes, route: Route::Lane })?;
+        }
+        match *fact {
+            Fact::Shipped { route: Route::Lane, .. } => Ok(()),
+            Fact::Delivered { incarnation_id, source, end, lane: lane @ Some(incarnation), .. }
+                if !carried.is_safe(
+                    IncarnationId { rank, incarnation },
+                    Destination::Rank(incarnation_id.rank),
+                    end,
+                    copies,
+                ) =>
+            {
+                judge(&Fact::Delivered { incarnation_id, source, bytes: &[], end: ORIGIN, lane })
+            }
+            _ => judge(fact),
+        }
+    }
+
     pub fn is_replaced(&self, incarnation_id: IncarnationId) -> bool {
         !self.common.is_current(incarnation_id)
     }
 
-    /// How often each kind of outcome was foreseen or corrected, before something that left a rank.
-    pub fn tally(&self) -> &BTreeMap<&'static str, u64> {
-        &self.saved.tally
+    /// How often each kind of outcome was foreseen or corrected, before something that left a rank, and what was carried.
+    pub fn tally(&self) -> impl Iterator<Item = (&&'static str, &u64)> {
+        self.saved.tally.iter().chain(&self.carried.tally)
+    }
+
+    /// The machines whose loss would take with it receipts that the rank has made.
+    pub fn holders(&self, rank: Rank) -> Vec<MachineId> {
+        self.copies.holders(IncarnationId { rank, incarnation: self.common.incarnations[rank as usize] })
     }
 
     /// Whether the job has repaired itself and tidied up. It is a violation to take too long.
@@ -419,5 +494,5 @@ fn agrees(known: &[u8], at: u64, bytes: &[u8]) -> bool {
 
 /// A position, counted from the start of its stream.
 fn offset(position: u64) -> usize {
-    (position - regrow_protocol::ORIGIN) as usize
+    (position - ORIGIN) as usize
 }

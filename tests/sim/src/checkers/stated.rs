@@ -94,7 +94,7 @@ impl Statements {
     }
 
     /// Where the statement of `sight` ends, unless there is none or it says something else.
-    /// It may build on those of earlier sights.
+    /// It may build on those of earlier sights. A miss is only checked against other statements: see [`Self::miss`].
     pub fn of(&mut self, sight: &Sight, letters: Letters) -> Option<u64> {
         let (end, is_true) = match *sight {
             Sight::Delivery { receive, letter } => {
@@ -122,11 +122,19 @@ impl Statements {
                 let gist = |it: &Letter| (it.peer, it.context, it.tag, it.payload.position);
                 (end, letters(source, sequence).iter().any(|sent| gist(sent) == gist(&letter)))
             }
-            Sight::Miss { call, choice } => {
-                (self.miss(call)?, choice.is_none() && !self.decisions.contains_key(&call))
-            }
+            Sight::Miss { call, choice } => (0, choice.is_none() && !self.decisions.contains_key(&call)),
         };
         is_true.then_some(end)
+    }
+
+    /// Whether a sight that is stated is a reading, the answer of a poll, or a corrected choice.
+    pub fn may_carry(&self, sight: &Sight) -> bool {
+        match sight {
+            Sight::Delivery { .. } | Sight::Answer { outcome: Outcome::Cancelled, .. } => false,
+            Sight::Probed { pattern: Pattern { source: None, .. }, .. } => false,
+            Sight::Answer { call, .. } | Sight::Probed { call, .. } => self.decisions.contains_key(call),
+            Sight::Miss { .. } => true,
+        }
     }
 
     /// For the tally: what a forecast had to do with a sight that is stated.
@@ -205,7 +213,8 @@ impl Statements {
         }
     }
 
-    fn miss(&self, call: Call) -> Option<u64> {
+    /// Where the first receipt ends that says that this call may have missed.
+    pub fn miss(&self, call: Call) -> Option<u64> {
         Some(self.misses.get(self.misses.partition_point(|&(_, through)| through < call))?.0)
     }
 

@@ -140,9 +140,11 @@ impl Link {
 
 impl Port for Link {
     fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        let first = self.lanes.as_mut().and_then(|lanes| lanes.rng.one_in(2).then(|| lanes.take())?);
-        let (source, bytes, end) =
-            first.or_else(|| self.take_from_inbox()).or_else(|| self.lanes.as_mut()?.take())?;
+        let first =
+            self.lanes.as_mut().and_then(|lanes| lanes.rng.one_in(2).then(|| lanes.take(&mut self.diary))?);
+        let (source, bytes, end) = first
+            .or_else(|| self.take_from_inbox())
+            .or_else(|| self.lanes.as_mut()?.take(&mut self.diary))?;
         *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;
         Some(consume(source, &bytes, end))
     }
@@ -167,6 +169,9 @@ impl Port for Link {
 
     fn report(&mut self, report: Report) {
         if self.lanes.as_mut().is_none_or(|lanes| lanes.note_report(&report)) {
+            if let Report::Receipt(receipt) | Report::Carried(receipt) = &report {
+                self.diary.push(Entry::Made(receipt.clone()));
+            }
             self.events.push_back(RankEvent::Report(report));
         }
     }

@@ -15,10 +15,12 @@ use crate::env::{Env, Packet, trace};
 use crate::network::Node;
 pub use archivist::Archive;
 pub use lanes::LaneSettings;
+pub use lanes::carrying::CarrySettings;
+use lanes::loggers::{self, Answering};
 pub use process::{Process, State};
-use regrow_protocol::machine::{Config, Machine, Peer, TICK};
+use regrow_protocol::machine::{Config, Consensus, Machine, Peer, TICK};
 use regrow_protocol::message::{Message, Pressure};
-use regrow_protocol::roster::{self, Roster};
+use regrow_protocol::roster::{self, Proposal, Roster};
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,6 +47,7 @@ pub enum Event {
     /// The daemon looks at what the rank has done.
     Relay(IncarnationId),
     Lane(lanes::Event),
+    LoggerLane(loggers::Event),
     Vault(vault::Event),
     Archive(archivist::Event),
     Roster(Arc<Roster>),
@@ -75,6 +78,11 @@ pub struct DaemonState {
     pub vault: Vault,
     /// What receivers have said that they got, for [`Bug::HideDivergence`] and [`Bug::TrustJoin`] to repeat.
     overheard: Vec<Mark>,
+    answering: Answering,
+    /// The parts that have come of each parcel of carried receipts, by its digest and length.
+    parcels: BTreeMap<(u32, u64), BTreeMap<u64, Vec<u8>>>,
+    /// What it first answered to a gather of each machine's, for [`Bug::KeepOldAnswers`] to repeat.
+    first_answers: BTreeMap<MachineId, Vec<u8>>,
 }
 
 impl Daemon {
@@ -84,7 +92,7 @@ impl Daemon {
             me: id,
             replicas: scenario.replicas,
             protected: scenario.protected,
-            carries: false,
+            carries: scenario.carries(),
             checkpoint_every: scenario.checkpoint_every,
             archive_every: scenario.archive_every,
             wait_for_machines: scenario.wait_for_machines,
@@ -104,6 +112,9 @@ impl Daemon {
                 processes,
                 vault,
                 overheard: Vec::new(),
+                answering: Answering::default(),
+                parcels: BTreeMap::new(),
+                first_answers: BTreeMap::new(),
             },
             description,
             member: None,
@@ -119,6 +130,7 @@ impl Daemon {
             Event::Tick => {
                 env.tell(self.here.node, TICK, Event::Tick);
                 self.spill();
+                self.open_logger_lanes(env);
                 self.drive(env, |machine, now, world| machine.tick(now, world));
                 return self.flush(env);
             }
@@ -143,6 +155,7 @@ impl Daemon {
             }
             // The daemon knows nothing of these, so they bring no flush about.
             Event::Lane(event) => return self.handle_lane(event, env),
+            Event::LoggerLane(event) => return self.handle_logger_lane(event, env),
             Event::Archive(event) => self.handle_archive(event, env),
             Event::Vault(event) => self.handle_vault(event, env),
             Event::Roster(_) if env.uninformed == Some(self.here.node) => {
@@ -187,8 +200,15 @@ impl Daemon {
 
     fn take_roster(&mut self, roster: Arc<Roster>, env: &mut Env) {
         trace!(env, "{:?} has roster {}", self.here.id, roster.version);
-        self.drive(env, |machine, now, world| machine.handle_roster(roster, now, world));
-        self.here.roster = self.machine.roster().clone();
+        if roster.version > self.here.roster.version {
+            self.here.roster = roster.clone();
+        }
+        self.drive(env, |machine, now, world| {
+            if world.env.has(Bug::RepairWithoutSweep) {
+                world.propose(Proposal::Swept { era: roster.era });
+            }
+            machine.handle_roster(roster, now, world);
+        });
     }
 
     fn receive(&mut self, packet: &Packet, env: &mut Env) {
@@ -222,7 +242,9 @@ impl Daemon {
             }
             _ => {}
         }
+        let pooled = self.machine.pooled_bytes();
         self.drive(env, |machine, now, world| machine.handle_message(from, message, body, now, world));
+        self.note_parcel(packet, self.machine.pooled_bytes() > pooled, env);
     }
 
     fn answer_and_forget(&mut self, Packet { from, message, body, .. }: &Packet, env: &mut Env) {
@@ -233,6 +255,7 @@ impl Daemon {
 
     fn flush(&mut self, env: &mut Env) {
         self.drive(env, |machine, now, world| machine.flush(now, world));
+        self.review_logger_lanes(env);
         for (&rank, process) in &mut self.here.processes {
             if process.is_held_up && !self.machine.is_congested(rank) {
                 process.is_held_up = false;

@@ -3,20 +3,21 @@
 //! A rank whose call is pending sleeps until its daemon does something for it. So a call that could
 //! have gone on by itself shows as a hang, as it would in the library.
 
-use super::Event;
+use super::lanes::carrying::stretches;
 use super::lanes::{OpenEnds, RankLanes};
 use super::link::{Link, Stream};
 use super::relay::Relay;
 use super::vault::Checkpoint;
+use super::{DaemonState, Event};
 use crate::checkers::Fact;
 use crate::env::{self, Env, trace};
 use crate::network::Node;
-use crate::workload::{Program, Step};
+use crate::workload::{Entry, Program, Step};
 use crate::{Bug, Moment, consensus};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Stall;
 use regrow_protocol::roster::{Circumstance, Proposal};
-use regrow_protocol::{IncarnationId, Time};
+use regrow_protocol::{IncarnationId, MachineId, Time, carry};
 use std::time::Duration;
 
 const SIGSEGV: i32 = 11;
@@ -55,6 +56,7 @@ pub struct Process {
     /// Until when the kernel keeps it from running.
     pub frozen_until: Time,
     pub(super) node: Node,
+    machine: MachineId,
     /// The receipts to resume with, until its first turn.
     script: Option<Vec<u8>>,
     turn: u64,
@@ -66,20 +68,22 @@ pub struct Process {
 impl Process {
     pub fn start(
         incarnation_id: IncarnationId,
-        node: Node,
+        here: &DaemonState,
         from: Option<&Checkpoint>,
         script: &[u8],
         env: &mut Env,
     ) -> Process {
-        let lanes = env.scenario.lanes.map(|_| RankLanes::new(incarnation_id.incarnation, env));
+        let lanes = env.scenario.lanes.map(|_| RankLanes::new(incarnation_id, here, env));
         let scenario = &env.scenario;
         let tails = from.iter().flat_map(|from| from.manifest.tails.iter().zip(&from.tails));
         let streams = tails.map(|(tail, bytes)| (tail.stream, Stream::new(tail.base, bytes.clone())));
         let taken = from.map(|from| from.taken.clone()).unwrap_or_default();
         let mut process = Process {
             incarnation_id,
-            program: from
-                .map_or_else(|| Program::new(&scenario.workload, incarnation_id.rank), |c| c.program.clone()),
+            program: from.map_or_else(
+                || Program::new(&scenario.workload, incarnation_id.rank, scenario.carries()),
+                |c| c.program.clone(),
+            ),
             link: Link::new(
                 scenario.inbox_size,
                 scenario.log_size,
@@ -95,7 +99,8 @@ impl Process {
             relay: Relay::default(),
             ends: OpenEnds::default(),
             frozen_until: Time::ZERO,
-            node,
+            node: here.node,
+            machine: here.id,
             script: (incarnation_id.incarnation > 0).then(|| script.to_vec()),
             turn: 0,
             misses: 0,
@@ -105,6 +110,7 @@ impl Process {
             let delay = env.rng.micros(100, 50_000);
             process.next_turn(State::Busy, delay, env);
         }
+        env.homes.insert(incarnation_id, here.node);
         process.call_daemon(env);
         process
     }
@@ -159,7 +165,7 @@ impl Process {
         let before = self.program.progress();
         self.link.time = self.link.time.max(env.now.as_nanos() as u64);
         let worked = self.work(env);
-        self.link.diary.drain(..).for_each(|entry| env.observe(Fact::Noted(self.incarnation_id, &entry)));
+        self.show_diary(env);
         self.serve_lanes(env);
         let deadline = self.holds_out_until.unwrap_or(env.now + HOLD_OUT);
         self.holds_out_until = self.program.engine.is_holding_out().then_some(deadline);
@@ -188,6 +194,19 @@ impl Process {
         // A daemon that has found the rank congested comes back to it by itself.
         if self.relay.has_news(&self.link) && !self.is_held_up {
             self.call_daemon(env);
+        }
+    }
+
+    fn show_diary(&mut self, env: &mut Env) {
+        for entry in self.link.diary.drain(..) {
+            let Entry::Kept(record) = entry else {
+                env.observe(Fact::Noted(self.incarnation_id, &entry));
+                continue;
+            };
+            let stretches = &stretches(carry::Entry::all(&record));
+            env.observe(Fact::Kept { machine: self.machine, stretches, is_complete: true });
+            let origin = env.rng.pick(stretches).origin;
+            env.reach(Moment::Keep, env.homes[&origin], origin.rank);
         }
     }
 

@@ -103,10 +103,13 @@ impl Daemon {
         // A rank stands still after any other event, and all of its output must be read before that one.
         let is_routine = |event: &mut _| matches!(event, RankEvent::Report(_) | RankEvent::Appended { .. });
         if let Some(event) = link.events.pop_front_if(is_routine) {
-            let is_receipt = matches!(event, RankEvent::Report(Report::Receipt(_)));
+            let mut made = Vec::new();
+            if let RankEvent::Report(Report::Receipt(receipt) | Report::Carried(receipt)) = &event {
+                receipt.encode(&mut made);
+            }
             self.pass(incarnation_id, event, env);
-            if is_receipt {
-                env.observe(Fact::WasReported(incarnation_id));
+            if !made.is_empty() {
+                env.observe(Fact::WasReported(incarnation_id, made.len() as u64));
             }
         } else if let Some(note) = relay.note.take() {
             let output = std::mem::take(&mut relay.output);
@@ -165,7 +168,9 @@ impl Daemon {
                     event = RankEvent::Deliveries(deliveries);
                 }
             }
-            RankEvent::Inserted(ref receipt) => env.observe(Fact::Receipt { incarnation_id, receipt }),
+            RankEvent::Inserted(ref receipt) | RankEvent::Report(Report::Carried(ref receipt)) => {
+                env.observe(Fact::Receipt { incarnation_id, receipt })
+            }
             RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
             RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
                 *forecasts = 0;
@@ -182,7 +187,11 @@ impl Daemon {
                 env.observe(Fact::ReadStderr(incarnation_id, bytes.len() as u64));
             }
             RankEvent::Appended { to, len } => {
-                let stream = self.here.process(incarnation_id).expect("it has just appended").link.stream(to);
+                let link = &mut self.here.process(incarnation_id).expect("it has just appended").link;
+                if env.has(if to == Destination::Stdout { Bug::PrintUnsafe } else { Bug::ResendUnsafe }) {
+                    link.lanes.iter_mut().for_each(|lanes| lanes.carrying.ring.is_hidden = true);
+                }
+                let stream = link.stream(to);
                 let at = stream.announced;
                 stream.announced += len;
                 if to == Destination::Stdout {

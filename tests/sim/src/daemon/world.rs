@@ -7,9 +7,9 @@ use crate::checkers::{Fact, Route};
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
 use regrow_protocol::machine::{
-    ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Task, Vaults,
+    ArchiveStore, Consensus, LEASE, Manifest, Network, Peer, RankProcesses, SenderLogs, Stretch, Task, Vaults,
 };
-use regrow_protocol::message::{Ack, Message};
+use regrow_protocol::message::{Ack, GatherId, Message, Part};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Phase, Proposal, Step};
 use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
@@ -42,6 +42,21 @@ impl DaemonIo<'_> {
         must_wait
     }
 
+    /// Sends an answer that fits one frame, unless a bug has another.
+    fn answer_gather(&mut self, to: Peer, id: GatherId, body: &[u8]) {
+        let mut list = body.to_vec();
+        if self.env.has(Bug::HandOverWantedOnly) {
+            list.clear();
+            Stretch::all(body)
+                .filter(|it| self.here.roster.has_replaced(it.origin))
+                .for_each(|it| it.encode(&mut list));
+        } else if self.env.has(Bug::KeepOldAnswers) {
+            list.clone_from(self.here.first_answers.entry(id.by).or_insert_with(|| body.to_vec()));
+        }
+        let part = Part { at: 0, len: list.len() as u64, digest: crc32fast::hash(&list) };
+        self.env.transmit(self.here.peer(), to, Message::Gathered { id, part }, list);
+    }
+
     /// Takes bytes out of the sender log, for others to see.
     fn expose(&mut self, rank: Rank, to: Destination, range: Range<u64>) -> Vec<u8> {
         let process = hosted(self.here, rank);
@@ -66,6 +81,13 @@ impl Network for DaemonIo<'_> {
                 self.env.observe(Fact::Answered { sender: of, by: IncarnationId { rank, incarnation } });
             }
             Message::Seal { by, .. } => self.reach(Moment::Seal, by.rank),
+            Message::Gather { ref wants, .. } => self.reach(Moment::Gather, wants[0].origin.rank),
+            Message::Swept { .. } => {
+                self.reach(Moment::Sweep, self.here.processes.keys().next().map_or(0, |&it| it))
+            }
+            Message::Gathered { id, part } if part.len == body.len() as u64 => {
+                return self.answer_gather(to, id, body);
+            }
             Message::Taken { by, .. } => self.reach(Moment::Notice, by),
             Message::InVain(wait) => self.reach(Moment::Verdict, wait.source),
             Message::Read { by, .. } => self.reach(Moment::Read, by.rank),
@@ -184,13 +206,14 @@ impl RankProcesses for DaemonIo<'_> {
             fetched
         });
         let script = if self.env.has(Bug::IgnoreReceipts) { &[] } else { receipts };
-        let mut process = Process::start(incarnation_id, self.here.node, from.as_deref(), script, self.env);
+        let mut process = Process::start(incarnation_id, self.here, from.as_deref(), script, self.env);
         let manifest = from.as_ref().map(|from| &from.manifest);
         process.link.stderr_captured = manifest.map_or(ORIGIN, |manifest| manifest.unrepeated.end().position);
         let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
         let taken = (!has_exited).then_some(&process.link.taken);
         self.env.observe(Fact::Started {
             incarnation_id,
+            machine: self.here.id,
             at: manifest.map_or(ORIGIN, |manifest| manifest.receipts),
             receipts,
             taken,

@@ -33,6 +33,8 @@ pub enum Fault {
     /// The next rank to be started cannot be, on that machine.
     FailStart,
     ResetLinks,
+    /// Batches of receipts from some machines are lost for a while, and nothing else is.
+    LoseBatches,
     DamageCopies,
     FillDisks,
     SlowDisks,
@@ -56,6 +58,9 @@ pub enum Moment {
     Claim,
     /// Something has come for a rank on a socket that it shares with a neighbour, and it is about to read that.
     Arrive,
+    /// A rank has kept receipts that another made. The fault aims at that other.
+    Keep,
+    Sweep,
     Lease,
     Exit,
     // The stages of a checkpoint.
@@ -69,6 +74,7 @@ pub enum Moment {
     FallBack,
     Durable,
     // The stages of a recovery, and of the repair after it.
+    Gather,
     Seal,
     Fetch,
     Read,
@@ -108,6 +114,7 @@ impl Fault {
             Fault::FreezeRank => "fault: rank frozen",
             Fault::FailStart => "fault: rank could not start",
             Fault::ResetLinks => "fault: links reset",
+            Fault::LoseBatches => "fault: batches of receipts lost",
             Fault::DamageCopies => "fault: copies damaged",
             Fault::FillDisks => "fault: disks full",
             Fault::SlowDisks => "fault: disks slow",
@@ -204,6 +211,31 @@ pub(crate) fn on_a_lane(is_protected: bool, rng: &mut Rng) -> (Trigger, Fault) {
     let kinds = [FreezeRank, FreezeRank, CrashAnyRank, CrashAnyRank, Pause, CutOff(Cut::Control)];
     let fault = if is_protected { rng.pick(&kinds) } else { FreezeRank };
     (Trigger::At(rng.pick(&[Moment::Claim, Moment::Arrive]), rng.scale(1, 16) - 1), fault)
+}
+
+/// Losses of those who have unsaved receipts, often in the midst of the recovery from the one before, or just after it.
+pub(crate) fn among_holders(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
+    use Fault::*;
+    let kinds =
+        [LoseMachines, LoseMachines, LoseMachines, LoseRack, CrashAnyRank, CrashMany, CutOff(Cut::Control)];
+    let moments =
+        [Moment::Gather, Moment::Gather, Moment::Seal, Moment::Restart, Moment::Settle, Moment::Sweep];
+    let mut faults = Vec::new();
+    for index in 0..rng.between(1, 6) {
+        let while_carrying = Trigger::At(Moment::Keep, rng.scale(1, 32) - 1);
+        let when = match rng.below(if index == 0 { 1 } else { 5 }) {
+            0 | 1 if rng.one_in(2) => {
+                faults.push((while_carrying, LoseBatches));
+                Trigger::At(Moment::Keep, rng.scale(1, 32) - 1)
+            }
+            0 | 1 => while_carrying,
+            2 => Trigger::Repaired,
+            _ => Trigger::At(rng.pick(&moments), rng.scale(1, 8) - 1),
+        };
+        let rarer = [Pause, FreezeRank, rng.pick(&SURVIVABLE)];
+        faults.push((when, if rng.one_in(4) { rng.pick(&rarer) } else { rng.pick(&kinds) }));
+    }
+    faults
 }
 
 /// One loss after another, each as soon as the job claims that it can take it.

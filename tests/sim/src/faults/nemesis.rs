@@ -131,6 +131,7 @@ impl Sim {
             Fault::Restart => budget.min(1),
             Fault::Partition | Fault::Massacre => rng.between(k, k + 2),
             Fault::FillDisks | Fault::SlowDisks | Fault::ResetLinks => rng.between(1, victims.len()),
+            Fault::LoseBatches if rng.one_in(2) => rng.between(1, victims.len()),
             _ => victims.len(),
         };
         victims.truncate(count);
@@ -174,6 +175,12 @@ impl Sim {
                 self.env.network.sites[victim].reset = self.env.now;
                 self.break_connections(victim);
             }),
+            Fault::LoseBatches => {
+                self.nemesis.mended = self.nemesis.mended.max(self.env.now + lasts);
+                victims
+                    .iter()
+                    .for_each(|&it| self.env.network.sites[it].loses_batches_until = self.env.now + lasts);
+            }
             Fault::DamageCopies => {
                 victims.retain(|&victim| self.daemons[victim].here.damage(|_| true, &mut self.env))
             }
@@ -225,6 +232,10 @@ impl Sim {
             let members = || placement.iter().flat_map(|p| &p.sets).flat_map(|set| set.members.iter());
             let is_replica = |candidate: Node| members().any(|&member| node(member) == candidate);
             nodes.sort_by_key(|&n| (!(aimed_first && n == aimed), !(replicas_first && is_replica(n))));
+            let holders = self.env.checkers.holders(rank);
+            if holders.len() > 1 && self.env.rng.one_in(2) {
+                nodes.sort_by_key(|&n| !holders.contains(&self.daemons[n].here.id));
+            }
         }
         let leads =
             |n: Node| self.daemons[n].member.as_ref().is_some_and(|member| member.control.is_leader());

@@ -1,9 +1,9 @@
 //! What a program notes as it goes, so that a checker need not take the engine's word for what it observed.
 
 use super::Letter;
-use regrow_protocol::Destination;
 use regrow_protocol::rank::Pattern;
-use regrow_protocol::receipt::{Call, Outcome};
+use regrow_protocol::receipt::{Call, Outcome, Receipt};
+use regrow_protocol::{Destination, IncarnationId};
 
 #[derive(Clone, Debug)]
 pub enum Entry {
@@ -18,6 +18,14 @@ pub enum Entry {
         text: Vec<u8>,
     },
     Saw(Sight),
+    Made(Receipt),
+    /// It put these entries of others in its ring.
+    Kept(Vec<u8>),
+    /// It took a stream up to `end` from the lane of this incarnation.
+    Took {
+        from: IncarnationId,
+        end: u64,
+    },
     /// With the number of its earlier acts.
     Did(usize, Act),
 }

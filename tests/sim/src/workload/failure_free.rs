@@ -18,7 +18,8 @@ struct Wires {
 pub fn failure_free(workload: &Workload) -> Vec<Record> {
     let workload = &Workload { prediction: Prediction::NONE, ..workload.clone() };
     let count = workload.ops.len();
-    let mut programs: Vec<_> = (0..workload.ranks()).map(|rank| Program::new(workload, rank)).collect();
+    let mut programs: Vec<_> =
+        (0..workload.ranks()).map(|rank| Program::new(workload, rank, false)).collect();
     let mut wires = Wires { rank: 0, inboxes: vec![VecDeque::new(); count], ends: BTreeMap::new() };
     let mut running: VecDeque<Rank> = (0..workload.ranks()).collect();
     let mut idle = 0;

@@ -85,6 +85,8 @@ pub enum Op {
     Peek {
         stray: bool,
     },
+    /// A glance at a fine clock, which has moved on by as many nanoseconds as a step may take.
+    Reading,
     /// Forecasts that the next wildcard receive gets a message from this source.
     Expect(Rank),
     /// Forecasts the next receive that names its source.

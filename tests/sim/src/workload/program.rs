@@ -13,6 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// In nanoseconds. A reading is recorded as the time since the one before.
+const LONGEST_STEP: u64 = 1_000_000;
+
 /// All that a program can reach.
 pub trait System: Port {
     fn print(&mut self, to: Destination, place: usize, text: &[u8]);
@@ -85,9 +88,9 @@ pub struct Program {
 }
 
 impl Program {
-    pub fn new(workload: &Workload, rank: Rank) -> Program {
+    pub fn new(workload: &Workload, rank: Rank, carries: bool) -> Program {
         let prediction = workload.prediction;
-        let engine = Engine::new(workload.ranks(), workload.unexpected_limit);
+        let engine = Engine::new(workload.ranks(), workload.unexpected_limit).with_carrying(carries);
         Program {
             engine: engine.with_timing(prediction.timing).with_evidence(prediction.evidence),
             prediction,
@@ -166,10 +169,18 @@ impl Program {
             Op::Wait => self.due.extend(self.open.pop()),
             Op::Complete { .. } if self.open.is_empty() => {}
             Op::Complete { how_many, blocking } => return self.complete(system, how_many, blocking),
-            Op::Clock { coarse } => self.read_clock(system, coarse)?,
+            Op::Clock { coarse } => self.read_clock(system, coarse, u64::MAX)?,
+            Op::Reading => {
+                self.begin_glance();
+                self.read_clock(system, false, LONGEST_STEP)?;
+            }
             Op::Peek { stray: false } => {
                 self.begin_glance();
-                self.read_clock(system, true)?;
+                self.read_clock(
+                    system,
+                    true,
+                    if self.next.is_multiple_of(8) { u64::MAX } else { LONGEST_STEP },
+                )?;
             }
             Op::Peek { stray: true }
                 if matches!(self.call, Call::None) && system.clock().is_multiple_of(2) => {}
@@ -243,8 +254,8 @@ impl Program {
         }
     }
 
-    fn read_clock(&mut self, system: &mut impl System, coarse: bool) -> Result<(), Stall> {
-        let reading = system.clock();
+    fn read_clock(&mut self, system: &mut impl System, coarse: bool, bound: u64) -> Result<(), Stall> {
+        let reading = system.clock() % bound;
         let read = || (!coarse || reading.is_multiple_of(2)).then_some(Outcome::Number(reading));
         let found = self.call(|engine| engine.poll_read(system, read))?;
         self.notice(if let Some(Outcome::Number(time)) = found { time } else { 0 });

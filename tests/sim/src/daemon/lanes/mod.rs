@@ -3,6 +3,8 @@
 //! A real daemon opens lanes for busy streams, and closes them for a reason. This one does both whenever the random numbers
 //! say so, and never tells one end what has become of the other.
 
+pub mod carrying;
+pub mod loggers;
 mod rank;
 
 pub use rank::RankLanes;
@@ -14,7 +16,7 @@ use crate::network::node;
 use crate::rng::Rng;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::Clearance;
-use regrow_protocol::machine::{Lanes, OutletState, Peer, Rings};
+use regrow_protocol::machine::{Lanes, OutletState, Peer};
 use regrow_protocol::message::Message;
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, Rank, Time};
 use std::cell::RefCell;
@@ -56,6 +58,17 @@ impl LaneSettings {
         ships_first: false,
     };
 
+    /// Most streams have a lane for most of the time.
+    pub(crate) fn draw_lasting(rng: &mut Rng) -> LaneSettings {
+        LaneSettings {
+            opened: 1,
+            setup: rng.micros(1, 1000),
+            lifetime: Some(rng.millis(500, 60_000)),
+            forgotten: rng.pick(&[0, 0, 0, 2]),
+            ..LaneSettings::draw(rng, 4096)
+        }
+    }
+
     pub(crate) fn draw(rng: &mut Rng, log_size: usize) -> LaneSettings {
         LaneSettings {
             opened: rng.pick(&[1, 1, 2, 8]),
@@ -80,8 +93,10 @@ pub struct Lane {
     /// How far the sender's daemon has shipped.
     by_daemon: u64,
     credit: u64,
-    /// Pieces with their positions. The first `arrived` of them can be taken.
-    pieces: VecDeque<(u64, Vec<u8>)>,
+    /// What it has had of the sender's carried receipts.
+    cursor: u64,
+    /// The first `arrived` of them can be taken.
+    pieces: VecDeque<LanePiece>,
     arrived: usize,
     last_arrival: Time,
     /// Until then nothing arrives, since a frozen rank holds the lock on its socket.
@@ -90,6 +105,13 @@ pub struct Lane {
     is_broken: bool,
     committed: Option<Mark>,
     is_inlet_closed: bool,
+}
+
+struct LanePiece {
+    /// The frame of carried receipts that goes ahead of it, until that has been kept.
+    frame: Vec<u8>,
+    at: u64,
+    bytes: Vec<u8>,
 }
 
 type Shared = Rc<RefCell<Lane>>;
@@ -178,6 +200,7 @@ impl Daemon {
                 is_outlet_closed: false,
                 by_daemon: 0,
                 credit: settings.credit,
+                cursor: 0,
                 pieces: VecDeque::new(),
                 arrived: 0,
                 last_arrival: Time::ZERO,
@@ -317,10 +340,13 @@ impl Lane {
         if end == End::Outlet { self.is_outlet_closed } else { self.is_inlet_closed }
     }
 
-    fn put(shared: &Shared, at: u64, bytes: Vec<u8>, env: &mut Env) {
+    fn put(shared: &Shared, piece: LanePiece, env: &mut Env) {
         let lane = &mut *shared.borrow_mut();
-        lane.outlet.shipped = at + bytes.len() as u64;
-        lane.pieces.push_back((at, bytes));
+        lane.outlet.shipped = piece.at + piece.bytes.len() as u64;
+        if let Some(meter) = env.meter.as_mut().filter(|_| lane.has_socket()) {
+            meter.count_lane_piece(node(lane.machines[0]), piece.frame.len());
+        }
+        lane.pieces.push_back(piece);
         let ([_, receiver], latency) = (lane.machines, env.scenario.latency);
         let mut delay = if lane.has_socket() { latency + env.rng.up_to(latency) } else { Duration::ZERO };
         if env.rng.percent(env.network.weather.delayed) {
@@ -336,11 +362,15 @@ impl Lane {
             return false;
         }
         let [from, to] = self.machines.map(Peer::Machine);
-        let (at, stream) = (self.pieces[self.arrived].0, Destination::Rank(self.to.rank));
+        let (at, stream) = (self.pieces[self.arrived].at, Destination::Rank(self.to.rank));
         let payload = Message::Payload { from: self.from, to: stream, at };
         self.is_broken = env.censor.as_ref().is_some_and(|censor| censor(from, to, &payload))
             || !env.network.lets_through(from, to, sent, &mut env.rng)
             || env.rng.percent(env.network.weather.lost) && env.rng.one_in(4);
+        if self.is_broken && env.has(Bug::TakeAfterLostFrame) {
+            self.is_broken = false;
+            self.pieces[self.arrived].frame.clear();
+        }
         if self.is_broken {
             env.count("lanes that lost their tail");
         } else {
@@ -349,8 +379,6 @@ impl Lane {
         !self.is_broken
     }
 }
-
-impl Rings for DaemonIo<'_> {}
 
 impl Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {
@@ -389,8 +417,11 @@ impl Lanes for DaemonIo<'_> {
         let lane = hosted(self.here, rank).ends.inlets.remove(&from).expect("it is open");
         let lane = &mut *lane.borrow_mut();
         let is_replaced = self.env.checkers.is_replaced(lane.from);
-        lane.is_inlet_closed =
-            !self.env.has(if is_replaced { Bug::InletStaysOpen } else { Bug::CommitAfterClose });
+        lane.is_inlet_closed = match self.env.scenario.bug {
+            Some(Bug::InletStaysOpen | Bug::TakeAfterGather) => !is_replaced,
+            Some(Bug::CommitAfterClose) => is_replaced,
+            _ => true,
+        };
         lane.committed
     }
 }

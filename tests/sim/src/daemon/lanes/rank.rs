@@ -1,16 +1,18 @@
 //! A rank's part in its lanes: the protocol's gate, backlogs and merger, and the two steps of shipping.
 
-use super::{End, Event, Lane, Shared, tell};
+use super::carrying::Carrying;
+use super::loggers::Asking;
+use super::{End, Event, Lane, LanePiece, Shared, tell};
 use crate::checkers::{Fact, Route};
-use crate::daemon::{Process, State};
+use crate::daemon::{DaemonState, Process, State};
 use crate::env::Env;
 use crate::rng::Rng;
+use crate::workload::Entry;
 use crate::{Bug, Moment};
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Report;
-use regrow_protocol::receipt::Receipt;
-use regrow_protocol::{Destination, Incarnation, IncarnationId, Mark, Rank};
+use regrow_protocol::{Destination, IncarnationId, Mark, Rank};
 use std::collections::{BTreeMap, VecDeque};
 
 const EVERY_CLEARANCE: Clearance = Clearance { holds: u64::MAX, forecasts: u64::MAX };
@@ -18,16 +20,17 @@ const EVERY_CLEARANCE: Clearance = Clearance { holds: u64::MAX, forecasts: u64::
 pub struct RankLanes {
     pub gate: Gate,
     pub merger: Merger,
+    pub carrying: Carrying,
+    pub(super) asking: Option<Asking>,
     is_protected: bool,
-    cleared: Clearance,
+    /// By its daemon.
+    pub(super) cleared: Clearance,
     /// It has left to its daemon whatever it could not ship, and no clearance wakes it.
     is_away: bool,
-    /// How many receipts of outcomes the rank has reported. Each piece keeps this count for the checkers.
-    outcomes: usize,
-    outlets: BTreeMap<Rank, (Shared, Backlog<usize>)>,
+    pub(super) outlets: BTreeMap<Rank, (Shared, Backlog<()>)>,
     inlets: BTreeMap<Rank, Shared>,
     /// What has been claimed, and is not yet on its lane.
-    claimed: VecDeque<(Shared, u64, Vec<u8>)>,
+    claimed: VecDeque<(Shared, LanePiece)>,
     /// What has been taken in this turn, and what else has happened in it.
     taken: Vec<(IncarnationId, Vec<u8>, u64)>,
     pub noteworthy: Vec<&'static str>,
@@ -35,14 +38,15 @@ pub struct RankLanes {
 }
 
 impl RankLanes {
-    pub fn new(incarnation: Incarnation, env: &mut Env) -> RankLanes {
+    pub fn new(own: IncarnationId, here: &DaemonState, env: &mut Env) -> RankLanes {
         RankLanes {
-            gate: Gate::new(incarnation),
+            gate: Gate::new(own.incarnation),
+            carrying: Carrying::new(own, here, &env.scenario),
+            asking: None,
             merger: Merger::new(env.scenario.workload.ranks()),
             is_protected: env.scenario.protected,
             cleared: Clearance::default(),
             is_away: false,
-            outcomes: 0,
             outlets: BTreeMap::new(),
             inlets: BTreeMap::new(),
             claimed: VecDeque::new(),
@@ -70,12 +74,11 @@ impl RankLanes {
 
     /// Says whether the report goes to the daemon.
     pub fn note_report(&mut self, report: &Report) -> bool {
-        if let Report::Receipt(receipt) = report {
-            if !self.is_protected {
-                return false;
-            }
-            self.outcomes += usize::from(!matches!(receipt, Receipt::Forecast(_) | Receipt::Sent(_)));
+        if matches!(report, Report::Receipt(_) | Report::Carried(_)) && !self.is_protected {
+            return false;
         }
+        self.carrying.follow_daemon();
+        self.carrying.carrier.note_report(report);
         self.gate.note_report(report);
         self.merger.note_report(report);
         true
@@ -83,9 +86,15 @@ impl RankLanes {
 
     /// Says what must be reported before these bytes.
     pub fn before_append(&mut self, to: Rank, at: u64, len: u64) -> Option<Report> {
+        let carrier = &mut self.carrying.carrier;
+        if carrier.must_hold() {
+            self.noteworthy.push("observations that could not be carried");
+            self.gate.demand_hold();
+        }
         let (hold, needs) = self.gate.before_append(to);
+        carrier.note_append(needs);
         if let Some((_, backlog)) = self.outlets.get_mut(&to) {
-            backlog.pieces.push_back(Piece { at, len, needs, place: self.outcomes });
+            backlog.pieces.push_back(Piece { at, len, needs, place: () });
         }
         hold
     }
@@ -94,22 +103,29 @@ impl RankLanes {
         self.inlets.iter().any(|(&source, lane)| {
             let lane = lane.borrow();
             let mut arrived = lane.pieces.iter().take(lane.arrived);
-            arrived.next().is_some_and(|(at, bytes)| self.merger.fit(source, *at, bytes) != Fit::Early)
+            arrived.next().is_some_and(|piece| self.merger.fit(source, piece.at, &piece.bytes) != Fit::Early)
         })
     }
 
     /// The next piece of some lane, if any fits and can be committed.
-    pub fn take(&mut self) -> Option<(Rank, Vec<u8>, Mark)> {
+    pub fn take(&mut self, diary: &mut Vec<Entry>) -> Option<(Rank, Vec<u8>, Mark)> {
         let mut sources = Vec::from_iter(self.inlets.keys().copied());
         self.rng.shuffle(&mut sources);
-        sources.into_iter().find_map(|source| self.take_from(source))
+        sources.into_iter().find_map(|source| self.take_from(source, diary))
     }
 
-    fn take_from(&mut self, source: Rank) -> Option<(Rank, Vec<u8>, Mark)> {
+    fn take_from(&mut self, source: Rank, diary: &mut Vec<Entry>) -> Option<(Rank, Vec<u8>, Mark)> {
         let lane = self.inlets[&source].clone();
         let lane = &mut *lane.borrow_mut();
         while lane.arrived > 0 {
-            let (at, bytes) = &lane.pieces[0];
+            let LanePiece { frame, at, bytes } = &mut lane.pieces[0];
+            if !frame.is_empty()
+                && (lane.is_inlet_closed || !self.carrying.keep(&std::mem::take(frame), diary))
+            {
+                self.noteworthy.push(if lane.is_inlet_closed { "frames refused" } else { "full rings" });
+                self.inlets.remove(&source);
+                break;
+            }
             let next = match self.merger.fit(source, *at, bytes) {
                 Fit::Early => break,
                 Fit::Stale => None,
@@ -129,6 +145,7 @@ impl RankLanes {
             };
             lane.committed = Some(end);
             self.merger.advance(source, end);
+            diary.push(Entry::Took { from: lane.from, end: end.position });
             self.taken.push((lane.from, fresh.clone(), end.position));
             return Some((source, fresh, end));
         }
@@ -155,8 +172,9 @@ impl Process {
         if self.state == State::Dead {
             return;
         }
+        lanes.ask_loggers(env);
         let is_ignored = !lanes.is_protected || env.has(Bug::ShipUncleared);
-        let cleared = if is_ignored { EVERY_CLEARANCE } else { lanes.cleared };
+        let cleared = if is_ignored { EVERY_CLEARANCE } else { lanes.gate.cleared(lanes.cleared) };
         let (settings, before) = (env.scenario.lanes.expect("the job has lanes"), lanes.claimed.len());
         // A rank that is about to be stopped or descheduled cannot say that it will be away.
         lanes.is_away = env.rng.one_in(2);
@@ -167,25 +185,36 @@ impl Process {
                 backlog.pieces.remove(env.rng.below(backlog.pieces.len()));
             }
             while let at = lane.outlet.claimed.max(lane.by_daemon)
-                && let Some(piece) = backlog.next(at, cleared)
+                && let Some(&piece) = backlog.next(at, cleared)
                 && lane.credit > 0
             {
                 if lane.is_outlet_closed {
                     env.count("claims refused");
                     return false;
                 }
+                let frame = match lanes.carrying.frame(&mut lane.cursor, cleared) {
+                    Some(_) if !lane.has_socket() && env.has(Bug::CarryNothingWithinMachine) => Vec::new(),
+                    Some(frame) => frame,
+                    None if env.has(Bug::ShipPastBound) => Vec::new(),
+                    None => {
+                        env.count("pieces that got no frame");
+                        backlog.pieces.clear();
+                        lane.outlet.kept_from = u64::MAX;
+                        break;
+                    }
+                };
                 let end = (piece.at + piece.len).min(at + lane.credit);
                 (lane.outlet.claimed, lane.credit) = (end, lane.credit - (end - at));
                 // The receiver may have had these bytes from an earlier lane, and let the daemon free them.
                 let bytes = &stream.bytes[(at - stream.start) as usize..(end - stream.start) as usize];
                 // From here on nothing can keep them back, so this is when the checkers judge them.
-                let route = Route::Lane { outcomes: piece.place };
-                env.observe(Fact::Shipped { incarnation_id, to, at, bytes, route });
-                lanes.claimed.push_back((shared.clone(), at, bytes.to_vec()));
+                env.observe(Fact::Shipped { incarnation_id, to, at, bytes, route: Route::Lane });
+                lanes.claimed.push_back((shared.clone(), LanePiece { frame, at, bytes: bytes.to_vec() }));
                 env.count("pieces claimed for lanes");
                 let circumstances = [
                     (end > stream.announced, "claims ahead of the daemon"),
                     (piece.needs.forecasts > 0, "claims that needed a forecast"),
+                    (!lanes.cleared.covers(piece.needs) && !is_ignored, "claims that loggers had cleared"),
                     (incarnation_id.incarnation > 0, "claims by restarted ranks"),
                     (env.checkers.is_replaced(incarnation_id), "claims by zombies"),
                     (env.checkers.is_replaced(lane.to), "claims for zombies"),
@@ -240,9 +269,9 @@ impl Process {
         let claimed = &mut self.link.lanes.as_mut().expect("the job has lanes").claimed;
         while env.now >= self.frozen_until
             && !env.rng.one_in(8)
-            && let Some((lane, at, bytes)) = claimed.pop_front()
+            && let Some((lane, piece)) = claimed.pop_front()
         {
-            Lane::put(&lane, at, bytes, env);
+            Lane::put(&lane, piece, env);
         }
         if !claimed.is_empty() {
             self.put_later(env);

@@ -4,6 +4,7 @@
 //! and posts exactly the receives that its messages need, in one of many manners.
 
 mod halo;
+mod timed;
 
 use super::{Op, Prediction, Workload};
 use crate::rng::Rng;

@@ -1,0 +1,137 @@
+//! One story for each trap that carried receipts and logger lanes set.
+
+use regrow_protocol::Rank;
+use regrow_protocol::carry::Mode;
+use regrow_protocol::machine::Peer;
+use regrow_protocol::message::Message;
+use regrow_protocol::rank::Pattern;
+use regrow_sim::workload::{Op, Prediction, Workload};
+use regrow_sim::{Bug, CarrySettings, Cut, LaneSettings, Scenario, Story};
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RANKS: Rank = 8;
+const INHERITED_UNSAFE: &str = "receipts inherited before they were safe";
+
+/// In each step the first rank of `path` reads a clock, and a hash of that travels along the path. Other ranks are idle.
+fn chain(path: &[Rank], replicas: usize) -> Scenario {
+    let ops = |rank| {
+        let Some(place) = path.iter().position(|&it| it == rank) else { return Vec::new() };
+        let before = match place.checked_sub(1) {
+            Some(before) => {
+                [Op::Post(Pattern { source: Some(path[before]), context: 0, tag: None }), Op::Wait]
+            }
+            None => [Op::Compute(SECOND / 100), Op::Reading],
+        };
+        let send = path.get(place + 1).map(|&next| Op::send(next, 0, 8));
+        Vec::from_iter(before.into_iter().chain([Op::Fold]).chain(send)).repeat(100)
+    };
+    let workload =
+        Workload { sensitive: true, prediction: Prediction::USUAL, ..Workload::of((0..RANKS).map(ops)) };
+    let carrying = CarrySettings { has_logger_lanes: false, ..CarrySettings::roomy(Mode::Carry) };
+    Scenario { lanes: Some(LaneSettings::STEADY), carrying, ..Scenario::calm(workload, replicas) }
+}
+
+/// Once its lanes are open, no logger hears from the daemon of rank 0.
+fn unsaved(scenario: Scenario) -> Story {
+    let mut job = Story::new(scenario);
+    let origin = Peer::Machine(job.run_steps(40).machine_of(0));
+    job.lose_messages(move |from, to, message| {
+        from == origin && to != from && matches!(message, Message::Receipts { .. } | Message::Carried { .. })
+    });
+    job
+}
+
+/// Runs until the rank has got a message that rank 0 has yet to send.
+fn await_news(job: &mut Story, rank: Rank) -> &mut Story {
+    let goal = job.steps_of(0) + 3;
+    job.run_until(|job| job.steps_of(rank) >= goal)
+}
+
+#[test]
+fn a_reading_holds_no_send_and_outlives_its_sender_and_a_receiver() {
+    let mut job = unsaved(chain(&[0, 1, 2], 3));
+    await_news(&mut job, 2).lose_machines_of([0, 1]).heal();
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[0, 1]);
+}
+
+#[test]
+fn a_reading_that_only_its_receiver_has_is_gathered_from_there() {
+    let mut job = unsaved(chain(&[0, 1], 4));
+    let ending = await_news(&mut job, 1)
+        .lose_messages(|_, _, it| matches!(it, Message::Carried { .. }))
+        .lose_machines_of([0])
+        .await_incarnation(0, 1)
+        .heal()
+        .finish();
+    assert!(ending.assert_same_as_failure_free().outcome.tally.contains_key(INHERITED_UNSAFE));
+}
+
+#[test]
+fn a_rank_that_crashes_alone_leaves_its_readings_to_its_daemon_even_with_one_replica() {
+    let mut job = Story::new(chain(&[0, 1], 1));
+    await_news(job.run_steps(40).neglect(0), 1).crash(0).await_incarnation(0, 1).heal();
+    job.finish().assert_same_as_failure_free().assert_restarted_only(&[0]);
+}
+
+#[test]
+fn a_job_whose_rings_are_full_goes_on_by_its_daemons_and_survives_a_loss() {
+    let mut scenario = chain(&[0, 1, 2], 3);
+    scenario.carrying.ring = 64;
+    let ending = Story::new(scenario).run_steps(50).lose_machines_of([0]).finish();
+    assert!(ending.assert_same_as_failure_free().outcome.tally.contains_key("pieces that got no frame"));
+}
+
+/// A holder that is no logger of rank 0 is lost. Rank 0 follows as soon as the job says that it may.
+fn holder_then_origin(bug: Option<Bug>) {
+    let mut job = unsaved(Scenario { bug, ..chain(&[0, 5, 6], 2) });
+    assert!(!job.partners_of(0).contains(&job.machine_of(5)));
+    await_news(&mut job, 6).lose_machines_of([5]).run_for(3 * SECOND);
+    if job.can_lose() == 0 {
+        job.heal().run_until(|job| job.can_lose() > 0);
+    }
+    job.lose_machines_of([0]).heal().finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn the_loss_of_a_holder_is_not_repaired_while_a_receipt_that_it_held_is_unsaved() {
+    holder_then_origin(None);
+}
+
+#[test]
+#[should_panic(expected = "PastIsCarried")]
+fn a_repair_that_waits_for_no_sweep_is_caught() {
+    holder_then_origin(Some(Bug::RepairWithoutSweep));
+}
+
+#[test]
+fn what_loggers_answered_on_their_lanes_is_recovered_though_no_daemon_saved_it() {
+    let mut job = unsaved(Scenario { carrying: CarrySettings::roomy(Mode::Loggers), ..chain(&[0, 7], 3) });
+    let logger = await_news(&mut job, 7).partners_of(0)[0];
+    assert!(job.count("claims that loggers had cleared") > 0);
+    job.lose([job.machine_of(0), logger]).heal().finish().assert_same_as_failure_free();
+}
+
+/// Each logger of rank 0 in turn is declared lost, and would still answer. After the repairs, rank 0 is lost too.
+fn loggers_as_zombies(bug: Option<Bug>) {
+    let carrying = CarrySettings::roomy(Mode::Loggers);
+    let mut job = Story::new(Scenario { carrying, bug, failure_timeout: SECOND / 50, ..chain(&[0, 7], 2) });
+    for logger in job.run_steps(30).partners_of(0) {
+        job.cut_off([logger], Cut::Control).run_until(|job| job.can_lose() > 0);
+    }
+    job.lose_messages(|from, to, it| {
+        from != to && matches!(it, Message::Receipts { .. } | Message::Carried { .. })
+    });
+    job.run_for(SECOND / 10).lose_machines_of([0]).heal().finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn no_answer_of_a_logger_counts_once_its_loss_is_repaired() {
+    loggers_as_zombies(None);
+}
+
+#[test]
+#[should_panic(expected = "PastIsCarried")]
+fn asking_a_lost_logger_is_caught() {
+    loggers_as_zombies(Some(Bug::AskLostLoggers));
+}
