@@ -324,7 +324,7 @@ pub struct JobOptions {
 
 #[derive(Clone, Debug, Args)]
 pub struct MachineOptions {
-    /// Lines of `host[:slots] [port=P] [rack=R] [spare]` [default: under Slurm, the allocation]
+    /// Lines of `host[:slots] [port=P] [rack=R] [spare]` [default: under Slurm, PBS or LSF, the allocation]
     #[arg(long, value_name = "FILE", group = "where")]
     pub hosts: Option<PathBuf>,
     /// Instead of a file: those lines, separated by commas
@@ -337,7 +337,7 @@ pub struct MachineOptions {
     // most ranks on one machine were 8 with spares and 9 without, and the stall was 14.4 s and 15.7 s. The gain in a
     // real job's speed was not measured. There are none by default, since they stand idle until a failure. Have some
     // for any long run. See journal/rack-loss.md.
-    /// With --machines: S more that start with no ranks. Under Slurm: S of the nodes
+    /// With --machines: S more that start with no ranks. In an allocation: S of the nodes
     #[arg(long, value_name = "S", value_parser = value_parser!(u32).range(..=1000))]
     pub spares: Option<u32>,
     /// With --machines: deal them into R racks, in blocks [default: a rack each]

@@ -11,8 +11,9 @@ use std::path::{Path, PathBuf};
 pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let (options, id) = (&run.options, random::new_id()?);
     let programs = options.programs()?;
-    let on_one_machine =
-        !options.on.names_machines() && machines::spanning_allocation(&options.on)?.is_none();
+    let on_one_machine = !options.on.names_machines()
+        && machines::spanning_allocation(&options.on)?.is_none()
+        && machines::batch_allocation(&options.on)?.is_none_or(|hosts| hosts.len() == 1);
     let is_throwaway = manner == Manner::Mpiexec && on_one_machine && run.job.is_none();
     let path = match &run.job {
         Some(path) => path.clone(),

@@ -1,7 +1,12 @@
 //! The hosts file: lines of `host[:slots] [port=P] [rack=R] [spare]`, with `#` for comments.
+//!
+//! Commas may stand for the ends of lines, and a host may have Slurm's ranges.
 
 use crate::contact::address;
+use std::collections::HashMap;
 use std::num::{NonZeroU16, NonZeroU32};
+
+const MOST_HOSTS: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Host {
@@ -15,16 +20,24 @@ pub struct Host {
 
 /// Lines that repeat a host and port add to its slots, as they do for other launchers.
 pub fn parse(text: &str) -> Result<Vec<Host>, String> {
-    let mut hosts: Vec<Host> = Vec::new();
+    let (mut hosts, mut indices) = (Vec::<Host>::new(), HashMap::new());
     for (number, line) in (1..).zip(text.lines()) {
         let at_line = |problem: String| format!("line {number}: {problem}");
-        let Some(host) = parse_line(line).map_err(at_line)? else { continue };
-        match hosts.iter_mut().find(|earlier| (&earlier.host, earlier.port) == (&host.host, host.port)) {
-            None => hosts.push(host),
-            Some(earlier) if (&earlier.rack, earlier.spare) == (&host.rack, host.spare) => {
-                earlier.slots = Some(earlier.slots.unwrap_or(1).saturating_add(host.slots.unwrap_or(1)));
+        for entry in entries(line) {
+            for host in parse_entry(entry).map_err(at_line)? {
+                let index = *indices.entry((host.host.to_lowercase(), host.port)).or_insert(hosts.len());
+                match hosts.get_mut(index) {
+                    None if index == MOST_HOSTS => {
+                        return Err(at_line(format!("there are over {MOST_HOSTS} hosts")));
+                    }
+                    None => hosts.push(host),
+                    Some(earlier) if (&earlier.rack, earlier.spare) == (&host.rack, host.spare) => {
+                        earlier.slots =
+                            Some(earlier.slots.unwrap_or(1).saturating_add(host.slots.unwrap_or(1)));
+                    }
+                    Some(_) => return Err(at_line(format!("{} contradicts an earlier line", host.host))),
+                }
             }
-            Some(_) => return Err(at_line(format!("{} contradicts an earlier line", host.host))),
         }
     }
     if hosts.iter().all(|host| host.spare) {
@@ -37,7 +50,7 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
 pub fn in_turn(programs: &[(&str, Option<u32>)]) -> Result<String, String> {
     let mut shares: Vec<(String, u32)> = Vec::new();
     for &(list, ranks) in programs {
-        let hosts = parse(&list.replace(',', "\n"))?;
+        let hosts = parse(list)?;
         let mut left =
             ranks.unwrap_or(hosts.iter().map(|it| it.slots.unwrap_or(1)).fold(0, u32::saturating_add));
         for (hosts_left, Host { host, slots, .. }) in (1..=hosts.len() as u32).rev().zip(hosts) {
@@ -56,34 +69,76 @@ pub fn in_turn(programs: &[(&str, Option<u32>)]) -> Result<String, String> {
     Ok(Vec::from_iter(shares.iter().map(|(host, share)| format!("{host} slots={share}"))).join(","))
 }
 
-fn parse_line(line: &str) -> Result<Option<Host>, String> {
-    let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
-    let Some(first) = words.next() else { return Ok(None) };
-    let (name, slots) = address::split(first);
-    if !regrow_job::is_machine_name(name) {
-        return Err(format!("`{first}` is not a host's name or address"));
-    }
+/// What stands between the commas that are in no brackets.
+fn entries(line: &str) -> impl Iterator<Item = &str> {
+    let mut is_in_brackets = false;
+    line.split('#').next().unwrap_or_default().split(move |character| {
+        is_in_brackets = character == '[' || is_in_brackets && character != ']';
+        character == ',' && !is_in_brackets
+    })
+}
+
+fn parse_entry(entry: &str) -> Result<Vec<Host>, String> {
+    let entry = Vec::from_iter(entry.trim().trim_matches(['"', '\'']).split('=').map(str::trim)).join("=");
+    let mut words = entry.split_whitespace().filter(|&word| word != ":");
+    let Some(first) = words.next() else { return Ok(Vec::new()) };
+    let (pattern, slots) = address::split(first);
     let parse_slots = |text: &str| match text.parse::<NonZeroU32>() {
         Ok(slots) => Ok(slots.get()),
         Err(_) => Err(format!("`{text}` is not a number of slots")),
     };
-    let mut host =
-        Host { host: name.to_owned(), slots: slots.map(parse_slots).transpose()?, ..Host::default() };
+    let is_number = |word: &str| word.bytes().all(|byte| byte.is_ascii_digit());
+    let slots = slots.filter(|slots| !slots.is_empty() || !words.clone().next().is_some_and(is_number));
+    let mut host = Host { slots: slots.map(parse_slots).transpose()?, ..Host::default() };
     for word in words {
-        match word.split_once('=') {
-            None if word == "spare" => host.spare = true,
-            Some(("port", port)) => {
+        let (key, value) = word.split_once('=').map_or((word, None), |(key, value)| (key, Some(value)));
+        match (&*key.to_lowercase(), value) {
+            ("spare", None) => host.spare = true,
+            ("port", Some(port)) => {
                 host.port =
                     Some(port.parse::<NonZeroU16>().map_err(|_| format!("`{port}` is not a port"))?.get());
             }
-            Some(("rack", rack)) if !rack.is_empty() => host.rack = Some(rack.to_owned()),
-            // Open MPI's spellings.
-            Some(("slots", slots)) => host.slots = Some(parse_slots(slots)?),
-            Some(("max_slots" | "max-slots", _)) => {}
+            ("rack", Some(rack)) if !rack.is_empty() => host.rack = Some(rack.to_owned()),
+            // The spellings of LSF, Open MPI and Torque.
+            (slots, None) if is_number(slots) && host.slots.is_none() => {
+                host.slots = Some(parse_slots(slots)?)
+            }
+            ("slots" | "cpu" | "count" | "np", Some(slots)) => host.slots = Some(parse_slots(slots)?),
+            ("max_slots" | "max-slots", Some(_)) => {}
             _ => return Err(format!("`{word}` is not understood")),
         }
     }
-    Ok(Some(host))
+    let names = expand(pattern).ok_or_else(|| {
+        format!("`{pattern}` is not a range such as node[01-16,20], of at most {MOST_HOSTS} hosts")
+    })?;
+    // A resolver would take a number for an address.
+    if names.iter().any(|name| !regrow_job::is_machine_name(name) || is_number(name)) {
+        return Err(format!("`{first}` is not a host's name or address"));
+    }
+    Ok(names.into_iter().map(|name| Host { host: name, ..host.clone() }).collect())
+}
+
+/// The names that Slurm means by `r[1-2]n[08-10,15]`.
+fn expand(pattern: &str) -> Option<Vec<String>> {
+    let mut parts = pattern.split('[');
+    let mut names = vec![parts.next()?.to_owned()];
+    for part in parts {
+        let ((ranges, after), mut numbers) = (part.split_once(']')?, Vec::new());
+        for range in ranges.split(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            let (width, range) =
+                (first.len(), first.parse::<u32>().ok()?..last.parse::<u32>().ok()?.checked_add(1)?);
+            if range.is_empty() || width > 10 || names.len() * (numbers.len() + range.len()) > MOST_HOSTS {
+                return None;
+            }
+            numbers.extend(range.map(|number| format!("{number:0width$}")));
+        }
+        names = names
+            .iter()
+            .flat_map(|name| numbers.iter().map(move |it| format!("{name}{it}{after}")))
+            .collect();
+    }
+    Some(names)
 }
 
 #[cfg(test)]
@@ -109,6 +164,24 @@ mod tests {
     fn a_repeated_host_is_one_machine_unless_its_port_differs() {
         let hosts = parse("a\na\na:2\na port=7000").unwrap();
         assert_eq!(hosts.iter().map(|host| host.slots).collect::<Vec<_>>(), [Some(4), None]);
+    }
+
+    #[test]
+    fn ranges_are_expanded_as_slurm_does() {
+        let hosts = parse("r[1-2]n[09-10].lab:2,gpu[7,9-10] spare, login").unwrap();
+        let names = Vec::from_iter(hosts.iter().map(|host| &*host.host)).join(" ");
+        assert_eq!(names, "r1n09.lab r1n10.lab r2n09.lab r2n10.lab gpu7 gpu9 gpu10 login");
+        assert_eq!((hosts[3].slots, hosts[6].spare, hosts[7].spare), (Some(2), true, false));
+        for bad in ["n[2-1]", "n[1-2", "n1]", "n[]", "n[a-c]", "n[1-4000000000]", "n[1-999][1-999]", "n,4"] {
+            assert!(parse(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn slots_may_be_spelled_as_for_any_launcher() {
+        for line in ["a 4", "a: 4", "a : 4", "a\tSlots = 4", "a cpu=4", "a np=4", "\"a:4\",", "a:3\nA"] {
+            assert_eq!(parse(line), parse("a:4"), "{line}");
+        }
     }
 
     #[test]

@@ -1,13 +1,13 @@
 //! From the command line's options to the machines that found a job.
 
-use crate::args::MachineOptions;
+use crate::args::{MachineOptions, text_file};
 use crate::contact::address;
+use crate::launch::batch_hosts;
 use crate::launch::hosts::{self, Host};
 use crate::launch::slurm::Allocation;
 use crate::words::{Result, refusal};
 use regrow_control::Founder;
 use std::collections::HashMap;
-use std::fs;
 use std::net::SocketAddr;
 
 /// `ranks` tells which nodes of an allocation are left over. `random` chooses the addresses and ports
@@ -21,12 +21,15 @@ pub fn founders(options: &MachineOptions, ranks: Option<u32>, random: u64) -> Re
         }
         return allocation.founders(options, ranks.unwrap_or_else(|| allocation.tasks(options)), random);
     }
-    if options.machines.is_none() && (options.spares.is_some() || options.racks.is_some()) {
+    let allocated = batch_allocation(options)?;
+    if options.machines.is_none()
+        && (options.spares.is_some() && allocated.is_none() || options.racks.is_some())
+    {
         return Err(refusal!(
             "--spares and --racks go with --machines. In a hosts file, write `spare` and `rack=R`."
         ));
     }
-    let mut founders = match listed_hosts(options)? {
+    let mut founders = match listed_hosts(options)?.or(allocated) {
         Some(hosts) => on_hosts(&hosts, address::port(random))?,
         None => {
             on_loopback(options.machines.unwrap_or(1), options.spares.unwrap_or(0), options.racks, random)?
@@ -47,14 +50,33 @@ fn listed_hosts(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
     let (source, text) = match (&options.hosts, &options.host_list) {
         (Some(file), _) => {
             let source = format!("the hosts file {}", file.display());
-            let text =
-                fs::read_to_string(file).map_err(|cause| refusal!("cannot read {source}: {cause}."))?;
+            let text = text_file::read(file, &source)?;
             (source, text)
         }
-        (None, Some(list)) => ("the list of hosts".to_owned(), list.replace(',', "\n")),
+        (None, Some(list)) => ("the list of hosts".to_owned(), list.clone()),
         (None, None) => return Ok(None),
     };
-    hosts::parse(&text).map(Some).map_err(|problem| {
+    parse(&source, &text).map(Some)
+}
+
+/// The hosts that PBS or LSF has allocated, unless `options` or Slurm name others.
+pub fn batch_allocation(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
+    if options.names_machines() || Allocation::find()?.is_some() {
+        return Ok(None);
+    }
+    let Some((source, text)) = batch_hosts::read()? else { return Ok(None) };
+    let (mut hosts, spares) = (parse(&source, &text)?, options.spares.unwrap_or(0) as usize);
+    if spares >= hosts.len() {
+        return Err(refusal!(
+            "--spares {spares} leaves no host of the allocation for the ranks. Ask for more hosts, or fewer spares."
+        ));
+    }
+    hosts.iter_mut().rev().take(spares).for_each(|host| host.spare = true);
+    Ok(Some(hosts))
+}
+
+fn parse(source: &str, text: &str) -> Result<Vec<Host>> {
+    hosts::parse(text).map_err(|problem| {
         refusal!("{source} is malformed: {problem}. Write lines of `host[:slots] [port=P] [rack=R] [spare]`.")
     })
 }

@@ -1,5 +1,6 @@
 //! From the user's options to running daemons, and then looking after those until the job ends.
 
+pub mod batch_hosts;
 pub mod binding;
 pub mod build;
 pub mod checks;

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod console;
+mod hosts;
 mod other_users;
 mod resume;
 mod sandbox;

@@ -1,6 +1,7 @@
 //! Really starts, captures and restores a small process on this machine, as a job of one rank.
 
 use super::findings::{Findings, Topic};
+use crate::launch::batch_hosts;
 use crate::launch::installation::Installation;
 use std::ffi::{CStr, c_int, c_void};
 use std::io::{self, BufRead, BufReader};
@@ -41,8 +42,11 @@ fn run(directory: &Path) -> io::Result<()> {
     let log = directory.join("log");
     let regrow = |words: &str| {
         let mut command = Command::new(&executable);
-        // Slurm's variables would spread the job over the allocation.
-        command.env_clear().envs(env::vars_os().filter(|it| !it.0.as_encoded_bytes().starts_with(b"SLURM")));
+        // A scheduler's variables would spread the job over the allocation.
+        let is_schedulers = |name: &[u8]| {
+            batch_hosts::PREFIXES.iter().chain(&["SLURM"]).any(|it| name.starts_with(it.as_bytes()))
+        };
+        command.env_clear().envs(env::vars_os().filter(|it| !is_schedulers(it.0.as_encoded_bytes())));
         command.args(words.split(' ')).current_dir(directory).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(fs::File::options().create(true).append(true).open(&log)?);
         io::Result::Ok(command)

@@ -202,7 +202,8 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         program.binding = options.binding.binding(Variables(&|_| None))?;
     }
     let on = &binding::mapped_slots(&options.binding, &options.on)?;
-    let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || Allocation::of(on)?.is_some() {
+    let is_allocated = Allocation::of(on)?.is_some() || machines::batch_allocation(on)?.is_some();
+    let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || is_allocated {
         machines::founders(on, Some(old.ranks), random)?
     } else {
         old.hosts.iter().map(|host| Founder { slots: on.slots.or(host.slots), ..host.clone() }).collect()
