@@ -70,6 +70,7 @@ mod tuning;
 mod undoing;
 mod unrecorded;
 mod unwatched;
+mod user_signals;
 mod watching;
 mod whole_seconds;
 mod wrappers;

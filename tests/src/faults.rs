@@ -139,8 +139,12 @@ impl Job {
     /// What a scheduler does when the time is up.
     pub fn terminate_launcher(&mut self) -> &mut Job {
         self.assert_in_mid_run();
+        self.signal_launcher(Signal::TERM)
+    }
+
+    pub fn signal_launcher(&mut self, signal: Signal) -> &mut Job {
         let launcher = Process::find(self.console.as_ref().expect("the job has a launcher").id());
-        assert!(launcher.is_some_and(|launcher| launcher.signal(Signal::TERM)));
+        assert!(launcher.is_some_and(|launcher| launcher.signal(signal)));
         self
     }
 

@@ -205,6 +205,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind, Kind::Leave) {
         children::note_leaving(call);
     }
+    if let Some(result) = crate::signals::interrupt_sleep(call) {
+        return Routed::Answered(result);
+    }
     let pass = script::joining::admit(call);
     if let Some(result) = crate::signals::watch_termination(call) {
         return Routed::Answered(result);

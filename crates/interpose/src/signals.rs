@@ -2,6 +2,8 @@
 //!
 //! A rank's handlers are therefore wrapped, and leave a mark (`files::handlers`). So does a signal that is taken without one.
 //!
+//! The user's signals to the whole job need none, since the rank raises those itself, at a point that it records.
+//!
 //! `SIGTERM` leaves none, because a machine sends it to every process as it shuts down. However the program takes one from
 //! outside the job, it first waits, so that a daemon which gets the signal too ends the rank before that has printed,
 //! written or decided anything. If the daemon does not, the sender decides:
@@ -337,6 +339,22 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
         _ => {}
     }
     None
+}
+
+/// The result of a sleep, if a signal that the user has sent to the whole job ends it before it has begun.
+pub fn interrupt_sleep(call: Syscall) -> Option<Returned> {
+    let length = match call.number {
+        SYS_nanosleep => Some(0),
+        SYS_clock_nanosleep => (call.int(1) & TIMER_ABSTIME == 0).then_some(2),
+        _ => return None,
+    };
+    if !threads::is_rank() || !threads::before_sleep() {
+        return None;
+    }
+    if let Some(at) = length {
+        call.output(at + 1, call.input::<Timespec>(at)?);
+    }
+    Some(crate::syscall::failure(EINTR))
 }
 
 fn note_terminator() {

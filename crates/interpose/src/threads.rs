@@ -21,6 +21,8 @@ pub struct Entrance {
     pub enter: fn(Patience, Action),
     /// Whether this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
     pub is_inside: fn() -> bool,
+    /// Runs the handler of a signal from the user, if one is due, and says so.
+    pub before_sleep: fn() -> bool,
 }
 
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
@@ -97,6 +99,10 @@ pub fn forget_process() {
 
 pub fn is_inside() -> bool {
     ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
+}
+
+pub fn before_sleep() -> bool {
+    ENTRANCE.get().is_some_and(|entrance| (entrance.before_sleep)())
 }
 
 /// From now on other threads get no turn, as if the process had ended already. One that is busy could take every turn.

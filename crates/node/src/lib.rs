@@ -76,6 +76,7 @@ mod time_to_saved;
 mod timeouts;
 mod tokens;
 mod tuner;
+mod user_signals;
 mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
@@ -88,3 +89,4 @@ pub use process::restore;
 pub use script::finish;
 pub use start::{NodeOptions, StartError};
 pub use tuner::available_memory;
+pub use user_signals::SignalRelay;

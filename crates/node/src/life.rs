@@ -49,6 +49,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     for number in [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP)) {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
+    let user_signals = crate::SignalRelay::catch(crate::user_signals::DAEMONS_ECHO)?;
     // A file that outgrows `ulimit -f` then gives an error to report. Unlike ignoring the signal, ranks do not inherit this.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     #[expect(clippy::disallowed_methods, reason = "it is not passed to anything that serves")]
@@ -56,7 +57,7 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     crate::orphans::adopt()?;
     let first_sign = options.has_served.then(|| job.sign_of_life()).flatten();
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
-    event_loop.signal = signal.clone();
+    (event_loop.signal, event_loop.user_signals) = (signal.clone(), user_signals);
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
     (options.on_start)();
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);

@@ -324,6 +324,13 @@ impl Process {
         }
     }
 
+    /// A script around the rank does not get it.
+    pub fn signal_rank(&self, signal: i32) {
+        let pidfd = self.inner.as_ref().map_or(&self.pidfd, |(_, pidfd)| pidfd);
+        let _ =
+            Signal::from_named_raw(signal).map(|signal| rustix::process::pidfd_send_signal(pidfd, signal));
+    }
+
     pub fn kill(&self) {
         if let Some(child) = &self.child {
             let _ = rustix::process::kill_process_group(Pid::from_child(child), Signal::KILL);

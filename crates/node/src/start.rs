@@ -152,6 +152,7 @@ pub fn start(
         has_had_work: true,
         exits: Default::default(),
         signal: Default::default(),
+        user_signals: Default::default(),
         ticker: Ticker::new(poll.registry())?,
         links: Links::new(me, description),
         clients: Clients::new(mesh(Channel::Client, CLIENTS)?),

@@ -31,7 +31,7 @@ use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::Record;
-use runtime::{ProgramBuffer, Runtime, try_with, with};
+use runtime::{ProgramBuffer, Runtime, through_signals, try_with, with};
 
 regrow_snapshot::interpose_locks!();
 
@@ -148,7 +148,7 @@ pub unsafe fn receive(pattern: Pattern, buffer: *mut u8, capacity: usize) -> Req
 
 /// Waits for a request and uses it up. Returns at once if another call has reported it complete.
 pub fn wait(request: Request) -> Status {
-    with(|runtime| runtime.call(|engine, link| engine.poll_wait(link, request))).0
+    through_signals(|runtime| runtime.wait(|engine, link| engine.poll_wait(link, request))).0
 }
 
 /// The index of a complete request. `requests` must not be empty.
@@ -198,5 +198,5 @@ pub fn forget(request: Request) {
 }
 
 fn ask(requests: &[Request], how_many: HowMany, probe: Option<Pattern>, blocking: bool) -> Answer {
-    with(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
+    through_signals(|runtime| runtime.ask(Query { requests, how_many, probe, blocking }))
 }

@@ -1,6 +1,9 @@
 //! Drives the protocol's engine inside a real process: waits when it is pending, and checkpoints when asked.
 
 mod threads;
+mod user_signals;
+
+pub use user_signals::through_signals;
 
 use crate::checkpoint::{Checkpointer, Returned};
 use crate::guest;
@@ -20,6 +23,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use threads::Stay;
+use user_signals::{Deliveries, Interrupted, before_sleep};
 
 /// Beyond this many bytes of unexpected messages, sources that the program is not waiting for are slowed.
 const UNEXPECTED_LIMIT: usize = 8 << 20;
@@ -72,6 +76,7 @@ pub struct Runtime {
     progress: u64,
     misses_in_a_row: u32,
     hold_out: HoldOut,
+    signals: Deliveries,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
     pid: u32,
 }
@@ -202,6 +207,7 @@ impl Runtime {
             progress: 0,
             misses_in_a_row: 0,
             hold_out: HoldOut::default(),
+            signals: Deliveries::default(),
             pid: own_pid(),
         }
     }
@@ -217,7 +223,7 @@ impl Runtime {
         self.is_provisional = is_protected && Board(inherited(fd::BOARD)).has_script();
         self.begin_incarnation(!self.is_provisional);
         if is_protected {
-            self.session(|session| session.intercept(Entrance { enter, is_inside }));
+            self.session(|session| session.intercept(Entrance { before_sleep, enter, is_inside }));
         }
     }
 
@@ -315,7 +321,7 @@ impl Runtime {
             None => payload,
         };
         let mut sending = self.engine.start_send(address, payload, synchronous);
-        self.drive(Stay::Send, |engine, link| engine.poll_send(link, &mut sending, payload));
+        self.drive(Stay::Send, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
         // Replay may end in a visit, and what follows that must not get ahead of this message.
         while self.replays_threads() && self.repeat_visit(Stay::Send) {}
         sending.request
@@ -338,7 +344,7 @@ impl Runtime {
         self.engine.forget(request);
     }
 
-    pub fn ask(&mut self, query: Query) -> Answer {
+    pub fn ask(&mut self, query: Query) -> Result<Answer, Interrupted> {
         if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
             daemon.ship();
             daemon.read_sockets();
@@ -347,7 +353,7 @@ impl Runtime {
         if is_choice {
             self.hold_out.begin_choice(query.requests.len(), self.engine.has_requests_left());
         }
-        let answer = self.call(|engine, link| engine.poll_query(link, query));
+        let answer = self.wait(|engine, link| engine.poll_query(link, query))?;
         if is_choice {
             self.hold_out.end_choice(if let Answer::Several(given) = &answer { given.len() } else { 1 });
         }
@@ -358,7 +364,7 @@ impl Runtime {
             // What it polls for has to come through a daemon, which may need this core.
             rustix::thread::sched_yield();
         }
-        answer
+        Ok(answer)
     }
 
     /// `MPI_Wtime`. `None` if another thread's file call has to be replayed first.
@@ -404,11 +410,30 @@ impl Runtime {
         &mut self,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
+        self.call_unless(|_| None, poll)
+    }
+
+    /// The same for a wait or a poll of the program's, in which it can be given a signal.
+    pub fn wait<T>(
+        &mut self,
+        mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
+    ) -> Result<T, Interrupted> {
+        self.call_unless(
+            |runtime| runtime.signal_in_wait().map(Err),
+            |engine, link| poll(engine, link).map(Ok),
+        )
+    }
+
+    fn call_unless<T>(
+        &mut self,
+        end_early: impl Fn(&mut Runtime) -> Option<T>,
+        poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
+    ) -> T {
         self.link.daemon().into_iter().for_each(|daemon| daemon.ship());
         self.await_turns();
         self.attend_to_files();
         self.engine.begin();
-        let result = self.drive(Stay::Call, poll);
+        let result = self.drive(Stay::Call, end_early, poll);
         self.check_mappings(true);
         result
     }
@@ -420,6 +445,7 @@ impl Runtime {
     fn drive<T>(
         &mut self,
         stay: Stay,
+        end_early: impl Fn(&mut Runtime) -> Option<T>,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
         let mut kept_since = None;
@@ -427,6 +453,9 @@ impl Runtime {
             self.checkpoint_if_due();
             if stay == Stay::Call && self.replays_threads() && self.repeat_visit(stay) {
                 continue;
+            }
+            if let Some(result) = end_early(self) {
+                return result;
             }
             match poll(&mut self.engine, &mut self.link) {
                 Ok(result) => return result,
@@ -481,6 +510,7 @@ impl Runtime {
             // That took numbers, so a pending call begins anew, as it does after a guest.
             self.engine.begin();
         }
+        self.signals.agree_with(&mut self.link);
         self.session(|session| session.before_capture());
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");
@@ -513,6 +543,7 @@ impl Runtime {
             let receipts = if replays { read_all(inherited(fd::RECEIPTS)) } else { Ok(Vec::new()) };
             let receipts = receipts
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
+            self.signals.inherit(&receipts, &mut self.link);
             resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
         }
     }

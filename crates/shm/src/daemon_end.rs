@@ -257,6 +257,14 @@ impl DaemonEnd {
         self.header().from_daemon.spin.store(spin.as_micros() as u32, Relaxed);
     }
 
+    pub fn post_signal(&mut self, kind: usize, leg: u32, count: u32) {
+        self.has_news |= self.user_signals().post(kind, leg, count);
+    }
+
+    pub fn user_signals(&self) -> &crate::UserSignals {
+        &self.header().user_signals
+    }
+
     pub fn set_cost_of_hold(&self, time: Duration) {
         self.header().from_daemon.cost_of_hold.store(time.as_micros() as u32, Relaxed);
     }

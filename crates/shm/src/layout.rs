@@ -134,6 +134,7 @@ pub struct Header {
     pub counts: Counts,
     pub rank_doorbell: Doorbell,
     pub daemon_doorbell: Doorbell,
+    pub user_signals: crate::UserSignals,
     pub rings: [Positions; 3],
 }
 

@@ -33,6 +33,7 @@ mod stopwatch;
 #[cfg_attr(not(loom), expect(unsafe_code, reason = "sleeps in `select`"))]
 mod sync;
 mod tally;
+mod user_signals;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
@@ -46,6 +47,7 @@ pub use rank_end::{RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
+pub use user_signals::{USER_SIGNALS, UserSignals};
 pub use wake_socket::Address;
 
 use std::os::fd::RawFd;

@@ -85,7 +85,7 @@ fn supervise(
     manner: Manner,
 ) -> Result<Ending> {
     let mut interruption: Option<(i32, Time)> = None;
-    let (mut next_chores, mut told_of_wait) = (Time::ZERO, false);
+    let (mut next_chores, mut told_of_wait, mut proposed) = (Time::ZERO, false, None);
     loop {
         // Slurm may take any time to grant a step, and ends the wait itself at the time limit.
         if !daemons.has_step() {
@@ -110,6 +110,11 @@ fn supervise(
             (Some(signal), None) => (interruption, next_chores) = (Some((signal, now)), now),
             (None, None) if reader_has_gone => interruption = Some((libc::SIGPIPE, now)),
             _ => {}
+        }
+        let for_ranks = signals.for_ranks(&console.view().roster, now).filter(|_| is_placed);
+        if now >= next_chores || for_ranks != proposed {
+            for_ranks.iter().for_each(|proposal| console.propose(proposal));
+            proposed = for_ranks;
         }
         if now < next_chores {
             continue;

@@ -47,6 +47,7 @@ impl Ledger {
         };
         match proposal {
             Proposal::Interrupt { .. } => true,
+            &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
@@ -210,6 +211,10 @@ impl Ledger {
                 self.signalled.insert(machine);
                 let machine = self.roster.name(machine).into();
                 self.record(What::MachineSignalled { machine, signal: signal_name(signal) });
+            }
+            Proposal::UserSignals { counts } => {
+                self.revise().user_signals =
+                    [0, 1].map(|kind| counts[kind].max(self.roster.user_signals[kind]))
             }
             Proposal::Interrupt { signal } => {
                 self.end(128 + signal, format!("interrupted by {}.", signal_name(signal)))

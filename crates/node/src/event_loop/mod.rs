@@ -61,6 +61,7 @@ pub struct EventLoop {
     pub exits: HeldExits,
     /// The signal that has told this daemon to go, or 0.
     pub signal: Arc<AtomicUsize>,
+    pub user_signals: crate::SignalRelay,
     pub last_work: Time,
     /// Whether anything but the traffic on lanes has needed the loop since the last tick.
     pub has_had_work: bool,
@@ -119,6 +120,12 @@ impl EventLoop {
                 .chain(rank_process.check_absentee(self.state.roster.absentee))
                 .for_each(|proposal| self.state.member.propose(proposal));
             rank_process.warm_staging(&self.state.vault, now, interval);
+        }
+        if self.user_signals.poll(&self.view.roster, now) {
+            self.user_signals
+                .proposal(&self.view.roster)
+                .into_iter()
+                .for_each(|it| self.state.member.propose(it));
         }
         self.read_gauges(now);
         self.tuner.tick(&mut self.machine, &mut self.state, &self.view, now);
@@ -326,6 +333,7 @@ impl EventLoop {
                 rank_process.log.collect_spilled(now);
             }
             rank_process.tend_log(&self.spiller, now, || self.machine.received_backlog(rank), &mut self.news);
+            rank_process.offer_signals(&self.state.job, &self.state.roster, now, &mut self.news);
             self.pass_on_news(rank, now);
         }
     }

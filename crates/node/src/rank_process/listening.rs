@@ -213,6 +213,7 @@ impl RankProcess {
                 if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
                     self.unsaved.add(1);
                 }
+                self.offers.has_new_ground |= matches!(report, Report::NewGround);
                 news.events.push(RankEvent::Report(report));
             }
             Record::Receipts(readings) => {

@@ -10,6 +10,7 @@ pub mod own_disks;
 mod pacing;
 mod passing_fence;
 mod slow_start;
+mod user_signals;
 
 pub use computers::this_host;
 pub use listening::News;
@@ -149,6 +150,7 @@ pub struct RankProcess {
     taken: Vec<(Rank, Mark)>,
     misses: Misses,
     pressure: Pressure,
+    offers: user_signals::Offers,
 }
 
 impl RankProcess {
@@ -302,6 +304,7 @@ impl RankProcess {
             taken: Vec::new(),
             misses: Misses::default(),
             pressure: Pressure::None,
+            offers: Default::default(),
         })
     }
 

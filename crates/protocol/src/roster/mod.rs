@@ -51,6 +51,8 @@ pub struct Roster {
     pub doubts: Arc<Vec<Doubt>>,
     /// The first rank that has exited without calling `MPI_Init`, in which any other would wait for it.
     pub absentee: Option<Rank>,
+    /// How often the user has sent all ranks `SIGUSR1`, and `SIGUSR2`.
+    pub user_signals: [u32; 2],
     pub end: Option<End>,
     /// Of the ranks that had exited or aborted by the end. Empty until then.
     pub finishes: Arc<BTreeMap<Rank, Finish>>,
@@ -204,6 +206,8 @@ pub enum Proposal {
     Stopped { incarnation_id: IncarnationId, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
     Interrupt { signal: i32 },
+    /// Raise [`Roster::user_signals`] to these.
+    UserSignals { counts: [u32; 2] },
     /// This machine's daemon has been sent `signal`, and is about to exit. It only goes into the history.
     Signalled { machine: MachineId, signal: i32 },
     /// Why this machine's store is full, or `None` if it has room again. The greatest `report` counts.
@@ -281,6 +285,10 @@ pub enum Urgency {
 }
 
 impl Roster {
+    pub fn lacks_user_signals(&self, counts: [u32; 2]) -> bool {
+        counts.into_iter().zip(self.user_signals).any(|(count, known)| count > known)
+    }
+
     pub fn placement(&self, rank: Rank) -> Option<&Placement> {
         self.ranks.get(rank as usize)
     }

@@ -34,8 +34,15 @@ impl RankEnd {
             end.has_mail()
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
+                || end.user_signals().has_news()
                 || is_wanted()
         });
+        self.user_signals().clear_news();
+    }
+
+    #[inline]
+    pub fn user_signals(&self) -> &crate::UserSignals {
+        &self.header().user_signals
     }
 
     /// Holds out for a forecast outcome: waits for mail or for a capture, and says whether either has come by `deadline`.

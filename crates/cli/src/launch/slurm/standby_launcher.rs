@@ -68,6 +68,8 @@ impl Orders {
     pub fn stand_by(&self, me: &str) -> Result<i32> {
         // That is how the launcher dismisses it. Death by the signal would show as a failed step.
         let _ = signal_hook::flag::register_conditional_shutdown(libc::SIGINT, 0, Arc::new(true.into()));
+        // Slurm sends them to every step, and they are the daemons' to pass on.
+        let _unheeded = regrow_node::SignalRelay::catch(Duration::ZERO);
         let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
         super::leave_srun();
         let (mut console, mut has_taken_over, mut has_tried_to_stop) = (None::<Child>, false, false);
