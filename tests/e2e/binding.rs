@@ -2,21 +2,20 @@
 
 use regrow_tests::{Job, Process, Program, output_of, staged_build, succeed};
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::process::Command;
+use tempfile::NamedTempFile;
 
 type Cpus = BTreeSet<u32>;
 
-/// Bound jobs avoid each other, so these tests take turns, on the cores that others take last. `None` if there are fewer than two cores.
-fn two_cores() -> Option<([u32; 2], File)> {
-    let turn = File::open("/dev/full").unwrap();
-    turn.lock().unwrap();
+/// Also a file for the test's own claims, since its jobs would otherwise avoid those of other tests.
+fn two_cores() -> Option<([u32; 2], NamedTempFile)> {
     let own = cpus_in(&fs::read_to_string("/proc/thread-self/status").unwrap());
     let core = |cpu| fs::read(format!("/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list")).ok();
     let first = *own.last()?;
     let second = own.into_iter().rfind(|&cpu| core(cpu) != core(first));
     second.is_none().then(|| eprintln!("skipped: this computer has one core"));
-    Some(([first, second?], turn))
+    Some(([first, second?], NamedTempFile::new().unwrap()))
 }
 
 /// One of Regrow's commands, with only the CPUs that a scheduler might have given it.
@@ -54,7 +53,7 @@ fn apart(cpus: &[u32]) -> BTreeSet<Cpus> {
 
 #[test]
 fn ranks_of_several_machines_get_a_core_each_among_those_given_with_or_without_protection() {
-    let Some((cpus @ [first, second], _turn)) = two_cores() else { return };
+    let Some((cpus @ [first, second], claims)) = two_cores() else { return };
     let scratch = tempfile::tempdir().unwrap();
     let run = |options: &str| {
         let mut mpiexec = confined("mpiexec", &format!("{first},{second}"));
@@ -65,7 +64,7 @@ fn ranks_of_several_machines_get_a_core_each_among_those_given_with_or_without_p
             "-c",
             "echo $PMI_RANK $(grep Cpus_allowed_list /proc/self/status)",
         ]);
-        let output = succeed(mpiexec.current_dir(&scratch));
+        let output = succeed(mpiexec.env("REGROW_CPU_CLAIMS", claims.path()).current_dir(&scratch));
         Vec::from_iter(BTreeSet::from_iter(output.lines()).iter().map(|line| cpus_in(&line[2..])))
     };
     for options in ["-bind-to core --protection off", "--machines 2 -k 1 -genv SLURM_CPUS_PER_TASK 1"] {
@@ -77,7 +76,7 @@ fn ranks_of_several_machines_get_a_core_each_among_those_given_with_or_without_p
 
 #[test]
 fn a_cpu_that_the_job_was_not_given_is_refused_and_nothing_is_made() {
-    let Some(([first, second], _turn)) = two_cores() else { return };
+    let Some(([first, second], _)) = two_cores() else { return };
     let (scratch, mut run) = (tempfile::tempdir().unwrap(), confined("regrow", &first.to_string()));
     let output = output_of(
         run.args(["run", "--bind-to", &format!("user:{second}"), "--", "true"]).current_dir(&scratch),
@@ -88,8 +87,11 @@ fn a_cpu_that_the_job_was_not_given_is_refused_and_nothing_is_made() {
 
 #[test]
 fn a_second_job_avoids_the_core_of_a_rank_also_after_that_has_been_restarted_and_moved() {
-    let Some(([first, second], _turn)) = two_cores() else { return };
-    let binding = format!("--bind-to core --cpu-set {first},{second}");
+    let Some(([first, second], claims)) = two_cores() else { return };
+    let binding = format!(
+        "--bind-to core --cpu-set {first},{second} --env REGROW_CPU_CLAIMS={}",
+        claims.path().display()
+    );
     let options = format!("-n 1 --machines 3 -k 2 --checkpoint-every 500ms {binding}");
     let mut job = Job::run(&options, &Program::new("bound.c", "late"));
     let assert_avoided = |job: &mut Job| {
@@ -107,7 +109,7 @@ fn a_second_job_avoids_the_core_of_a_rank_also_after_that_has_been_restarted_and
 
 #[test]
 fn bound_threads_keep_a_core_each_through_a_restart() {
-    let Some((cpus @ [first, second], _turn)) = two_cores() else { return };
+    let Some((cpus @ [first, second], _)) = two_cores() else { return };
     let options = format!(
         "-n 1 --checkpoint-every 200ms --cpus-per-rank 2 --cpu-set {first},{second} --env OMP_PROC_BIND=close"
     );
@@ -119,7 +121,7 @@ fn bound_threads_keep_a_core_each_through_a_restart() {
 
 #[test]
 fn threads_that_openmp_binds_before_or_after_a_resume_are_on_the_new_cpus() {
-    let Some(([first, second], _turn)) = two_cores() else { return };
+    let Some(([first, second], _)) = two_cores() else { return };
     for moment in ["early", "late"] {
         let options =
             format!("-n 1 --checkpoint-every 500ms --bind-to user:{first} --env OMP_PROC_BIND=close");

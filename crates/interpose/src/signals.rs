@@ -86,6 +86,21 @@ fn is_system((pid, user): Sender) -> bool {
     pid <= 1 || user != rustix::process::getuid().as_raw()
 }
 
+#[inline(never)]
+fn is_slurm((pid, _): Sender) -> bool {
+    const NAME: &[u8] = b"(slurmstepd)";
+    start_of_stat(pid as u32).is_some_and(|stat| stat.windows(NAME.len()).any(|name| name == NAME))
+}
+
+/// It allocates nothing, since handlers ask.
+fn start_of_stat(pid: u32) -> Option<[u8; 128]> {
+    let (mut path, mut stat) = ([0; 32], [0; 128]);
+    write!(&mut path[..], "/proc/{pid}/stat").ok()?;
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
+    rustix::io::read(file, &mut stat[..]).ok().map(|_| stat)
+}
+
 /// Whether the rank is to die of this signal, though it has a handler.
 #[inline(never)]
 pub fn is_failure(signal: c_int, info: &siginfo_t) -> bool {
@@ -113,6 +128,10 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         return die_of(signal);
     }
     let sender = sender(details).filter(|&(pid, _)| pid != threads::real_pid());
+    // Slurm signals every process of a step, so the daemon has it too, and passes it on in a way that can be replayed.
+    if regrow_shm::USER_SIGNALS.contains(&signal) && sender.is_some_and(is_slurm) && threads::is_rank() {
+        return;
+    }
     match sender {
         Some(sender) if signal == SIGTERM || ENDING.contains(&signal) && !threads::is_rank() => {
             admit_termination(signal, sender)
@@ -255,14 +274,10 @@ fn is_of_job(board: &Board<BorrowedFd>, pid: pid_t) -> bool {
     pid != 0 && (board.terminator() == Some(pid as u32) || group_of(pid) == group_of(0))
 }
 
-/// Whether `pid` descends from this process. It allocates nothing, since a handler asks.
+/// Whether `pid` descends from this process.
 fn is_descendant(pid: u32) -> bool {
     let parent = |&pid: &u32| {
-        let (mut path, mut stat) = ([0; 32], [0; 128]);
-        write!(&mut path[..], "/proc/{pid}/stat").ok()?;
-        let path = CStr::from_bytes_until_nul(&path).ok()?;
-        let file = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).ok()?;
-        rustix::io::read(file, &mut stat[..]).ok()?;
+        let stat = start_of_stat(pid)?;
         // The state and the parent follow the name, which is in brackets and may contain anything.
         let rest = stat.rsplit(|&byte| byte == b')').next()?;
         str::from_utf8(rest).ok()?.split_whitespace().nth(1)?.parse().ok()

@@ -41,12 +41,13 @@ impl SignalRelay {
     pub fn poll(&mut self, roster: &Roster, now: Time) -> bool {
         let mut has_news = false;
         for (kind, counted) in self.kinds.iter_mut().zip(roster.user_signals) {
-            if counted > kind.count {
-                (kind.count, kind.echoes_until) = (counted, now + self.echo);
-            }
             if kind.is_caught.swap(false, Relaxed) && now >= kind.echoes_until {
                 (kind.count, kind.echoes_until, has_news) =
                     (kind.count.saturating_add(1), now + self.echo, true);
+            }
+            // This comes second, since it may be the same signal, which another process has passed on sooner.
+            if counted > kind.count {
+                (kind.count, kind.echoes_until) = (counted, now + self.echo);
             }
         }
         has_news

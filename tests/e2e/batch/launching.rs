@@ -124,3 +124,23 @@ fn daemons_that_have_left_srun_are_still_ended_when_no_quorum_answers_an_interru
     }
     assert_eq!(fs::read_to_string(job.path("code")).unwrap(), "143\n");
 }
+
+#[test]
+fn ranks_are_bound_by_cpus_per_task_and_get_a_signal_from_scancel_once_through_a_failure() {
+    let slurm = Slurm::start(3);
+    let mut job = slurm.prepare(2);
+    Program::new("user_signals.c", "").copy_to(&job.path("model"));
+    let script = "#!/bin/sh\n#SBATCH --no-kill --nodes=3 --ntasks-per-node=1 --cpus-per-task=1\n\
+                  regrow run -k 2 --spares 1 --checkpoint-every 1h --job job -- ./model rounds : -n 1 ./model threads";
+    fs::write(job.path("script"), script).unwrap();
+    slurm.submit(&mut job, "sbatch script");
+    job.wait_for_line("ready");
+    slurm.shell(&job, "scancel --signal=USR1 1");
+    job.wait_for_line("had 2 0").kill_rank(0).wait_for_recovery();
+    job.wait("every rank to show its CPUs", |job| {
+        (!job.regrow("status job --json").contains(r#""cpus":[]"#)).then_some(())
+    });
+    slurm.wait_for_end(job.tell("stop"));
+    let outcome = job.finish();
+    assert_eq!([outcome.read("had-0"), outcome.read("had-1")], ["1", "1"]);
+}

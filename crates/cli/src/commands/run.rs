@@ -26,7 +26,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let mut description = describe::describe(options, &programs, id, &describe::absolute(&path)?)?;
     description.has_launcher = true;
     checks::system_if_used(&description)?;
-    binding::check(&description, &options.on)?;
+    binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
     checks::ports(&description)?;
     if options.store.is_some() {
         checks::store(&description)?;

@@ -28,14 +28,14 @@ pub fn mapped_slots(options: &BindingOptions, on: &MachineOptions) -> Result<Mac
     Ok(MachineOptions { slots: on.slots.or(slots), ..on.clone() })
 }
 
-/// Only daemons that the launcher starts itself, on this computer, are known to have its CPUs.
-pub fn check(job: &Description, on: &MachineOptions) -> Result<()> {
+/// Gives a warning, if any. Only daemons that the launcher starts itself, on this computer, are known to have its CPUs.
+pub fn check(job: &Description, on: &MachineOptions) -> Result<Option<String>> {
     let bound = Vec::from_iter(job.programs.iter().filter_map(|it| Some((it.binding.as_ref()?, it.ranks))));
     if bound.is_empty()
         || !job.hosts.iter().all(|host| address::is_local(host.address.ip()))
         || super::machines::spanning_allocation(on)?.is_some()
     {
-        return Ok(());
+        return Ok(None);
     }
     let cpus = BTreeSet::from_iter(topology()?.cpus());
     let given = spans(cpus.iter().copied());
@@ -48,10 +48,7 @@ pub fn check(job: &Description, on: &MachineOptions) -> Result<()> {
     }
     let wanted: u64 =
         bound.iter().map(|&(binding, ranks)| u64::from(binding.share.count()) * u64::from(ranks)).sum();
-    if wanted > cpus.len() as u64 {
-        say(format_args!(
-            "warning: the ranks are bound to {wanted} CPUs in all, and will share the job's, which are {given}"
-        ));
-    }
-    Ok(())
+    let warning =
+        format!("the ranks are bound to {wanted} CPUs in all, and will share the job's, which are {given}");
+    Ok((wanted > cpus.len() as u64).then_some(warning))
 }

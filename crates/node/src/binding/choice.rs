@@ -14,8 +14,13 @@ pub struct Place {
     pub has_moved: bool,
 }
 
-/// What the rank has to itself, if there is enough. `load` is the number of other ranks that have a CPU.
-pub fn share(binding: &Binding, place: Place, topology: &Topology, load: impl Fn(Cpu) -> usize) -> Vec<Cpu> {
+/// What the rank has to itself, if there is enough.
+pub fn share<Load: Ord>(
+    binding: &Binding,
+    place: Place,
+    topology: &Topology,
+    load: impl Fn(Cpu) -> Load,
+) -> Vec<Cpu> {
     let [cores, threads] = [Level::Core, Level::Thread].map(|level| topology.domains(Domain(level, 1)));
     let mut units = match binding.share {
         Share::Cores(_) => cores,

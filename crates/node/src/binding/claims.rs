@@ -12,6 +12,8 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 pub const DEVICE: &str = "/dev/full";
+/// Names another file, for jobs in containers, which each have their own devices.
+pub const VARIABLE: &str = "REGROW_CPU_CLAIMS";
 /// The bytes of one CPU. More ranks than this on it are not counted.
 const DEPTH: u32 = 4;
 
@@ -30,6 +32,10 @@ impl Claims {
         let is_anothers =
             |byte| self.control(libc::F_OFD_GETLK, libc::F_WRLCK, byte).is_ok_and(|it| it != libc::F_UNLCK);
         bytes_of(cpu).filter(|&byte| self.own.contains_key(&byte) || is_anothers(byte)).count()
+    }
+
+    pub fn count_own(&self, cpu: Cpu) -> usize {
+        self.own.range(bytes_of(cpu)).count()
     }
 
     /// False if the CPU has got another claim since it was `counted`.

@@ -34,7 +34,14 @@ impl Binder {
         if job.programs.iter().all(|program| program.binding.is_none()) {
             return Ok(None);
         }
-        let claims = Claims::new(File::options().write(true).open(claims::DEVICE)?);
+        let path = job.environment.get(claims::VARIABLE).map_or(claims::DEVICE, String::as_str);
+        let explain = |cause| {
+            io::Error::other(format!(
+                "it cannot open {path} to claim CPUs: {cause}. Set {} to an existing file on each machine",
+                claims::VARIABLE
+            ))
+        };
+        let claims = Claims::new(File::options().write(true).open(path).map_err(explain)?);
         Ok(Some(Binder { topology: Topology::own()?, claims }))
     }
 
@@ -54,7 +61,8 @@ impl Binder {
             self.release(rank);
             let loads =
                 BTreeMap::from_iter(topology.cpus().into_iter().map(|cpu| (cpu, self.claims.count(cpu))));
-            share = choice::share(binding, place, &topology, |cpu| loads[&cpu]);
+            // Another job may end, and two ranks of this one would share their core for good.
+            share = choice::share(binding, place, &topology, |cpu| (self.claims.count_own(cpu), loads[&cpu]));
             if share.iter().all(|&cpu| self.claims.add(cpu, loads[&cpu], rank)) {
                 break;
             }

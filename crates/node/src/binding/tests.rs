@@ -82,6 +82,14 @@ fn a_second_job_takes_the_cores_that_the_first_leaves_or_gives_back() {
 }
 
 #[test]
+fn ranks_share_a_core_with_another_job_sooner_than_with_each_other() {
+    let (computer, binding) = (Computer::new(), Binding::of(Share::Cores(1)));
+    let [mut first, mut second] = [(); 2].map(|()| computer.daemon(0..2));
+    assert_eq!(start(&mut first, &binding, 1), [[0]]);
+    assert_eq!(start(&mut second, &binding, 2), [[1], [0]]);
+}
+
+#[test]
 fn daemons_that_choose_at_once_get_different_cores() {
     let (computer, binding) = (Computer::new(), Binding::of(Share::Cores(1)));
     let mut daemons = [(); 8].map(|()| computer.daemon(0..16));

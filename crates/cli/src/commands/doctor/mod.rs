@@ -25,8 +25,8 @@ pub use trial::rank as trial_rank;
 
 use crate::args::DoctorArgs;
 use crate::commands::run;
-use crate::launch::describe;
 use crate::launch::slurm::Allocation;
+use crate::launch::{binding, describe};
 use crate::random;
 use crate::words::{Result, answer, count};
 use dialogue::{Plan, Request};
@@ -60,6 +60,10 @@ pub fn doctor(args: &DoctorArgs) -> Result<i32> {
 fn check(job: Description, path: &Path, args: &DoctorArgs, findings: &mut Findings) -> Result<()> {
     let on = &args.run.options.on;
     check_layout(&job, findings);
+    match binding::check(&job, on) {
+        Ok(warning) => warning.into_iter().for_each(|text| findings.warn(Topic::Job, format!("{text}."))),
+        Err(refusal) => findings.fatal(Topic::Job, refusal.to_string()),
+    }
     if let Some(warning) = Allocation::of(on)?.and_then(|allocation| allocation.warning()) {
         findings.warn(Topic::Job, warning);
     }

@@ -43,10 +43,8 @@ fn run(directory: &Path) -> io::Result<()> {
     let regrow = |words: &str| {
         let mut command = Command::new(&executable);
         // A scheduler's variables would spread the job over the allocation.
-        let is_schedulers = |name: &[u8]| {
-            batch_hosts::PREFIXES.iter().chain(&["SLURM"]).any(|it| name.starts_with(it.as_bytes()))
-        };
-        command.env_clear().envs(env::vars_os().filter(|it| !is_schedulers(it.0.as_encoded_bytes())));
+        command.env_clear().envs(env::vars_os().filter(|it| !it.0.as_encoded_bytes().starts_with(b"SLURM")));
+        batch_hosts::VARIABLES.iter().fold(&mut command, Command::env_remove);
         command.args(words.split(' ')).current_dir(directory).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(fs::File::options().create(true).append(true).open(&log)?);
         io::Result::Ok(command)

@@ -65,7 +65,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     choice.fallback.take_if(|_| files.are_copies());
     inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
-        binding::check(&description, &options.on)?;
+        binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
         await_ports(&description, last.description())?;
     }
 
