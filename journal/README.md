@@ -20,6 +20,9 @@ The [bugs](#bugs) follow the decisions.
 | [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
 | [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
 | [Fatal signals that the program catches](caught-signals.md) | one from outside never reaches a handler that reports crashes |
+| [The user's signals](user-signals.md) | consensus counts them, and each rank raises them at a point that it records |
+| [Several programs in one job](several-programs.md) | which flags are whose, as in other launchers |
+| [Binding](binding.md) | daemons claim cores by locks that all jobs see, and bound threads follow their rank |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
