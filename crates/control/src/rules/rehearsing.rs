@@ -59,7 +59,6 @@ impl Ledger {
             Some(format!("without {} too few of the machines that decide for it would be left", without()))
         } else if self.obstacle(&gone).is_some()
             || self.would_expose(&gone)
-            || !machines.is_empty() && self.may_be_last_holders(&gone)
             || sets.any(|set| !set.is_readable(self.k, is_kept))
         {
             Some(format!(

@@ -44,6 +44,7 @@ impl Ledger {
     pub(super) fn would_expose(&self, silent: &BTreeSet<MachineId>) -> bool {
         let is_kept = |id| !self.roster.is_lost(id);
         self.have_last_copies(silent)
+            || self.may_be_last_holders(silent)
             || self.roster.ranks.distinct().flat_map(|rank| &rank.sets).any(|set| {
                 set.is_readable(self.k, is_kept)
                     && !set.is_readable(self.k, |id| is_kept(id) && !silent.contains(&id))

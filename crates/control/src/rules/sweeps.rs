@@ -52,6 +52,6 @@ impl Ledger {
         let is_one_of_enough =
             BTreeSet::from_iter(racks).len() == 1 && self.roster.has_enough_racks(|_| true);
         // With k = 1 a receipt stays with its rank.
-        self.k > 1 && self.holders_gone(failing.len()) >= self.k && !is_one_of_enough
+        self.k > 1 && !failing.is_empty() && self.holders_gone(failing.len()) >= self.k && !is_one_of_enough
     }
 }

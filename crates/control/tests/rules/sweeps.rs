@@ -66,3 +66,13 @@ fn a_rehearsal_may_take_k_machines_only_from_one_rack() {
     assert!(job(true).kill([0, 4, 8], false).is_some());
     assert_eq!(job(true).kill([0, 1, 2], false), None);
 }
+
+#[test]
+fn k_silent_machines_that_may_be_a_receipts_only_holders_are_waited_for_and_then_given_up() {
+    assert_eq!(Job::on(10).silence([3, 4, 5]).lost(), [3, 4, 5]);
+    let mut job = Job::carrying();
+    assert_eq!(job.silence([3, 4, 5]).lost(), []);
+    assert_eq!(job.silence([3]).repair().silence([4, 5]).lost(), [3]);
+    assert_eq!(job.give_up().lost(), [3, 4, 5]);
+    assert_eq!(job.0.roster().end, None);
+}
