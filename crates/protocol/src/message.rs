@@ -145,6 +145,11 @@ pub enum Message {
         number: u64,
         wants_next: bool,
     },
+    /// The body is a frame of one of the last four, which a third machine is to pass on.
+    Detour {
+        from: MachineId,
+        to: MachineId,
+    },
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Ack`].

@@ -153,7 +153,8 @@ pub fn feed_carried(mut bytes: &[u8]) {
             | Message::Gather { .. }
             | Message::Gathered { .. }
             | Message::Sweep { .. }
-            | Message::Swept { .. }),
+            | Message::Swept { .. }
+            | Message::Detour { to: ME, .. }),
             body,
         )) = Message::decode(frame)
         {
@@ -176,6 +177,7 @@ pub fn carried_samples() -> Vec<Vec<u8>> {
         Message::Gathered { id, part },
         Message::Swept { era: 1, number: 1, wants_next: true },
         Message::Sweep { era: 1, number: 2 },
+        Message::Detour { from: MachineId(3), to: ME },
     ];
     vec![messages.map(|message| encode(&[encode(&message), list.clone()].concat())).concat()]
 }
@@ -359,8 +361,10 @@ impl Lanes for Alone {
 }
 
 impl Network for Alone {
-    fn send(&mut self, _: Peer, message: &Message, body: &[u8]) {
-        self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));
+    fn send(&mut self, to: Peer, message: &Message, body: &[u8]) {
+        if matches!(to, Peer::Machine(ME) | Peer::Console) {
+            self.answers.push_back(Answer::Message(message.clone(), body.to_vec()));
+        }
     }
 
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {

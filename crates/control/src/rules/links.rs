@@ -116,7 +116,10 @@ impl Ledger {
         }
         let (ranks, counts) = (self.rank_counts(), self.links.counts());
         // Replicas have stand-ins, so a link to a machine without ranks matters only to a host that has run out of them.
-        let is_stalled = |end| ranks.contains_key(end) && counts[end] >= self.k.max(2);
+        // Gathers and sweeps likewise make detours, until a machine has too few links left.
+        let is_stalled = |end: &MachineId| {
+            (ranks.contains_key(end) || self.may_hold(*end)) && counts[end] >= self.k.max(2)
+        };
         let matters = ends.iter().all(|end| ranks.contains_key(end)) || ends.iter().any(is_stalled);
         let worst = ranks.keys().filter_map(|host| counts.get(host)).max()?;
         let greater = counts[&ends[0]].max(counts[&ends[1]]);

@@ -155,7 +155,7 @@ impl Ledger {
         self.births.insert(id, born);
         self.machines_mut().insert(id, Machine { lost: false, ..machine.clone() });
         self.seats.push(id);
-        self.begin_era();
+        self.unused_mut().insert(id);
         self.voters.enrol(id, voter);
     }
 
@@ -165,8 +165,8 @@ impl Ledger {
             let was_doomed = self.roster.orders.doomed_machines.contains_key(&id);
             let reason = if was_doomed { format!("{reason}, in a rehearsal") } else { reason.into() };
             self.record(What::MachineLost { machine, rack, reason, silent_ms });
-            self.strike_off(id);
             self.note_lost_holder(id);
+            self.strike_off(id);
             self.degraded = self.protected;
         }
     }
@@ -175,7 +175,9 @@ impl Ledger {
         self.machines_mut().get_mut(&id).expect("it was live").lost = true;
         Arc::make_mut(&mut self.suspects).remove(&id);
         self.leave_seat(id);
-        self.begin_era();
+        if !self.unused_mut().remove(&id) {
+            self.begin_era();
+        }
         self.births.remove(&id);
         self.signalled.remove(&id);
         self.forget_store(id);

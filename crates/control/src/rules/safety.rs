@@ -22,8 +22,7 @@ impl Ledger {
         let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
         margin = margin.min(self.margin_of_copies(is_gone));
-        let silent = suspects.iter().filter(|&&id| !self.roster.is_lost(id)).count();
-        margin = margin.min((self.k - 1).saturating_sub(self.holders_gone(silent)));
+        margin = margin.min((self.k - 1).saturating_sub(self.holders_gone(suspects)));
         // No rank's machine or latest set is lost while the job runs, so they seldom need a look.
         let is_sound = suspects.is_empty() && self.roster.end.is_none();
         for placement in self.roster.ranks.distinct() {
@@ -112,7 +111,7 @@ impl Ledger {
     pub(super) fn is_repaired(&self) -> bool {
         let is_whole = |rank: &Placement| !rank.recovering && rank.sets.len() == 1;
         self.roster.ranks.distinct().all(is_whole)
-            && self.holders_gone(0) == 0
+            && self.holders_gone(&BTreeSet::new()) == 0
             && self.voters.are_complete()
             && self.shortages().next().is_none()
             && self.roster.recounts.is_empty()

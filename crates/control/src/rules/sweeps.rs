@@ -26,7 +26,21 @@ impl Ledger {
     }
 
     pub(super) fn begin_era(&mut self) {
-        Arc::make_mut(&mut self.roster).era += u64::from(self.sweeps.carries);
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.era += u64::from(self.sweeps.carries);
+        let unused = Arc::make_mut(&mut roster.unused);
+        for set in roster.ranks.distinct().filter_map(|rank| rank.sets.last()) {
+            set.members.iter().for_each(|member| _ = unused.remove(member));
+        }
+    }
+
+    pub(super) fn unused_mut(&mut self) -> &mut BTreeSet<MachineId> {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).unused)
+    }
+
+    /// Whether gathers and sweeps need this machine.
+    pub(super) fn may_hold(&self, id: MachineId) -> bool {
+        self.sweeps.carries && !self.roster.is_lost(id) && !self.roster.unused.contains(&id)
     }
 
     pub(super) fn is_swept(&self) -> bool {
@@ -38,20 +52,27 @@ impl Ledger {
     }
 
     pub(super) fn note_lost_holder(&mut self, id: MachineId) {
-        self.sweeps.losses.extend(self.sweeps.carries.then(|| self.roster.machines[&id].rack.clone()));
+        let rack = self.may_hold(id).then(|| self.roster.machines[&id].rack.clone());
+        self.sweeps.losses.extend(rack);
     }
 
-    /// How many holders of one receipt may be gone, if this many machines have failed that are not yet lost.
-    pub(super) fn holders_gone(&self, suspects: usize) -> usize {
-        if self.sweeps.carries { self.sweeps.losses.len() + suspects } else { 0 }
+    /// How many holders of one receipt may be gone, if these machines have failed too.
+    pub(super) fn holders_gone(&self, failing: &BTreeSet<MachineId>) -> usize {
+        self.sweeps.losses.len() + failing.iter().filter(|&&id| self.may_hold(id)).count()
     }
 
     /// Whether some receipt might have no holder left, if these live machines failed.
     pub(super) fn may_be_last_holders(&self, failing: &BTreeSet<MachineId>) -> bool {
-        let racks = failing.iter().map(|id| &self.roster.machines[id].rack).chain(&self.sweeps.losses);
+        let racks = failing
+            .iter()
+            .filter(|&&id| self.may_hold(id))
+            .map(|id| &self.roster.machines[id].rack)
+            .chain(&self.sweeps.losses);
         let is_one_of_enough =
             BTreeSet::from_iter(racks).len() == 1 && self.roster.has_enough_racks(|_| true);
         // With k = 1 a receipt stays with its rank.
-        self.k > 1 && !failing.is_empty() && self.holders_gone(failing.len()) >= self.k && !is_one_of_enough
+        self.k > 1
+            && self.holders_gone(failing) >= self.k.max(self.sweeps.losses.len() + 1)
+            && !is_one_of_enough
     }
 }

@@ -1,8 +1,9 @@
 //! Repairs and drains in a job that carries receipts.
 
 use super::{Job, ids, machine};
-use regrow_control::{Command, Ledger, What};
-use regrow_protocol::roster::Proposal;
+use regrow_control::{Berth, Command, Ledger, What};
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::{Proposal, Urgency};
 
 impl Job {
     /// Its machines form two replica sets that share none.
@@ -24,12 +25,27 @@ impl Job {
 }
 
 #[test]
-fn a_restart_a_join_and_the_loss_of_a_spare_each_begin_an_era_and_a_repair_does_not() {
+fn a_restart_or_a_loss_begins_an_era_and_a_repair_or_a_spare_that_was_never_used_does_not() {
     let mut job = Job::carrying();
-    let eras =
-        [job.era(), job.crash(0, 9, 0).era(), job.join(10, machine(10, 0)).era(), job.silence([10]).era()];
+    let eras = [job.era(), job.crash(0, 9, 0).era(), job.silence([2]).era()];
     assert!(eras[0] == 0 && eras.is_sorted_by(|one, next| one < next), "{eras:?}");
-    assert_eq!(job.repair().era(), eras[3]);
+    job.repair().sweep(eras[2]).join(10, machine(10, 0));
+    assert_eq!(*job.0.roster().unused, ids([10]));
+    assert_eq!((job.silence([10]).era(), job.can_lose()), (eras[2], 2));
+    job.join(11, machine(11, 0)).silence([3]);
+    assert_eq!(*job.0.roster().unused, ids([]));
+}
+
+#[test]
+fn a_spare_that_sweeps_need_is_given_up_once_several_machines_cannot_reach_it() {
+    let berth = |id: u64| {
+        let ranks = id.min(4) as u32..(id + 1).min(4) as u32;
+        Berth { name: format!("m{id}"), ranks, machine: Some((MachineId(id), machine(id, 0))), voter: None }
+    };
+    let mut job = Job(Ledger::new(3, true).carrying(true));
+    job.decide(Command::Start((0..5).map(berth).collect()));
+    assert_eq!(job.bad_link([0, 4], Urgency::Overdue).bad_link([1, 4], Urgency::Overdue).lost(), []);
+    assert_eq!(job.bad_link([2, 4], Urgency::Overdue).lost(), [4]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::parcel::{self, Parcel};
 use super::pool::Pool;
 use super::stretches::{Stretch, Stretches};
 use super::tree::Seat;
-use super::{Context, Peer, World};
+use super::{Context, World};
 use crate::message::{GatherId, Message, Part, Want};
 use crate::{MachineId, Time};
 use std::collections::BTreeMap;
@@ -26,6 +26,7 @@ struct Gather {
     wants: Vec<Want>,
     awaited: BTreeMap<MachineId, Parcel>,
     found: Stretches,
+    began: Time,
     asked: Time,
     reminder: Duration,
 }
@@ -82,7 +83,7 @@ impl Gathers {
         if id.era > cx.roster.era {
             self.early.insert(id, (asker, wants));
         } else if let Some(gather) = self.known.get(&id) {
-            gather.answer(id, cx);
+            gather.answer(id, seat, cx);
         } else if id.era == cx.roster.era {
             self.known.insert(id, Gather::begin(id, Some(asker), wants, seat, pool, cx));
         }
@@ -94,6 +95,7 @@ impl Gathers {
         id: GatherId,
         part: Part,
         body: &[u8],
+        seat: &Seat,
         cx: &mut Context<impl World>,
     ) {
         if let Some(gather) = self.known.get_mut(&id)
@@ -101,15 +103,16 @@ impl Gathers {
         {
             gather.awaited.remove(&from);
             Stretch::all(&list).for_each(|stretch| gather.found.add(stretch));
-            gather.answer(id, cx);
+            gather.answer(id, seat, cx);
         }
     }
 
-    pub fn remind(&mut self, cx: &mut Context<impl World>) {
+    pub fn remind(&mut self, seat: &mut Seat, cx: &mut Context<impl World>) {
         for (&id, gather) in &mut self.known {
             if !gather.awaited.is_empty() && cx.now >= gather.asked + gather.reminder {
                 (gather.asked, gather.reminder) = (cx.now, LAST_REMINDER.min(gather.reminder * 2));
-                gather.pass_on(id, cx);
+                gather.awaited.keys().for_each(|&other| seat.note_silence(other, gather.began, cx.now));
+                gather.pass_on(id, seat, cx);
             }
         }
     }
@@ -136,22 +139,25 @@ impl Gather {
             found: pool.find(&wants),
             wants,
             awaited,
+            began: cx.now,
             asked: cx.now,
             reminder: FIRST_REMINDER,
         };
-        gather.pass_on(id, cx);
-        gather.answer(id, cx);
+        gather.pass_on(id, seat, cx);
+        gather.answer(id, seat, cx);
         gather
     }
 
-    fn pass_on(&self, id: GatherId, cx: &mut Context<impl World>) {
+    fn pass_on(&self, id: GatherId, seat: &Seat, cx: &mut Context<impl World>) {
         let question = Message::Gather { id, wants: self.wants.clone() };
-        self.awaited.keys().for_each(|&other| cx.world.send(Peer::Machine(other), &question, &[]));
+        self.awaited.keys().for_each(|&other| seat.send(other, &question, &[], cx));
     }
 
-    fn answer(&self, id: GatherId, cx: &mut Context<impl World>) {
+    fn answer(&self, id: GatherId, seat: &Seat, cx: &mut Context<impl World>) {
         if let Some(asker) = self.asker.filter(|_| self.awaited.is_empty()) {
-            parcel::send(asker, &self.found.encode(), |part| Message::Gathered { id, part }, cx);
+            for (part, body) in parcel::parts(&self.found.encode(), cx.config.limits.parcel) {
+                seat.send(asker, &Message::Gathered { id, part }, body, cx);
+            }
         }
     }
 }

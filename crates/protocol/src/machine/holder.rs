@@ -10,7 +10,7 @@ use super::pool::Pool;
 use super::stretches::Stretches;
 use super::sweeps::{Ends, Sweeps};
 use super::tree::Seat;
-use super::{Context, RankSlot, Slots, World, hosted_ranks_mut};
+use super::{Context, Peer, RankSlot, Slots, World, hosted_ranks_mut};
 use crate::message::Message;
 use crate::{IncarnationId, MachineId};
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ pub struct Holder {
     pub gathers: Gathers,
     sweeps: Sweeps,
     era: u64,
-    /// `None` unless the job is running, with this machine, and carries receipts.
+    /// `None` unless the job is running, carries receipts, and has used this machine.
     seat: Option<Seat>,
     pool_ends: Ends,
     logged_ends: Ends,
@@ -35,7 +35,7 @@ impl Holder {
         }
         let is_new_era = std::mem::replace(&mut self.era, cx.roster.era) != cx.roster.era;
         if is_new_era || self.seat.is_none() {
-            self.seat = Seat::among_all(cx.config.me, cx.roster);
+            self.seat = Seat::among_holders(cx.config.me, cx.roster);
         }
         let Some(seat) = self.seat.as_ref().filter(|_| is_new_era) else { return };
         hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.seal_ring(&mut self.pool, cx));
@@ -59,7 +59,7 @@ impl Holder {
             Message::Gather { id, ref wants } if id.era > self.era || !self.sweeps.are_gathers_over() => {
                 self.gathers.handle_question(from, id, wants.clone(), seat, &self.pool, cx);
             }
-            Message::Gathered { id, part } => self.gathers.handle_answer(from, id, part, body, cx),
+            Message::Gathered { id, part } => self.gathers.handle_answer(from, id, part, body, seat, cx),
             Message::Sweep { era, number } if era == self.era && self.sweeps.hear_call(number, seat, cx) => {
                 self.begin_sweep(number, slots, cx);
             }
@@ -67,6 +67,22 @@ impl Holder {
                 self.sweeps.hear_report(from, number, wants_next, seat, cx);
             }
             _ => {}
+        }
+    }
+
+    pub fn handle_detour(
+        &mut self,
+        relay: MachineId,
+        [from, to]: [MachineId; 2],
+        frame: &[u8],
+        slots: &mut Slots,
+        cx: &mut Context<impl World>,
+    ) {
+        if to != cx.config.me {
+            cx.world.send(Peer::Machine(to), &Message::Detour { from, to }, frame);
+        } else if let (Some(seat), Some((message, body))) = (&mut self.seat, Message::decode(frame)) {
+            seat.take_detour(from, relay, cx.now);
+            self.handle_message(from, &message, body, slots, cx);
         }
     }
 
@@ -93,8 +109,8 @@ impl Holder {
 
     pub fn tick(&mut self, slots: &mut Slots, cx: &mut Context<impl World>) {
         self.want_sweep(slots, cx);
-        if let Some(seat) = &self.seat {
-            self.gathers.remind(cx);
+        if let Some(seat) = &mut self.seat {
+            self.gathers.remind(seat, cx);
             self.sweeps.remind(seat, cx);
         }
     }

@@ -2,18 +2,14 @@
 //!
 //! Carried receipts travel so, since a part of them may depend on the rest.
 
-use super::{Context, Peer, World};
-use crate::MachineId;
-use crate::message::{Message, Part};
+use crate::message::Part;
 use std::collections::BTreeMap;
 
-pub fn send(to: MachineId, bytes: &[u8], message: impl Fn(Part) -> Message, cx: &mut Context<impl World>) {
+/// At least one part, each of up to `most` bytes.
+pub fn parts(bytes: &[u8], most: u64) -> impl Iterator<Item = (Part, &[u8])> {
     let (len, digest) = (bytes.len() as u64, crc32fast::hash(bytes));
-    let most = cx.config.limits.parcel;
-    for at in (0..len.max(1)).step_by(most as usize) {
-        let body = &bytes[at as usize..len.min(at + most) as usize];
-        cx.world.send(Peer::Machine(to), &message(Part { at, len, digest }), body);
-    }
+    let part = move |at| (Part { at, len, digest }, &bytes[at as usize..len.min(at + most) as usize]);
+    (0..len.max(1)).step_by(most as usize).map(part)
 }
 
 /// The parts that have come of the latest parcel from one sender.

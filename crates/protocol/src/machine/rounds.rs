@@ -72,7 +72,7 @@ impl Rounds {
         }
         let seat = Seat::among_hosts(cx.config.me, cx.roster);
         (self.round, self.stage, self.is_in_tree) = (cx.roster.round, Stage::Uncalled, seat.is_some());
-        Seat { parent: self.parent, children: self.awaited } = seat.unwrap_or_default();
+        Seat { parent: self.parent, children: self.awaited, .. } = seat.unwrap_or_default();
     }
 
     /// Notes that some machine, perhaps this one, has called `round`.

@@ -47,6 +47,12 @@ impl Machine {
                 }
                 return;
             }
+            Message::Detour { from, to } => {
+                if let Peer::Machine(relay) = peer {
+                    self.holder.handle_detour(relay, [from, to], body, &mut self.slots, cx);
+                }
+                return;
+            }
             Message::Inquire { writer, durable } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)
                     .handle_inquiry(peer, writer, durable, cx);

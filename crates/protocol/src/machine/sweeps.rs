@@ -9,7 +9,7 @@
 //! counts one among its holders, and consensus is told. Further sweeps are called only while some machine holds something.
 
 use super::tree::Seat;
-use super::{Context, Peer, World};
+use super::{Context, World};
 use crate::message::Message;
 use crate::roster::Proposal;
 use crate::{MachineId, Time};
@@ -44,14 +44,15 @@ pub struct Sweeps {
     /// This machine or one below it holds something.
     is_next_wanted: bool,
     began: Time,
+    /// When it last had something new to say, and when it last said that.
+    since: Time,
     spoke: Time,
 }
 
 impl Sweeps {
     pub fn begin(&mut self, number: u64, seat: &Seat, cx: &mut Context<impl World>) {
         let awaited = seat.children.clone();
-        *self =
-            Sweeps { number, is_open: true, awaited, is_next_wanted: false, began: cx.now, spoke: cx.now };
+        *self = Sweeps { number, is_open: true, awaited, began: cx.now, ..Sweeps::default() };
         self.speak(seat, cx);
     }
 
@@ -67,7 +68,7 @@ impl Sweeps {
     /// Says whether that sweep is to begin.
     pub fn hear_call(&mut self, number: u64, seat: &Seat, cx: &mut Context<impl World>) -> bool {
         if number == self.number && !self.is_open {
-            self.speak(seat, cx);
+            self.repeat(seat, cx);
         }
         number == self.number + 1 && !self.is_open
     }
@@ -113,22 +114,31 @@ impl Sweeps {
     }
 
     /// A parent asks for reports. Only a wish for the next sweep is the child's to repeat.
-    pub fn remind(&mut self, seat: &Seat, cx: &mut Context<impl World>) {
+    pub fn remind(&mut self, seat: &mut Seat, cx: &mut Context<impl World>) {
         let patience = if self.is_open { REMINDER } else { REMINDER + cx.config.limits.between_sweeps };
         if (self.is_open || self.is_next_wanted) && cx.now >= self.spoke + patience {
-            self.speak(seat, cx);
+            self.awaited.iter().for_each(|&child| seat.note_silence(child, self.since, cx.now));
+            seat.parent
+                .filter(|_| !self.is_open)
+                .inspect(|&parent| seat.note_silence(parent, self.since, cx.now));
+            self.repeat(seat, cx);
         }
     }
 
     fn speak(&mut self, seat: &Seat, cx: &mut Context<impl World>) {
+        self.since = cx.now;
+        self.repeat(seat, cx);
+    }
+
+    fn repeat(&mut self, seat: &Seat, cx: &mut Context<impl World>) {
         self.spoke = cx.now;
         let (era, number) = (cx.roster.era, self.number);
         for &child in &self.awaited {
-            cx.world.send(Peer::Machine(child), &Message::Sweep { era, number }, &[]);
+            seat.send(child, &Message::Sweep { era, number }, &[], cx);
         }
         if let Some(parent) = seat.parent.filter(|_| !self.is_open) {
             let report = Message::Swept { era, number, wants_next: self.is_next_wanted };
-            cx.world.send(Peer::Machine(parent), &report, &[]);
+            seat.send(parent, &report, &[], cx);
         }
     }
 }

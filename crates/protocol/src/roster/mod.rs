@@ -37,9 +37,11 @@ pub struct Roster {
     pub round: Round,
     /// The latest round that was committed, or 0.
     pub committed: Round,
-    /// Grows whenever a machine comes or goes, or any rank gets a new replica set, as each new incarnation does. It is 0
-    /// at the start. A gather or a sweep counts only if every machine has taken part in the same era.
+    /// Grows whenever a machine goes, or any rank gets a new replica set, as each new incarnation does. It is 0 at the
+    /// start. A gather or a sweep counts only if every machine has taken part in the same era.
     pub era: u64,
+    /// The live machines that no rank's replica set has ever named. They hold nothing, and eras take no account of them.
+    pub unused: Arc<BTreeSet<MachineId>>,
     /// The vaults that have lost a copy and may have lost others, each with the version in which that became known.
     /// Every rank that uses one must ask it again what it holds, and report.
     pub recounts: Arc<BTreeMap<MachineId, u64>>,

@@ -5,9 +5,10 @@ use crate::gathers::restart_neighbour;
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::MachineId;
-use regrow_protocol::machine::{Config, TICK};
+use regrow_protocol::machine::{Config, Peer, TICK};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Proposal;
+use std::collections::VecDeque;
 
 /// All the root's children report, and hold nothing.
 fn report(lone: &mut Lone, era: u64, number: u64) -> Vec<Act> {
@@ -107,4 +108,27 @@ fn a_spare_that_holds_something_asks_for_sweeps_until_they_have_freed_it() {
         assert_eq!(lone.machine.pooled_bytes() > 0, wants_next);
     }
     assert_eq!(told(ME, &lone.wait(10 * SECOND)), None);
+}
+
+#[test]
+fn gathers_and_sweeps_find_a_way_round_links_that_are_bad_in_either_direction() {
+    for bad in [[(ME, E), (B, E)], [(E, ME), (E, B)]] {
+        let mut job = [ME, B, C, D, E].map(|me| (me, recovering(Config { me, ..carrying() })));
+        let mut all = Vec::new();
+        for _ in 0..10 * SECOND.as_millis() / TICK.as_millis() {
+            let mut acts = VecDeque::new();
+            job.iter_mut()
+                .for_each(|(me, lone)| acts.extend(lone.wait(TICK).into_iter().map(|act| (*me, act))));
+            while let Some((from, act)) = acts.pop_front() {
+                match act {
+                    Act::Send(Peer::Machine(to), message, body) if !bad.contains(&(from, to)) => {
+                        let (_, lone) = job.iter_mut().find(|(me, _)| *me == to).unwrap();
+                        acts.extend(lone.hear(from, message, &body).into_iter().map(|act| (to, act)));
+                    }
+                    other => all.push(other),
+                }
+            }
+        }
+        assert!(proposed(&all).contains(&Proposal::Swept { era: 1 }), "{bad:?}");
+    }
 }
