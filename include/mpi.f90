@@ -1,8 +1,9 @@
 ! Regrow's module `mpi`. Generated from crates/mpi/table and crates/mpi/build/templates.
-! Only the .mod file is needed (gfortran -fsyntax-only): the library holds every symbol.
+! Only the .mod file is needed: the library holds every symbol.
 module mpi
   implicit none
   include 'mpif.h'
+  integer(merge(4, -1, kind(0) == 4)), parameter, private :: default_integers_must_have_4_bytes = 0
 
   interface
     subroutine MPI_Init(ierror)
@@ -63,6 +64,11 @@ module mpi
       integer :: resultlen
       integer :: ierror
     end subroutine
+    subroutine MPI_Get_hw_resource_info(hw_info, ierror)
+      import
+      integer :: hw_info
+      integer :: ierror
+    end subroutine
     subroutine MPI_Pcontrol(level)
       import
       integer, intent(in) :: level
@@ -72,25 +78,33 @@ module mpi
       integer(MPI_ADDRESS_KIND), intent(in) :: size
       integer, intent(in) :: info
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      type(*) :: baseptr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Free_mem(base, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      type(*) :: base(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
       integer :: ierror
     end subroutine
     subroutine MPI_F_sync_reg(buf)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
     end subroutine
     subroutine MPI_Send(buf, count, datatype, dest, tag, &
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -102,7 +116,9 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -114,7 +130,9 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -126,7 +144,9 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -138,7 +158,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -151,7 +173,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -164,7 +188,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -177,7 +203,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -190,7 +218,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -203,7 +233,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -216,7 +248,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -229,7 +263,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -241,36 +277,86 @@ module mpi
     subroutine MPI_Buffer_attach(buffer, size, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
-      type(*) :: buffer(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
       integer, intent(in) :: size
       integer :: ierror
     end subroutine
     subroutine MPI_Buffer_detach(buffer_addr, size, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
-      type(*) :: buffer_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
+      !DIR$ IGNORE_TKR buffer_addr
+      real :: buffer_addr(*)
       integer :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Buffer_flush(ierror)
+      import
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Buffer_iflush(request, ierror)
+      import
+      integer :: request
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Comm_attach_buffer(comm, buffer, size, ierror)
+      import
+      integer, intent(in) :: comm
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
+      integer, intent(in) :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Comm_detach_buffer(comm, buffer_addr, size, ierror)
+      import
+      integer, intent(in) :: comm
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
+      !DIR$ IGNORE_TKR buffer_addr
+      real :: buffer_addr(*)
+      integer :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Comm_flush_buffer(comm, ierror)
+      import
+      integer, intent(in) :: comm
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Comm_iflush_buffer(comm, request, ierror)
+      import
+      integer, intent(in) :: comm
+      integer :: request
       integer :: ierror
     end subroutine
     subroutine MPI_Recv(buf, count, datatype, source, tag, &
         comm, status, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: source
       integer, intent(in) :: tag
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Irecv(buf, count, datatype, source, tag, &
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: source
@@ -283,7 +369,9 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: source
@@ -297,27 +385,35 @@ module mpi
         comm, status, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       integer, intent(in) :: dest
       integer, intent(in) :: sendtag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: source
       integer, intent(in) :: recvtag
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Sendrecv_replace(buf, count, datatype, dest, sendtag, &
         source, recvtag, comm, status, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -326,7 +422,9 @@ module mpi
       integer, intent(in) :: recvtag
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Isendrecv(sendbuf, sendcount, sendtype, dest, sendtag, &
@@ -334,13 +432,17 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       integer, intent(in) :: dest
       integer, intent(in) :: sendtag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: source
@@ -353,7 +455,9 @@ module mpi
         source, recvtag, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: dest
@@ -370,7 +474,9 @@ module mpi
       integer, intent(in) :: tag
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Iprobe(source, tag, comm, flag, status, &
@@ -381,7 +487,9 @@ module mpi
       integer, intent(in) :: comm
       logical :: flag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Mprobe(source, tag, comm, message, status, &
@@ -392,7 +500,9 @@ module mpi
       integer, intent(in) :: comm
       integer :: message
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Improbe(source, tag, comm, flag, message, &
@@ -404,26 +514,34 @@ module mpi
       logical :: flag
       integer :: message
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Mrecv(buf, count, datatype, message, status, &
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: message
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Imrecv(buf, count, datatype, message, request, &
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: message
@@ -434,26 +552,36 @@ module mpi
       import
       integer :: request
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Waitall(count, array_of_requests, array_of_statuses, ierror)
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
-      type(*) :: array_of_statuses(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Waitany(count, array_of_requests, index, status, ierror)
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       integer :: index
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Waitsome(incount, array_of_requests, outcount, array_of_indices, array_of_statuses, &
@@ -461,12 +589,18 @@ module mpi
       import
       integer, intent(in) :: incount
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       integer :: outcount
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
-      type(*) :: array_of_indices(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
+      !DIR$ IGNORE_TKR array_of_indices
+      real :: array_of_indices(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
-      type(*) :: array_of_statuses(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Test(request, flag, status, ierror)
@@ -474,17 +608,23 @@ module mpi
       integer :: request
       logical :: flag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Testall(count, array_of_requests, flag, array_of_statuses, ierror)
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       logical :: flag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
-      type(*) :: array_of_statuses(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Testany(count, array_of_requests, index, flag, status, &
@@ -492,11 +632,15 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       integer :: index
       logical :: flag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Testsome(incount, array_of_requests, outcount, array_of_indices, array_of_statuses, &
@@ -504,12 +648,18 @@ module mpi
       import
       integer, intent(in) :: incount
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       integer :: outcount
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
-      type(*) :: array_of_indices(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
+      !DIR$ IGNORE_TKR array_of_indices
+      real :: array_of_indices(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
-      type(*) :: array_of_statuses(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Request_get_status(request, flag, status, ierror)
@@ -517,7 +667,58 @@ module mpi
       integer, intent(in) :: request
       logical :: flag
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Request_get_status_all(count, array_of_requests, flag, array_of_statuses, ierror)
+      import
+      integer, intent(in) :: count
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
+      logical :: flag
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Request_get_status_any(count, array_of_requests, index, flag, status, &
+        ierror)
+      import
+      integer, intent(in) :: count
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
+      integer :: index
+      logical :: flag
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Request_get_status_some(incount, array_of_requests, outcount, array_of_indices, array_of_statuses, &
+        ierror)
+      import
+      integer, intent(in) :: incount
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
+      integer :: outcount
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_indices
+      !DIR$ IGNORE_TKR array_of_indices
+      real :: array_of_indices(*)
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_statuses
+      !DIR$ IGNORE_TKR array_of_statuses
+      real :: array_of_statuses(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Start(request, ierror)
@@ -529,7 +730,9 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
-      type(*) :: array_of_requests(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_requests
+      !DIR$ IGNORE_TKR array_of_requests
+      real :: array_of_requests(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Cancel(request, ierror)
@@ -560,7 +763,9 @@ module mpi
     subroutine MPI_Get_count(status, datatype, count, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer, intent(in) :: datatype
       integer :: count
       integer :: ierror
@@ -568,7 +773,9 @@ module mpi
     subroutine MPI_Get_elements(status, datatype, count, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer, intent(in) :: datatype
       integer :: count
       integer :: ierror
@@ -576,7 +783,9 @@ module mpi
     subroutine MPI_Get_elements_x(status, datatype, count, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer, intent(in) :: datatype
       integer(MPI_COUNT_KIND) :: count
       integer :: ierror
@@ -584,21 +793,27 @@ module mpi
     subroutine MPI_Test_cancelled(status, flag, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       logical :: flag
       integer :: ierror
     end subroutine
     subroutine MPI_Status_set_cancelled(status, flag, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       logical, intent(in) :: flag
       integer :: ierror
     end subroutine
     subroutine MPI_Status_set_elements(status, datatype, count, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: count
       integer :: ierror
@@ -606,9 +821,65 @@ module mpi
     subroutine MPI_Status_set_elements_x(status, datatype, count, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer, intent(in) :: datatype
       integer(MPI_COUNT_KIND), intent(in) :: count
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_get_source(status, source, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer :: source
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_set_source(status, source, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer, intent(in) :: source
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_get_tag(status, tag, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer :: tag
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_set_tag(status, tag, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer, intent(in) :: tag
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_get_error(status, err, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer :: err
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Status_set_error(status, err, ierror)
+      import
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
+      integer, intent(in) :: err
       integer :: ierror
     end subroutine
     subroutine MPI_Barrier(comm, ierror)
@@ -633,7 +904,9 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
-      type(*) :: buffer(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: root
@@ -644,7 +917,9 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
-      type(*) :: buffer(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: root
@@ -656,7 +931,9 @@ module mpi
         info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
-      type(*) :: buffer(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: root
@@ -669,11 +946,15 @@ module mpi
         recvtype, root, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -684,11 +965,15 @@ module mpi
         recvtype, root, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -701,11 +986,15 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -718,15 +1007,23 @@ module mpi
         displs, recvtype, root, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
       integer, intent(in) :: comm
@@ -737,15 +1034,23 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
       integer, intent(in) :: comm
@@ -757,15 +1062,23 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
       integer, intent(in) :: comm
@@ -777,11 +1090,15 @@ module mpi
         recvtype, root, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -792,11 +1109,15 @@ module mpi
         recvtype, root, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -809,11 +1130,15 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -826,14 +1151,22 @@ module mpi
         recvcount, recvtype, root, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -845,14 +1178,22 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -865,14 +1206,22 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: root
@@ -885,11 +1234,15 @@ module mpi
         recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -899,11 +1252,15 @@ module mpi
         recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -914,11 +1271,15 @@ module mpi
         recvtype, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -930,15 +1291,23 @@ module mpi
         displs, recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: ierror
@@ -947,15 +1316,23 @@ module mpi
         displs, recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: request
@@ -966,15 +1343,23 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer, intent(in) :: info
@@ -985,11 +1370,15 @@ module mpi
         recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -999,11 +1388,15 @@ module mpi
         recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1014,11 +1407,15 @@ module mpi
         recvtype, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1030,18 +1427,30 @@ module mpi
         recvcounts, rdispls, recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: ierror
@@ -1051,18 +1460,30 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: request
@@ -1073,18 +1494,30 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer, intent(in) :: info
@@ -1095,21 +1528,37 @@ module mpi
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer :: ierror
     end subroutine
@@ -1118,21 +1567,37 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer :: request
       integer :: ierror
@@ -1142,21 +1607,37 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer, intent(in) :: info
       integer :: request
@@ -1166,9 +1647,13 @@ module mpi
         root, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1180,9 +1665,13 @@ module mpi
         root, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1195,9 +1684,13 @@ module mpi
         root, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1211,9 +1704,13 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1224,9 +1721,13 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1238,9 +1739,13 @@ module mpi
         comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1253,11 +1758,17 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: op
       integer, intent(in) :: comm
@@ -1267,11 +1778,17 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: op
       integer, intent(in) :: comm
@@ -1282,11 +1799,17 @@ module mpi
         comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: op
       integer, intent(in) :: comm
@@ -1298,9 +1821,13 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1311,9 +1838,13 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1325,9 +1856,13 @@ module mpi
         comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1340,9 +1875,13 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1353,9 +1892,13 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1367,9 +1910,13 @@ module mpi
         comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1382,9 +1929,13 @@ module mpi
         comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1395,9 +1946,13 @@ module mpi
         comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1409,9 +1964,13 @@ module mpi
         comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1424,11 +1983,15 @@ module mpi
         recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1438,11 +2001,15 @@ module mpi
         recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1453,11 +2020,15 @@ module mpi
         recvtype, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1469,15 +2040,23 @@ module mpi
         displs, recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: ierror
@@ -1486,15 +2065,23 @@ module mpi
         displs, recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: request
@@ -1505,15 +2092,23 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: displs
-      type(*) :: displs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: displs
+      !DIR$ IGNORE_TKR displs
+      real :: displs(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer, intent(in) :: info
@@ -1524,11 +2119,15 @@ module mpi
         recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1538,11 +2137,15 @@ module mpi
         recvtype, comm, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1553,11 +2156,15 @@ module mpi
         recvtype, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       integer, intent(in) :: sendcount
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       integer, intent(in) :: recvcount
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
@@ -1569,18 +2176,30 @@ module mpi
         recvcounts, rdispls, recvtype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: ierror
@@ -1590,18 +2209,30 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer :: request
@@ -1612,18 +2243,30 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       integer, intent(in) :: sendtype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       integer, intent(in) :: recvtype
       integer, intent(in) :: comm
       integer, intent(in) :: info
@@ -1634,21 +2277,37 @@ module mpi
         recvcounts, rdispls, recvtypes, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer :: ierror
     end subroutine
@@ -1657,21 +2316,37 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer :: request
       integer :: ierror
@@ -1681,21 +2356,37 @@ module mpi
         request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
-      type(*) :: sendbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendbuf
+      !DIR$ IGNORE_TKR sendbuf
+      real :: sendbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
-      type(*) :: sendcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendcounts
+      !DIR$ IGNORE_TKR sendcounts
+      real :: sendcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
-      type(*) :: sdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sdispls
+      !DIR$ IGNORE_TKR sdispls
+      real :: sdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
-      type(*) :: sendtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sendtypes
+      !DIR$ IGNORE_TKR sendtypes
+      real :: sendtypes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
-      type(*) :: recvbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvbuf
+      !DIR$ IGNORE_TKR recvbuf
+      real :: recvbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
-      type(*) :: recvcounts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvcounts
+      !DIR$ IGNORE_TKR recvcounts
+      real :: recvcounts(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
-      type(*) :: rdispls(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: rdispls
+      !DIR$ IGNORE_TKR rdispls
+      real :: rdispls(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
-      type(*) :: recvtypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: recvtypes
+      !DIR$ IGNORE_TKR recvtypes
+      real :: recvtypes(*)
       integer, intent(in) :: comm
       integer, intent(in) :: info
       integer :: request
@@ -1723,9 +2414,13 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
-      type(*) :: inbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
+      !DIR$ IGNORE_TKR inbuf
+      real :: inbuf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inoutbuf
-      type(*) :: inoutbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inoutbuf
+      !DIR$ IGNORE_TKR inoutbuf
+      real :: inoutbuf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer, intent(in) :: op
@@ -1749,10 +2444,14 @@ module mpi
       integer, intent(in) :: group1
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranks1
-      type(*) :: ranks1(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranks1
+      !DIR$ IGNORE_TKR ranks1
+      real :: ranks1(*)
       integer, intent(in) :: group2
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranks2
-      type(*) :: ranks2(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranks2
+      !DIR$ IGNORE_TKR ranks2
+      real :: ranks2(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Group_compare(group1, group2, result, ierror)
@@ -1788,7 +2487,9 @@ module mpi
       integer, intent(in) :: group
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranks
-      type(*) :: ranks(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranks
+      !DIR$ IGNORE_TKR ranks
+      real :: ranks(*)
       integer :: newgroup
       integer :: ierror
     end subroutine
@@ -1797,7 +2498,9 @@ module mpi
       integer, intent(in) :: group
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranks
-      type(*) :: ranks(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranks
+      !DIR$ IGNORE_TKR ranks
+      real :: ranks(*)
       integer :: newgroup
       integer :: ierror
     end subroutine
@@ -1806,7 +2509,9 @@ module mpi
       integer, intent(in) :: group
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranges
-      type(*) :: ranges(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranges
+      !DIR$ IGNORE_TKR ranges
+      real :: ranges(*)
       integer :: newgroup
       integer :: ierror
     end subroutine
@@ -1815,7 +2520,9 @@ module mpi
       integer, intent(in) :: group
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: ranges
-      type(*) :: ranges(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: ranges
+      !DIR$ IGNORE_TKR ranges
+      real :: ranges(*)
       integer :: newgroup
       integer :: ierror
     end subroutine
@@ -2014,7 +2721,9 @@ module mpi
       integer, intent(in) :: nnodes
       integer, intent(in) :: ndims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: dims
-      type(*) :: dims(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: dims
+      !DIR$ IGNORE_TKR dims
+      real :: dims(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Cart_create(comm_old, ndims, dims, periods, reorder, &
@@ -2023,9 +2732,13 @@ module mpi
       integer, intent(in) :: comm_old
       integer, intent(in) :: ndims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: dims
-      type(*) :: dims(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: dims
+      !DIR$ IGNORE_TKR dims
+      real :: dims(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: periods
-      type(*) :: periods(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: periods
+      !DIR$ IGNORE_TKR periods
+      real :: periods(*)
       logical, intent(in) :: reorder
       integer :: comm_cart
       integer :: ierror
@@ -2036,11 +2749,17 @@ module mpi
       integer, intent(in) :: comm
       integer, intent(in) :: maxdims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: dims
-      type(*) :: dims(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: dims
+      !DIR$ IGNORE_TKR dims
+      real :: dims(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: periods
-      type(*) :: periods(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: periods
+      !DIR$ IGNORE_TKR periods
+      real :: periods(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: coords
-      type(*) :: coords(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: coords
+      !DIR$ IGNORE_TKR coords
+      real :: coords(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Cartdim_get(comm, ndims, ierror)
@@ -2053,7 +2772,9 @@ module mpi
       import
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: coords
-      type(*) :: coords(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: coords
+      !DIR$ IGNORE_TKR coords
+      real :: coords(*)
       integer :: rank
       integer :: ierror
     end subroutine
@@ -2063,7 +2784,9 @@ module mpi
       integer, intent(in) :: rank
       integer, intent(in) :: maxdims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: coords
-      type(*) :: coords(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: coords
+      !DIR$ IGNORE_TKR coords
+      real :: coords(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Cart_shift(comm, direction, disp, rank_source, rank_dest, &
@@ -2080,7 +2803,9 @@ module mpi
       import
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: remain_dims
-      type(*) :: remain_dims(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: remain_dims
+      !DIR$ IGNORE_TKR remain_dims
+      real :: remain_dims(*)
       integer :: newcomm
       integer :: ierror
     end subroutine
@@ -2090,9 +2815,13 @@ module mpi
       integer, intent(in) :: comm
       integer, intent(in) :: ndims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: dims
-      type(*) :: dims(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: dims
+      !DIR$ IGNORE_TKR dims
+      real :: dims(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: periods
-      type(*) :: periods(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: periods
+      !DIR$ IGNORE_TKR periods
+      real :: periods(*)
       integer :: newrank
       integer :: ierror
     end subroutine
@@ -2102,9 +2831,13 @@ module mpi
       integer, intent(in) :: comm_old
       integer, intent(in) :: nnodes
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: index
-      type(*) :: index(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: index
+      !DIR$ IGNORE_TKR index
+      real :: index(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: edges
-      type(*) :: edges(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: edges
+      !DIR$ IGNORE_TKR edges
+      real :: edges(*)
       logical, intent(in) :: reorder
       integer :: comm_graph
       integer :: ierror
@@ -2116,9 +2849,13 @@ module mpi
       integer, intent(in) :: maxindex
       integer, intent(in) :: maxedges
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: index
-      type(*) :: index(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: index
+      !DIR$ IGNORE_TKR index
+      real :: index(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: edges
-      type(*) :: edges(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: edges
+      !DIR$ IGNORE_TKR edges
+      real :: edges(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Graphdims_get(comm, nnodes, nedges, ierror)
@@ -2134,7 +2871,9 @@ module mpi
       integer, intent(in) :: rank
       integer, intent(in) :: maxneighbors
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: neighbors
-      type(*) :: neighbors(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: neighbors
+      !DIR$ IGNORE_TKR neighbors
+      real :: neighbors(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Graph_neighbors_count(comm, rank, nneighbors, ierror)
@@ -2150,9 +2889,13 @@ module mpi
       integer, intent(in) :: comm
       integer, intent(in) :: nnodes
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: index
-      type(*) :: index(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: index
+      !DIR$ IGNORE_TKR index
+      real :: index(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: edges
-      type(*) :: edges(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: edges
+      !DIR$ IGNORE_TKR edges
+      real :: edges(*)
       integer :: newrank
       integer :: ierror
     end subroutine
@@ -2162,13 +2905,21 @@ module mpi
       integer, intent(in) :: comm_old
       integer, intent(in) :: n
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sources
-      type(*) :: sources(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sources
+      !DIR$ IGNORE_TKR sources
+      real :: sources(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: degrees
-      type(*) :: degrees(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: degrees
+      !DIR$ IGNORE_TKR degrees
+      real :: degrees(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: destinations
-      type(*) :: destinations(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: destinations
+      !DIR$ IGNORE_TKR destinations
+      real :: destinations(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: weights
-      type(*) :: weights(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: weights
+      !DIR$ IGNORE_TKR weights
+      real :: weights(*)
       integer, intent(in) :: info
       logical, intent(in) :: reorder
       integer :: comm_dist_graph
@@ -2181,14 +2932,22 @@ module mpi
       integer, intent(in) :: comm_old
       integer, intent(in) :: indegree
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sources
-      type(*) :: sources(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sources
+      !DIR$ IGNORE_TKR sources
+      real :: sources(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sourceweights
-      type(*) :: sourceweights(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sourceweights
+      !DIR$ IGNORE_TKR sourceweights
+      real :: sourceweights(*)
       integer, intent(in) :: outdegree
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: destinations
-      type(*) :: destinations(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: destinations
+      !DIR$ IGNORE_TKR destinations
+      real :: destinations(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: destweights
-      type(*) :: destweights(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: destweights
+      !DIR$ IGNORE_TKR destweights
+      real :: destweights(*)
       integer, intent(in) :: info
       logical, intent(in) :: reorder
       integer :: comm_dist_graph
@@ -2200,14 +2959,22 @@ module mpi
       integer, intent(in) :: comm
       integer, intent(in) :: maxindegree
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sources
-      type(*) :: sources(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sources
+      !DIR$ IGNORE_TKR sources
+      real :: sources(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: sourceweights
-      type(*) :: sourceweights(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: sourceweights
+      !DIR$ IGNORE_TKR sourceweights
+      real :: sourceweights(*)
       integer, intent(in) :: maxoutdegree
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: destinations
-      type(*) :: destinations(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: destinations
+      !DIR$ IGNORE_TKR destinations
+      real :: destinations(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: destweights
-      type(*) :: destweights(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: destweights
+      !DIR$ IGNORE_TKR destweights
+      real :: destweights(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Dist_graph_neighbors_count(comm, indegree, outdegree, weighted, ierror)
@@ -2266,9 +3033,13 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
-      type(*) :: array_of_blocklengths(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
+      !DIR$ IGNORE_TKR array_of_blocklengths
+      real :: array_of_blocklengths(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       integer, intent(in) :: oldtype
       integer :: newtype
       integer :: ierror
@@ -2278,9 +3049,13 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
-      type(*) :: array_of_blocklengths(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
+      !DIR$ IGNORE_TKR array_of_blocklengths
+      real :: array_of_blocklengths(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       integer, intent(in) :: oldtype
       integer :: newtype
       integer :: ierror
@@ -2290,9 +3065,13 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
-      type(*) :: array_of_blocklengths(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
+      !DIR$ IGNORE_TKR array_of_blocklengths
+      real :: array_of_blocklengths(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       integer, intent(in) :: oldtype
       integer :: newtype
       integer :: ierror
@@ -2303,7 +3082,9 @@ module mpi
       integer, intent(in) :: count
       integer, intent(in) :: blocklength
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       integer, intent(in) :: oldtype
       integer :: newtype
       integer :: ierror
@@ -2314,7 +3095,9 @@ module mpi
       integer, intent(in) :: count
       integer, intent(in) :: blocklength
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       integer, intent(in) :: oldtype
       integer :: newtype
       integer :: ierror
@@ -2324,11 +3107,17 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
-      type(*) :: array_of_blocklengths(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
+      !DIR$ IGNORE_TKR array_of_blocklengths
+      real :: array_of_blocklengths(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_types
-      type(*) :: array_of_types(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_types
+      !DIR$ IGNORE_TKR array_of_types
+      real :: array_of_types(*)
       integer :: newtype
       integer :: ierror
     end subroutine
@@ -2337,11 +3126,17 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
-      type(*) :: array_of_blocklengths(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_blocklengths
+      !DIR$ IGNORE_TKR array_of_blocklengths
+      real :: array_of_blocklengths(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
-      type(*) :: array_of_displacements(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_displacements
+      !DIR$ IGNORE_TKR array_of_displacements
+      real :: array_of_displacements(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_types
-      type(*) :: array_of_types(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_types
+      !DIR$ IGNORE_TKR array_of_types
+      real :: array_of_types(*)
       integer :: newtype
       integer :: ierror
     end subroutine
@@ -2374,11 +3169,17 @@ module mpi
       import
       integer, intent(in) :: ndims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_sizes
-      type(*) :: array_of_sizes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_sizes
+      !DIR$ IGNORE_TKR array_of_sizes
+      real :: array_of_sizes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_subsizes
-      type(*) :: array_of_subsizes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_subsizes
+      !DIR$ IGNORE_TKR array_of_subsizes
+      real :: array_of_subsizes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_starts
-      type(*) :: array_of_starts(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_starts
+      !DIR$ IGNORE_TKR array_of_starts
+      real :: array_of_starts(*)
       integer, intent(in) :: order
       integer, intent(in) :: oldtype
       integer :: newtype
@@ -2392,13 +3193,21 @@ module mpi
       integer, intent(in) :: rank
       integer, intent(in) :: ndims
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_gsizes
-      type(*) :: array_of_gsizes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_gsizes
+      !DIR$ IGNORE_TKR array_of_gsizes
+      real :: array_of_gsizes(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_distribs
-      type(*) :: array_of_distribs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_distribs
+      !DIR$ IGNORE_TKR array_of_distribs
+      real :: array_of_distribs(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_dargs
-      type(*) :: array_of_dargs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_dargs
+      !DIR$ IGNORE_TKR array_of_dargs
+      real :: array_of_dargs(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: array_of_psizes
-      type(*) :: array_of_psizes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: array_of_psizes
+      !DIR$ IGNORE_TKR array_of_psizes
+      real :: array_of_psizes(*)
       integer, intent(in) :: order
       integer, intent(in) :: oldtype
       integer :: newtype
@@ -2422,6 +3231,13 @@ module mpi
       integer, intent(in) :: p
       integer, intent(in) :: r
       integer :: newtype
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Type_get_value_index(value_type, index_type, pair_type, ierror)
+      import
+      integer, intent(in) :: value_type
+      integer, intent(in) :: index_type
+      integer :: pair_type
       integer :: ierror
     end subroutine
     subroutine MPI_Type_match_size(typeclass, size, datatype, ierror)
@@ -2507,11 +3323,17 @@ module mpi
       integer, intent(in) :: max_addresses
       integer, intent(in) :: max_datatypes
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: integers
-      type(*) :: integers(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: integers
+      !DIR$ IGNORE_TKR integers
+      real :: integers(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: addresses
-      type(*) :: addresses(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: addresses
+      !DIR$ IGNORE_TKR addresses
+      real :: addresses(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: datatypes
-      type(*) :: datatypes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: datatypes
+      !DIR$ IGNORE_TKR datatypes
+      real :: datatypes(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Type_get_name(datatype, type_name, resultlen, ierror)
@@ -2530,14 +3352,18 @@ module mpi
     subroutine MPI_Get_address(location, address, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: location
-      type(*) :: location(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: location
+      !DIR$ IGNORE_TKR location
+      real :: location(*)
       integer(MPI_ADDRESS_KIND) :: address
       integer :: ierror
     end subroutine
     subroutine MPI_Address(location, address, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: location
-      type(*) :: location(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: location
+      !DIR$ IGNORE_TKR location
+      real :: location(*)
       integer :: address
       integer :: ierror
     end subroutine
@@ -2545,11 +3371,15 @@ module mpi
         position, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
-      type(*) :: inbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
+      !DIR$ IGNORE_TKR inbuf
+      real :: inbuf(*)
       integer, intent(in) :: incount
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
-      type(*) :: outbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
+      !DIR$ IGNORE_TKR outbuf
+      real :: outbuf(*)
       integer, intent(in) :: outsize
       integer :: position
       integer, intent(in) :: comm
@@ -2559,11 +3389,15 @@ module mpi
         datatype, comm, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
-      type(*) :: inbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
+      !DIR$ IGNORE_TKR inbuf
+      real :: inbuf(*)
       integer, intent(in) :: insize
       integer :: position
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
-      type(*) :: outbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
+      !DIR$ IGNORE_TKR outbuf
+      real :: outbuf(*)
       integer, intent(in) :: outcount
       integer, intent(in) :: datatype
       integer, intent(in) :: comm
@@ -2582,11 +3416,15 @@ module mpi
       import
       character(len=*), intent(in) :: datarep
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
-      type(*) :: inbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
+      !DIR$ IGNORE_TKR inbuf
+      real :: inbuf(*)
       integer, intent(in) :: incount
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
-      type(*) :: outbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
+      !DIR$ IGNORE_TKR outbuf
+      real :: outbuf(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: outsize
       integer(MPI_ADDRESS_KIND) :: position
       integer :: ierror
@@ -2596,11 +3434,15 @@ module mpi
       import
       character(len=*), intent(in) :: datarep
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
-      type(*) :: inbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: inbuf
+      !DIR$ IGNORE_TKR inbuf
+      real :: inbuf(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: insize
       integer(MPI_ADDRESS_KIND) :: position
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
-      type(*) :: outbuf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: outbuf
+      !DIR$ IGNORE_TKR outbuf
+      real :: outbuf(*)
       integer, intent(in) :: outcount
       integer, intent(in) :: datatype
       integer :: ierror
@@ -2949,6 +3791,57 @@ module mpi
       character(len=*), intent(in) :: string
       integer :: ierror
     end subroutine
+    subroutine MPI_Remove_error_class(errorclass, ierror)
+      import
+      integer, intent(in) :: errorclass
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Remove_error_code(errorcode, ierror)
+      import
+      integer, intent(in) :: errorcode
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Remove_error_string(errorcode, ierror)
+      import
+      integer, intent(in) :: errorcode
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_get_version(abi_major, abi_minor, ierror)
+      import
+      integer :: abi_major
+      integer :: abi_minor
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_get_info(info, ierror)
+      import
+      integer :: info
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_get_fortran_info(info, ierror)
+      import
+      integer :: info
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_set_fortran_info(info, ierror)
+      import
+      integer, intent(in) :: info
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_get_fortran_booleans(logical_size, logical_true, logical_false, is_set, ierror)
+      import
+      integer, intent(in) :: logical_size
+      logical :: logical_true
+      logical :: logical_false
+      logical :: is_set
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Abi_set_fortran_booleans(logical_size, logical_true, logical_false, ierror)
+      import
+      integer, intent(in) :: logical_size
+      logical, intent(in) :: logical_true
+      logical, intent(in) :: logical_false
+      integer :: ierror
+    end subroutine
     subroutine MPI_Win_allocate_shared(size, disp_unit, info, comm, baseptr, &
         win, ierror)
       import
@@ -2957,7 +3850,9 @@ module mpi
       integer, intent(in) :: info
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      type(*) :: baseptr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
       integer :: win
       integer :: ierror
     end subroutine
@@ -2969,7 +3864,9 @@ module mpi
       integer(MPI_ADDRESS_KIND) :: size
       integer :: disp_unit
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      type(*) :: baseptr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Win_free(win, ierror)
@@ -3212,11 +4109,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iread(fh, buf, count, datatype, request, &
@@ -3224,7 +4125,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3235,11 +4138,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iread_all(fh, buf, count, datatype, request, &
@@ -3247,7 +4154,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3257,7 +4166,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3266,9 +4177,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_at(fh, offset, buf, count, datatype, &
@@ -3277,11 +4192,15 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iread_at(fh, offset, buf, count, datatype, &
@@ -3290,7 +4209,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3302,11 +4223,15 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iread_at_all(fh, offset, buf, count, datatype, &
@@ -3315,7 +4240,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3327,7 +4254,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3336,9 +4265,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_ordered(fh, buf, count, datatype, status, &
@@ -3346,18 +4279,24 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_ordered_begin(fh, buf, count, datatype, ierror)
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3366,9 +4305,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_read_shared(fh, buf, count, datatype, status, &
@@ -3376,11 +4319,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iread_shared(fh, buf, count, datatype, request, &
@@ -3388,7 +4335,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3399,11 +4348,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iwrite(fh, buf, count, datatype, request, &
@@ -3411,7 +4364,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3422,11 +4377,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iwrite_all(fh, buf, count, datatype, request, &
@@ -3434,7 +4393,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3444,7 +4405,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3453,9 +4416,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_at(fh, offset, buf, count, datatype, &
@@ -3464,11 +4431,15 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iwrite_at(fh, offset, buf, count, datatype, &
@@ -3477,7 +4448,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3489,11 +4462,15 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iwrite_at_all(fh, offset, buf, count, datatype, &
@@ -3502,7 +4479,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3514,7 +4493,9 @@ module mpi
       integer, intent(in) :: fh
       integer(MPI_OFFSET_KIND), intent(in) :: offset
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3523,9 +4504,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_ordered(fh, buf, count, datatype, status, &
@@ -3533,18 +4518,24 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_ordered_begin(fh, buf, count, datatype, ierror)
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: ierror
@@ -3553,9 +4544,13 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_write_shared(fh, buf, count, datatype, status, &
@@ -3563,11 +4558,15 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: status
-      type(*) :: status(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: status
+      !DIR$ IGNORE_TKR status
+      real :: status(*)
       integer :: ierror
     end subroutine
     subroutine MPI_File_iwrite_shared(fh, buf, count, datatype, request, &
@@ -3575,7 +4574,9 @@ module mpi
       import
       integer, intent(in) :: fh
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: count
       integer, intent(in) :: datatype
       integer :: request
@@ -3595,7 +4596,9 @@ module mpi
         target_count, target_datatype, op, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3610,11 +4613,17 @@ module mpi
         target_disp, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
-      type(*) :: compare_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: compare_addr
+      !DIR$ IGNORE_TKR compare_addr
+      real :: compare_addr(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      type(*) :: result_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: target_rank
       integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
@@ -3625,9 +4634,13 @@ module mpi
         op, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      type(*) :: result_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
       integer, intent(in) :: datatype
       integer, intent(in) :: target_rank
       integer(MPI_ADDRESS_KIND), intent(in) :: target_disp
@@ -3639,7 +4652,9 @@ module mpi
         target_count, target_datatype, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3654,11 +4669,15 @@ module mpi
         op, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      type(*) :: result_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
       integer, intent(in) :: result_count
       integer, intent(in) :: result_datatype
       integer, intent(in) :: target_rank
@@ -3673,7 +4692,9 @@ module mpi
         target_count, target_datatype, win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3688,7 +4709,9 @@ module mpi
         ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3704,7 +4727,9 @@ module mpi
         target_count, target_datatype, win, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3720,11 +4745,15 @@ module mpi
         op, win, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
-      type(*) :: result_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: result_addr
+      !DIR$ IGNORE_TKR result_addr
+      real :: result_addr(*)
       integer, intent(in) :: result_count
       integer, intent(in) :: result_datatype
       integer, intent(in) :: target_rank
@@ -3740,7 +4769,9 @@ module mpi
         target_count, target_datatype, win, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
-      type(*) :: origin_addr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: origin_addr
+      !DIR$ IGNORE_TKR origin_addr
+      real :: origin_addr(*)
       integer, intent(in) :: origin_count
       integer, intent(in) :: origin_datatype
       integer, intent(in) :: target_rank
@@ -3759,7 +4790,9 @@ module mpi
       integer, intent(in) :: info
       integer, intent(in) :: comm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
-      type(*) :: baseptr(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: baseptr
+      !DIR$ IGNORE_TKR baseptr
+      real :: baseptr(*)
       integer :: win
       integer :: ierror
     end subroutine
@@ -3767,7 +4800,9 @@ module mpi
       import
       integer, intent(in) :: win
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      type(*) :: base(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: size
       integer :: ierror
     end subroutine
@@ -3780,7 +4815,9 @@ module mpi
         win, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      type(*) :: base(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
       integer(MPI_ADDRESS_KIND), intent(in) :: size
       integer, intent(in) :: disp_unit
       integer, intent(in) :: info
@@ -3799,7 +4836,9 @@ module mpi
       import
       integer, intent(in) :: win
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: base
-      type(*) :: base(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: base
+      !DIR$ IGNORE_TKR base
+      real :: base(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Win_post(group, assert, win, ierror)
@@ -3863,14 +4902,18 @@ module mpi
       import
       character(len=*), intent(in) :: command
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: argv
-      type(*) :: argv(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: argv
+      !DIR$ IGNORE_TKR argv
+      real :: argv(*)
       integer, intent(in) :: maxprocs
       integer, intent(in) :: info
       integer, intent(in) :: root
       integer, intent(in) :: comm
       integer :: intercomm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: errcodes
-      type(*) :: errcodes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: errcodes
+      !DIR$ IGNORE_TKR errcodes
+      real :: errcodes(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Comm_spawn_multiple(count, commands, argv, maxprocs, info, &
@@ -3878,18 +4921,28 @@ module mpi
       import
       integer, intent(in) :: count
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: commands
-      type(*) :: commands(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: commands
+      !DIR$ IGNORE_TKR commands
+      real :: commands(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: argv
-      type(*) :: argv(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: argv
+      !DIR$ IGNORE_TKR argv
+      real :: argv(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: maxprocs
-      type(*) :: maxprocs(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: maxprocs
+      !DIR$ IGNORE_TKR maxprocs
+      real :: maxprocs(*)
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: info
-      type(*) :: info(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: info
+      !DIR$ IGNORE_TKR info
+      real :: info(*)
       integer, intent(in) :: root
       integer, intent(in) :: comm
       integer :: intercomm
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: errcodes
-      type(*) :: errcodes(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: errcodes
+      !DIR$ IGNORE_TKR errcodes
+      real :: errcodes(*)
       integer :: ierror
     end subroutine
     subroutine MPI_Lookup_name(service_name, info, port_name, ierror)
@@ -3992,6 +5045,37 @@ module mpi
       integer, intent(in) :: errhandler
       integer :: ierror
     end subroutine
+    subroutine MPI_Session_attach_buffer(session, buffer, size, ierror)
+      import
+      integer, intent(in) :: session
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer
+      !DIR$ IGNORE_TKR buffer
+      real :: buffer(*)
+      integer, intent(in) :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Session_detach_buffer(session, buffer_addr, size, ierror)
+      import
+      integer, intent(in) :: session
+      !GCC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buffer_addr
+      !DIR$ IGNORE_TKR buffer_addr
+      real :: buffer_addr(*)
+      integer :: size
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Session_flush_buffer(session, ierror)
+      import
+      integer, intent(in) :: session
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Session_iflush_buffer(session, request, ierror)
+      import
+      integer, intent(in) :: session
+      integer :: request
+      integer :: ierror
+    end subroutine
     subroutine MPI_Parrived(request, partition, flag, ierror)
       import
       integer, intent(in) :: request
@@ -4009,7 +5093,9 @@ module mpi
       import
       integer, intent(in) :: length
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: partitions
-      type(*) :: partitions(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: partitions
+      !DIR$ IGNORE_TKR partitions
+      real :: partitions(*)
       integer, intent(in) :: request
       integer :: ierror
     end subroutine
@@ -4024,7 +5110,9 @@ module mpi
         tag, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: partitions
       integer(MPI_COUNT_KIND), intent(in) :: count
       integer, intent(in) :: datatype
@@ -4039,7 +5127,9 @@ module mpi
         tag, comm, info, request, ierror)
       import
       !GCC$ ATTRIBUTES NO_ARG_CHECK :: buf
-      type(*) :: buf(*)
+      !DEC$ ATTRIBUTES NO_ARG_CHECK :: buf
+      !DIR$ IGNORE_TKR buf
+      real :: buf(*)
       integer, intent(in) :: partitions
       integer(MPI_COUNT_KIND), intent(in) :: count
       integer, intent(in) :: datatype
@@ -4093,8 +5183,8 @@ module mpi
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xreal128(x, size, ierror)
-      real(16), intent(in) :: x(..)
-      integer :: size
+      real(merge(16, 4, selected_real_kind(33) == 16)), intent(in) :: x(..)
+      integer(merge(4, 1, selected_real_kind(33) == 16)) :: size
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xcomplex32(x, size, ierror)
@@ -4108,8 +5198,8 @@ module mpi
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xcomplex128(x, size, ierror)
-      complex(16), intent(in) :: x(..)
-      integer :: size
+      complex(merge(16, 4, selected_real_kind(33) == 16)), intent(in) :: x(..)
+      integer(merge(4, 1, selected_real_kind(33) == 16)) :: size
       integer, optional :: ierror
     end subroutine
   end interface

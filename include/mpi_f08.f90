@@ -1,5 +1,5 @@
 ! Regrow's module `mpi_f08`. Generated from crates/mpi/table and crates/mpi/build/templates.
-! Only the .mod files are needed (gfortran -fsyntax-only): the library holds every symbol. The modules
+! Only the .mod files are needed: the library holds every symbol. The modules
 ! are divided and named as MPICH's are, so that programs compiled with either want the same symbols.
 module mpi_f08_types
   use, intrinsic :: iso_c_binding, only: c_int
@@ -7,6 +7,7 @@ module mpi_f08_types
   private :: c_int
 
   integer, parameter :: MPI_ADDRESS_KIND = 8, MPI_OFFSET_KIND = 8, MPI_COUNT_KIND = 8, MPI_INTEGER_KIND = 4
+  integer(merge(4, -1, kind(0) == 4)), parameter, private :: default_integers_must_have_4_bytes = 0
 
   type, bind(C) :: MPI_Status
     integer(c_int) :: count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR
@@ -266,7 +267,14 @@ module mpi_f08_compile_constants
   type(MPI_Datatype), parameter :: MPI_INTEGER2 = MPI_Datatype(1275068975)
   type(MPI_Datatype), parameter :: MPI_INTEGER4 = MPI_Datatype(1275069488)
   type(MPI_Datatype), parameter :: MPI_INTEGER8 = MPI_Datatype(1275070513)
-  type(MPI_Datatype), parameter :: MPI_INTEGER16 = MPI_Datatype(201326592)
+  type(MPI_Datatype), parameter :: MPI_INTEGER16 = MPI_Datatype(1275072562)
+  type(MPI_Datatype), parameter :: MPI_REAL2 = MPI_Datatype(1275068966)
+  type(MPI_Datatype), parameter :: MPI_COMPLEX4 = MPI_Datatype(1275069486)
+  type(MPI_Datatype), parameter :: MPI_LOGICAL1 = MPI_Datatype(1275068743)
+  type(MPI_Datatype), parameter :: MPI_LOGICAL2 = MPI_Datatype(1275069000)
+  type(MPI_Datatype), parameter :: MPI_LOGICAL4 = MPI_Datatype(1275069513)
+  type(MPI_Datatype), parameter :: MPI_LOGICAL8 = MPI_Datatype(1275070538)
+  type(MPI_Datatype), parameter :: MPI_LOGICAL16 = MPI_Datatype(1275072587)
   type(MPI_Datatype), parameter :: MPI_INT8_T = MPI_Datatype(1275068727)
   type(MPI_Datatype), parameter :: MPI_INT16_T = MPI_Datatype(1275068984)
   type(MPI_Datatype), parameter :: MPI_INT32_T = MPI_Datatype(1275069497)
@@ -388,6 +396,7 @@ module mpi_f08_compile_constants
   integer, parameter :: MPI_COMM_TYPE_SHARED = 1
   integer, parameter :: MPI_COMM_TYPE_HW_GUIDED = 2
   integer, parameter :: MPI_COMM_TYPE_HW_UNGUIDED = 3
+  integer, parameter :: MPI_COMM_TYPE_RESOURCE_GUIDED = 4
   integer, parameter :: MPI_THREAD_SINGLE = 0
   integer, parameter :: MPI_THREAD_FUNNELED = 1
   integer, parameter :: MPI_THREAD_SERIALIZED = 2
@@ -453,6 +462,8 @@ module mpi_f08_compile_constants
   integer, parameter :: MPI_ERR_SESSION = 75
   integer, parameter :: MPI_ERR_PROC_ABORTED = 76
   integer, parameter :: MPI_ERR_VALUE_TOO_LARGE = 77
+  integer, parameter :: MPI_ERR_ERRHANDLER = 80
+  integer, parameter :: MPI_ERR_ABI = 81
   integer, parameter :: MPI_ERR_LASTCODE = 1073741823
   integer, parameter :: MPI_MODE_RDONLY = 2
   integer, parameter :: MPI_MODE_RDWR = 8
@@ -482,7 +493,7 @@ module mpi_f08_link_constants
   type(MPI_Status), bind(C, name="MPIR_F08_MPI_STATUSES_IGNORE_OBJ"), target :: MPI_STATUSES_IGNORE(1)
   integer(c_int), bind(C, name="MPIR_F08_MPI_IN_PLACE"), target :: MPI_IN_PLACE
   integer(c_int), bind(C, name="MPIR_F08_MPI_BOTTOM"), target :: MPI_BOTTOM
-  integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1)
+  integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1), MPI_BUFFER_AUTOMATIC
   character, target :: MPI_ARGV_NULL(1), MPI_ARGVS_NULL(1, 1)
 end module mpi_f08_link_constants
 
@@ -611,6 +622,54 @@ module mpi_f08
     end subroutine
   end interface
 
+  interface MPI_Abi_get_fortran_booleans
+    subroutine MPI_Abi_get_fortran_booleans_f08(logical_size, logical_true, logical_false, is_set, ierror)
+      import
+      integer, intent(in) :: logical_size
+      logical :: logical_true
+      logical :: logical_false
+      logical :: is_set
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Abi_get_fortran_info
+    subroutine MPI_Abi_get_fortran_info_f08(info, ierror)
+      import
+      type(MPI_Info) :: info
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Abi_get_info
+    subroutine MPI_Abi_get_info_f08(info, ierror)
+      import
+      type(MPI_Info) :: info
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Abi_get_version
+    subroutine MPI_Abi_get_version_f08(abi_major, abi_minor, ierror)
+      import
+      integer :: abi_major
+      integer :: abi_minor
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Abi_set_fortran_booleans
+    subroutine MPI_Abi_set_fortran_booleans_f08(logical_size, logical_true, logical_false, ierror)
+      import
+      integer, intent(in) :: logical_size
+      logical, intent(in) :: logical_true
+      logical, intent(in) :: logical_false
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Abi_set_fortran_info
+    subroutine MPI_Abi_set_fortran_info_f08(info, ierror)
+      import
+      type(MPI_Info), intent(in) :: info
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Abort
     subroutine MPI_Abort_f08(comm, errorcode, ierror)
       import
@@ -1197,6 +1256,19 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Buffer_flush
+    subroutine MPI_Buffer_flush_f08(ierror)
+      import
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Buffer_iflush
+    subroutine MPI_Buffer_iflush_f08(request, ierror)
+      import
+      type(MPI_Request) :: request
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Cancel
     subroutine MPI_Cancel_f08(request, ierror)
       import
@@ -1308,6 +1380,22 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Comm_attach_buffer
+    subroutine MPI_Comm_attach_buffer_f08ts(comm, buffer, size, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
+      type(*), asynchronous :: buffer(..)
+      integer, intent(in) :: size
+      integer, optional :: ierror
+    end subroutine
+    subroutine MPI_Comm_attach_buffer_f08ts_large(comm, buffer, size, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
+      type(*), asynchronous :: buffer(..)
+      integer(MPI_COUNT_KIND), intent(in) :: size
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Comm_call_errhandler
     subroutine MPI_Comm_call_errhandler_f08(comm, errorcode, ierror)
       import
@@ -1394,6 +1482,22 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Comm_detach_buffer
+    subroutine MPI_Comm_detach_buffer_f08(comm, buffer_addr, size, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
+      type(c_ptr) :: buffer_addr
+      integer :: size
+      integer, optional :: ierror
+    end subroutine
+    subroutine MPI_Comm_detach_buffer_f08_large(comm, buffer_addr, size, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
+      type(c_ptr) :: buffer_addr
+      integer(MPI_COUNT_KIND) :: size
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Comm_disconnect
     subroutine MPI_Comm_disconnect_f08(comm, ierror)
       import
@@ -1415,6 +1519,13 @@ module mpi_f08
       type(MPI_Comm), intent(in) :: comm
       type(MPI_Info), intent(in) :: info
       type(MPI_Comm) :: newcomm
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Comm_flush_buffer
+    subroutine MPI_Comm_flush_buffer_f08(comm, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
       integer, optional :: ierror
     end subroutine
   end interface
@@ -1497,6 +1608,14 @@ module mpi_f08
       type(MPI_Comm), intent(in) :: comm
       type(MPI_Info), intent(in) :: info
       type(MPI_Comm) :: newcomm
+      type(MPI_Request) :: request
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Comm_iflush_buffer
+    subroutine MPI_Comm_iflush_buffer_f08(comm, request, ierror)
+      import
+      type(MPI_Comm), intent(in) :: comm
       type(MPI_Request) :: request
       integer, optional :: ierror
     end subroutine
@@ -2966,6 +3085,13 @@ module mpi_f08
       type(MPI_Status), intent(in) :: status
       type(MPI_Datatype), intent(in) :: datatype
       integer(MPI_COUNT_KIND) :: count
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Get_hw_resource_info
+    subroutine MPI_Get_hw_resource_info_f08(hw_info, ierror)
+      import
+      type(MPI_Info) :: hw_info
       integer, optional :: ierror
     end subroutine
   end interface
@@ -5127,6 +5253,27 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Remove_error_class
+    subroutine MPI_Remove_error_class_f08(errorclass, ierror)
+      import
+      integer, intent(in) :: errorclass
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Remove_error_code
+    subroutine MPI_Remove_error_code_f08(errorcode, ierror)
+      import
+      integer, intent(in) :: errorcode
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Remove_error_string
+    subroutine MPI_Remove_error_string_f08(errorcode, ierror)
+      import
+      integer, intent(in) :: errorcode
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Request_free
     subroutine MPI_Request_free_f08(request, ierror)
       import
@@ -5140,6 +5287,40 @@ module mpi_f08
       type(MPI_Request), intent(in) :: request
       logical :: flag
       type(MPI_Status) :: status
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Request_get_status_all
+    subroutine MPI_Request_get_status_all_f08(count, array_of_requests, flag, array_of_statuses, ierror)
+      import
+      integer, intent(in) :: count
+      type(MPI_Request), intent(in) :: array_of_requests(*)
+      logical :: flag
+      type(MPI_Status) :: array_of_statuses(*)
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Request_get_status_any
+    subroutine MPI_Request_get_status_any_f08(count, array_of_requests, index, flag, status, &
+        ierror)
+      import
+      integer, intent(in) :: count
+      type(MPI_Request), intent(in) :: array_of_requests(*)
+      integer :: index
+      logical :: flag
+      type(MPI_Status) :: status
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Request_get_status_some
+    subroutine MPI_Request_get_status_some_f08(incount, array_of_requests, outcount, array_of_indices, array_of_statuses, &
+        ierror)
+      import
+      integer, intent(in) :: incount
+      type(MPI_Request), intent(in) :: array_of_requests(*)
+      integer :: outcount
+      integer :: array_of_indices(*)
+      type(MPI_Status) :: array_of_statuses(*)
       integer, optional :: ierror
     end subroutine
   end interface
@@ -5591,6 +5772,22 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Session_attach_buffer
+    subroutine MPI_Session_attach_buffer_f08ts(session, buffer, size, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
+      type(*), asynchronous :: buffer(..)
+      integer, intent(in) :: size
+      integer, optional :: ierror
+    end subroutine
+    subroutine MPI_Session_attach_buffer_f08ts_large(session, buffer, size, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
+      type(*), asynchronous :: buffer(..)
+      integer(MPI_COUNT_KIND), intent(in) :: size
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Session_call_errhandler
     subroutine MPI_Session_call_errhandler_f08(session, errorcode, ierror)
       import
@@ -5607,10 +5804,33 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Session_detach_buffer
+    subroutine MPI_Session_detach_buffer_f08(session, buffer_addr, size, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
+      type(c_ptr) :: buffer_addr
+      integer :: size
+      integer, optional :: ierror
+    end subroutine
+    subroutine MPI_Session_detach_buffer_f08_large(session, buffer_addr, size, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
+      type(c_ptr) :: buffer_addr
+      integer(MPI_COUNT_KIND) :: size
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Session_finalize
     subroutine MPI_Session_finalize_f08(session, ierror)
       import
       type(MPI_Session) :: session
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Session_flush_buffer
+    subroutine MPI_Session_flush_buffer_f08(session, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
       integer, optional :: ierror
     end subroutine
   end interface
@@ -5657,6 +5877,14 @@ module mpi_f08
       type(MPI_Session), intent(in) :: session
       character(len=*), intent(in) :: pset_name
       type(MPI_Info) :: info
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Session_iflush_buffer
+    subroutine MPI_Session_iflush_buffer_f08(session, request, ierror)
+      import
+      type(MPI_Session), intent(in) :: session
+      type(MPI_Request) :: request
       integer, optional :: ierror
     end subroutine
   end interface
@@ -5742,6 +5970,30 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
   end interface
+  interface MPI_Status_get_error
+    subroutine MPI_Status_get_error_f08(status, err, ierror)
+      import
+      type(MPI_Status), intent(in) :: status
+      integer :: err
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Status_get_source
+    subroutine MPI_Status_get_source_f08(status, source, ierror)
+      import
+      type(MPI_Status), intent(in) :: status
+      integer :: source
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Status_get_tag
+    subroutine MPI_Status_get_tag_f08(status, tag, ierror)
+      import
+      type(MPI_Status), intent(in) :: status
+      integer :: tag
+      integer, optional :: ierror
+    end subroutine
+  end interface
   interface MPI_Status_set_cancelled
     subroutine MPI_Status_set_cancelled_f08(status, flag, ierror)
       import
@@ -5758,6 +6010,13 @@ module mpi_f08
       integer, intent(in) :: count
       integer, optional :: ierror
     end subroutine
+    subroutine MPI_Status_set_elements_f08_large(status, datatype, count, ierror)
+      import
+      type(MPI_Status) :: status
+      type(MPI_Datatype), intent(in) :: datatype
+      integer(MPI_COUNT_KIND), intent(in) :: count
+      integer, optional :: ierror
+    end subroutine
   end interface
   interface MPI_Status_set_elements_x
     subroutine MPI_Status_set_elements_x_f08(status, datatype, count, ierror)
@@ -5765,6 +6024,30 @@ module mpi_f08
       type(MPI_Status) :: status
       type(MPI_Datatype), intent(in) :: datatype
       integer(MPI_COUNT_KIND), intent(in) :: count
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Status_set_error
+    subroutine MPI_Status_set_error_f08(status, err, ierror)
+      import
+      type(MPI_Status) :: status
+      integer, intent(in) :: err
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Status_set_source
+    subroutine MPI_Status_set_source_f08(status, source, ierror)
+      import
+      type(MPI_Status) :: status
+      integer, intent(in) :: source
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Status_set_tag
+    subroutine MPI_Status_set_tag_f08(status, tag, ierror)
+      import
+      type(MPI_Status) :: status
+      integer, intent(in) :: tag
       integer, optional :: ierror
     end subroutine
   end interface
@@ -6227,6 +6510,15 @@ module mpi_f08
       type(MPI_Datatype), intent(in) :: datatype
       integer(MPI_COUNT_KIND) :: true_lb
       integer(MPI_COUNT_KIND) :: true_extent
+      integer, optional :: ierror
+    end subroutine
+  end interface
+  interface MPI_Type_get_value_index
+    subroutine MPI_Type_get_value_index_f08(value_type, index_type, pair_type, ierror)
+      import
+      type(MPI_Datatype), intent(in) :: value_type
+      type(MPI_Datatype), intent(in) :: index_type
+      type(MPI_Datatype) :: pair_type
       integer, optional :: ierror
     end subroutine
   end interface
@@ -6838,8 +7130,8 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xreal128(x, size, ierror)
-      real(16), intent(in) :: x(..)
-      integer :: size
+      real(merge(16, 4, selected_real_kind(33) == 16)), intent(in) :: x(..)
+      integer(merge(4, 1, selected_real_kind(33) == 16)) :: size
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xcomplex32(x, size, ierror)
@@ -6853,8 +7145,8 @@ module mpi_f08
       integer, optional :: ierror
     end subroutine
     subroutine MPI_Sizeof_xcomplex128(x, size, ierror)
-      complex(16), intent(in) :: x(..)
-      integer :: size
+      complex(merge(16, 4, selected_real_kind(33) == 16)), intent(in) :: x(..)
+      integer(merge(4, 1, selected_real_kind(33) == 16)) :: size
       integer, optional :: ierror
     end subroutine
   end interface

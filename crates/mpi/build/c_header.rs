@@ -65,7 +65,7 @@ fn declaration(call: &Call, Parameter { name, kind, written, array, .. }: &Param
         Kind::OnlyC(c) => format!("{c} {name}"),
         Kind::Function(c) => format!("{c} *{name}"),
         Kind::Buffer | Kind::Location => format!("{constant}void *{name}"),
-        Kind::Address | Kind::Attribute { .. } => format!("void *{name}"),
+        Kind::Address | Kind::Boolean | Kind::Attribute { .. } => format!("void *{name}"),
         Kind::Text => format!("{constant}char *{name}"),
         Kind::Texts(dimensions) => format!("char {}{name}[]", "*".repeat(*dimensions)),
         Kind::Ranges => format!("int {name}[][3]"),

@@ -45,13 +45,13 @@ fn write_unwrapped(text: &mut String, bodies: &[Vec<String>]) {
     emit!(text, "_ => return None }}) }}");
 }
 
-/// Every name that a Fortran compiler may give `MPI_name` and `PMPI_name`.
-pub fn fortran_manglings(name: &str) -> Vec<String> {
-    let manglings = |prefix| {
-        let lower = format!("{prefix}_{name}").to_lowercase();
+/// Every name that a Fortran compiler may give a call and its form for profiling.
+pub fn fortran_manglings(prefix: &str, name: &str) -> Vec<String> {
+    let manglings = |profiling| {
+        let lower = format!("{profiling}{prefix}_{name}").to_lowercase();
         [format!("{lower}_"), format!("{lower}__"), lower.to_uppercase(), lower]
     };
-    ["mpi", "pmpi"].into_iter().flat_map(manglings).collect()
+    ["", "P"].into_iter().flat_map(manglings).collect()
 }
 
 /// Exports one body under several names. They are real functions because a cdylib does not export aliases.
@@ -213,12 +213,23 @@ impl Entry<'_> {
     }
 
     fn symbols(&self) -> Vec<String> {
+        let Call { prefix, name, parameters, .. } = self.call;
         match self.binding {
-            Binding::C => ["MPI", "PMPI"].map(|prefix| format!("{prefix}_{}", self.call.c_name())).into(),
-            Binding::Fortran => fortran_manglings(&self.call.name),
-            Binding::F08 => ["mpi", "pmpir"]
-                .map(|prefix| format!("{prefix}_{}_", self.call.f08_name().to_lowercase()))
-                .into(),
+            Binding::C => ["", "P"].map(|it| format!("{it}{prefix}_{}", self.call.c_name())).into(),
+            // MPICH's module `mpi` has a second name for callers that pass a `C_PTR`.
+            Binding::Fortran if parameters.iter().any(|it| it.name == "baseptr") => {
+                [name, &format!("{name}_cptr")].map(|name| fortran_manglings(prefix, name)).concat()
+            }
+            Binding::Fortran => fortran_manglings(prefix, name),
+            Binding::F08 => {
+                // MPICH 4.2 gave the large-count forms the standard's names.
+                let mut names = vec![self.call.f08_name(), self.call.c_name() + self.call.f08_suffix()];
+                names.dedup();
+                // That is Intel MPI's name, though it takes a descriptor too.
+                names.extend((name == "Free_mem").then(|| "Free_mem_f08".into()));
+                let both = |name| [format!("{prefix}_{name}_"), format!("P{prefix}R_{name}_")];
+                names.iter().flat_map(both).map(|it| it.to_lowercase()).collect()
+            }
         }
     }
 
@@ -277,7 +288,7 @@ impl Entry<'_> {
         if self.call.name.starts_with("T_") {
             return "crate::constants::T_ERR_CANNOT_INIT".into();
         }
-        let (name, owner) = (format!("MPI_{}", self.call.c_name()), self.owner());
+        let (name, owner) = (format!("{}_{}", self.call.prefix, self.call.c_name()), self.owner());
         let (entry, body) = match self.home {
             Home::Unsupported { why } => ("anytime", format!("Err(Error::unsupported({why:?}))")),
             Home::Module(_) if self.call.anytime => ("anytime", self.null_checks() + &self.invocation()),
@@ -363,7 +374,7 @@ impl Entry<'_> {
             Kind::Location if self.binding == Binding::F08 => {
                 format!("Buffer::from_fortran(Section::start({raw}))")
             }
-            Kind::Buffer | Kind::Location => format!("Buffer::from_{from}({raw})"),
+            Kind::Buffer | Kind::Location | Kind::Boolean => format!("Buffer::from_{from}({raw})"),
             Kind::Status => format!("Statuses::from_{from}({raw})"),
             Kind::Text if parameter.written => format!("OutText::from_{from}({text})"),
             Kind::Text => format!("text::from_{from}({text})"),
@@ -389,6 +400,7 @@ impl Entry<'_> {
             Kind::Index if self.in_fortran() => format!("Out::new({ints}.counting_from_one())"),
             _ if parameter.array => ints,
             _ if parameter.written => format!("Out::new({ints})"),
+            Kind::Logical if self.in_fortran() => format!("fortran::is_true({value})"),
             Kind::Logical => format!("{value} != 0"),
             Kind::Wide { .. } => format!("i64::from({value})"),
             _ => value,

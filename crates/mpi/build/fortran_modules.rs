@@ -10,6 +10,9 @@ use crate::table::{Call, Parameter, Returns};
 
 /// Free form allows 132 columns.
 const NAMES_PER_LINE: usize = 5;
+/// How gfortran, Intel's compilers and flang are told that an argument may have any type and rank.
+const UNCHECKED: [&str; 3] =
+    ["!GCC$ ATTRIBUTES NO_ARG_CHECK ::", "!DEC$ ATTRIBUTES NO_ARG_CHECK ::", "!DIR$ IGNORE_TKR"];
 
 fn in_fortran(constants: &[Constant]) -> impl Iterator<Item = (&str, &Kind, i32)> {
     constants.iter().filter_map(|constant| Some((constant.name.as_str(), &constant.kind, constant.fortran?)))
@@ -137,8 +140,8 @@ fn declare(text: &mut String, call: &Call, parameter: &Parameter, f08: bool) {
         Kind::Function(_) => return emit!(text, "      external :: {name}"),
         // Old programs pass scalars for arrays and the reverse, which MPICH's module lets through.
         _ if !f08 && (!shape.is_empty() || matches!(kind, Kind::Status | Kind::Address)) => {
-            emit!(text, "      !GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}");
-            return emit!(text, "      type(*) :: {name}(*)");
+            UNCHECKED.iter().for_each(|directive| emit!(text, "      {directive} {name}"));
+            return emit!(text, "      real :: {name}(*)");
         }
         // A vector subscript cannot be passed to an asynchronous argument, and MPICH's blocking calls take one.
         Kind::Buffer if !outlives_call => "type(*)".into(),
@@ -146,7 +149,7 @@ fn declare(text: &mut String, call: &Call, parameter: &Parameter, f08: bool) {
         Kind::Handle(handle) if f08 => format!("type(MPI_{handle})"),
         Kind::Status => "type(MPI_Status)".into(),
         Kind::Address => "type(c_ptr)".into(),
-        Kind::Logical => "logical".into(),
+        Kind::Logical | Kind::Boolean => "logical".into(),
         Kind::Text | Kind::Texts(_) => "character(len=*)".into(),
         _ => kind.integer(call.width, true).fortran().to_string(),
     };
@@ -159,8 +162,11 @@ fn sizeof(text: &mut String) {
     emit!(text, "  interface MPI_Sizeof");
     for (name, declared, _) in SIZEOFS {
         emit!(text, "    subroutine MPI_Sizeof_{name}(x, size, ierror)");
-        emit!(text, "      {declared}, intent(in) :: x(..)");
-        emit!(text, "      integer :: size\n      integer, optional :: ierror\n    end subroutine");
+        // Some builds of flang have no such kind. They get a form that no call matches, and that clashes with no other.
+        let or = |kind, otherwise| format!("(merge({kind}, {otherwise}, selected_real_kind(33) == 16))");
+        let size = if declared.ends_with("(16)") { or(4, 1) } else { String::new() };
+        emit!(text, "      {}, intent(in) :: x(..)", declared.replace("(16)", &or(16, 4)));
+        emit!(text, "      integer{size} :: size\n      integer, optional :: ierror\n    end subroutine");
     }
     emit!(text, "  end interface");
 }

@@ -1,7 +1,7 @@
 //! Writes what a compiled Fortran module would hold: operators, constants and `MPI_Sizeof`.
 //!
-//! The library defines these under gfortran's names for them. So it is built without a Fortran
-//! compiler, and serves programs compiled with either MPICH's modules or ours.
+//! The library defines these under the names that gfortran, Intel's compilers and flang give them. So it is built without
+//! a Fortran compiler, and serves programs compiled with MPICH's modules, Intel MPI's or ours.
 
 use crate::constants::Constant;
 use crate::emit;
@@ -24,9 +24,18 @@ pub const SIZEOFS: [(&str, &str, u32); 12] = [
     ("xcomplex128", "complex(16)", 32),
 ];
 
-/// The same in MPICH's module `mpi`.
-const OLD_SIZEOFS: [(&str, u32); 9] =
-    [("ch", 1), ("cx", 8), ("d", 8), ("i", 4), ("i1", 1), ("i2", 2), ("i8", 8), ("l", 4), ("r", 4)];
+/// The same in MPICH's module `mpi`, whose releases name them in two ways.
+const OLD_SIZEOFS: [(&[&str], u32); 5] = [
+    (&["ch", "ch1", "i1"], 1),
+    (&["i2"], 2),
+    (&["i", "i4", "l", "l4", "r", "r4"], 4),
+    (&["cx", "cx8", "d", "i8", "r8"], 8),
+    (&["cx16"], 16),
+];
+
+const TYPES: &str = "mpi_f08_types";
+/// The module of MPICH's that `use mpi` takes its types from.
+const OLD_TYPES: &str = "mpi_constants";
 
 /// The predefined attribute callbacks, and the functions of `crate::attribute::predefined` behind them.
 const CALLBACKS: [(&str, &str); 3] =
@@ -35,30 +44,43 @@ const CALLBACKS: [(&str, &str); 3] =
 pub fn rust(constants: &[Constant]) -> String {
     let mut text = String::new();
     for Constant { name, value, .. } in constants.iter().filter(|c| matches!(c.kind, Kind::Handle(_))) {
-        emit!(text, "#[unsafe(no_mangle)]");
-        emit!(text, "static __mpi_f08_compile_constants_MOD_mpi_{}: i32 = {value};", name.to_lowercase());
+        for symbol in in_module("mpi_f08_compile_constants", "EC", &format!("mpi_{}", name.to_lowercase())) {
+            emit!(text, "#[unsafe(no_mangle)] static {symbol}: i32 = {value};");
+        }
     }
-    for handle in HANDLES.map(str::to_lowercase) {
-        operators(&mut text, &handle);
+    let handles = HANDLES.map(|handle| format!("mpi_{}", handle.to_lowercase()));
+    for handle in handles.iter().map(String::as_str).chain(["mpix_stream"]) {
+        operators(&mut text, handle);
+        [TYPES, OLD_TYPES].iter().for_each(|module| type_table(&mut text, module, handle, "1"));
     }
-    // The second is the module of MPICH's that `use mpi` takes its types from.
-    for module in ["mpi_f08_types", "mpi_constants"] {
-        HANDLES.iter().for_each(|handle| type_table(&mut text, module, &handle.to_lowercase(), "1"));
-        type_table(&mut text, module, "status", "crate::constants::F_STATUS_SIZE as usize");
+    for module in [TYPES, OLD_TYPES] {
+        type_table(&mut text, module, "mpi_status", "crate::constants::F_STATUS_SIZE as usize");
     }
     for (name, _, size) in SIZEOFS {
-        let symbols = [format!("mpi_sizeof_{name}_"), format!("__mpi_f08_types_MOD_mpi_sizeof_{name}")];
+        let mut symbols = procedures(TYPES, [format!("mpi_sizeof_{name}")]);
+        symbols.push(format!("mpi_sizeof_{name}_"));
         sizeof(&mut text, &symbols, size);
     }
-    for (name, size) in OLD_SIZEOFS {
-        sizeof(
-            &mut text,
-            &["", "v"].map(|array| format!("__mpi_sizeofs_MOD_mpi_sizeof_{name}{array}")),
-            size,
-        );
+    for (names, size) in OLD_SIZEOFS {
+        let names = names.iter().flat_map(|name| ["", "v"].map(|array| format!("mpi_sizeof_{name}{array}")));
+        sizeof(&mut text, &procedures("mpi_sizeofs", names), size);
     }
     callbacks(&mut text);
+    status_copies(&mut text);
     text
+}
+
+/// The symbols that gfortran, Intel's compilers and flang give a thing in a module. Flang's `tag` says what kind it is.
+fn in_module(module: &str, tag: &str, name: &str) -> [String; 3] {
+    [format!("__{module}_MOD_{name}"), format!("{module}_mp_{name}_"), format!("_QM{module}{tag}{name}")]
+}
+
+fn procedures(module: &str, names: impl IntoIterator<Item = String>) -> Vec<String> {
+    names.into_iter().flat_map(|name| in_module(module, "P", &name)).collect()
+}
+
+fn intels_apart(symbols: Vec<String>) -> (Vec<String>, Vec<String>) {
+    symbols.into_iter().partition(|symbol| symbol.contains("_mp_"))
 }
 
 fn pointers(names: &[&str]) -> Vec<(String, &'static str)> {
@@ -66,22 +88,35 @@ fn pointers(names: &[&str]) -> Vec<(String, &'static str)> {
 }
 
 fn operators(text: &mut String, handle: &str) {
-    let typed = |operation: &str| format!("__mpi_f08_types_MOD_mpi_{handle}_{operation}");
-    for (name, operator) in [("eq", "=="), ("neq", "!=")] {
-        let symbols = [
-            typed(name),
-            typed(&format!("f08_{name}_f")),
-            typed(&format!("f_{name}_f08")),
-            format!("__mpi_constants_MOD_{handle}{name}"),
-        ];
-        export(text, &symbols, &pointers(&["a", "b"]), "i32", &format!("i32::from(*a {operator} *b)"));
+    let (_, short) = handle.split_once('_').expect("it has a prefix");
+    for (names, operator) in [(&["eq"][..], "=="), (&["neq", "ne"], "!=")] {
+        let forms =
+            |it| [format!("{handle}_{it}"), format!("{handle}_f08_{it}_f"), format!("{handle}_f_{it}_f08")];
+        let mut symbols = procedures(TYPES, names.iter().flat_map(forms));
+        symbols.extend(procedures(OLD_TYPES, [format!("{short}{}", names[0])]));
+        let (intels, others) = intels_apart(symbols);
+        // Intel's `.true.` is -1.
+        for (symbols, sign) in [(intels, "-"), (others, "")] {
+            export(
+                text,
+                &symbols,
+                &pointers(&["a", "b"]),
+                "i32",
+                &format!("{sign}i32::from(*a {operator} *b)"),
+            );
+        }
     }
-    export(text, &[typed("c2f"), typed("f2c")], &[("handle".into(), "i32")], "i32", "handle");
+    let mut stems = vec![handle.to_owned(), handle.replace("datatype", "type"), format!("p{handle}")];
+    stems.dedup();
+    let names = stems.iter().flat_map(|stem| [format!("{stem}_c2f"), format!("{stem}_f2c")]);
+    let (intels, others) = intels_apart(procedures(TYPES, names));
+    export(text, &intels, &pointers(&["handle"]), "i32", "*handle");
+    export(text, &others, &[("handle".into(), "i32")], "i32", "handle");
 }
 
 /// What gfortran needs to pass a derived type of so many integers as `class(*)`.
 fn type_table(text: &mut String, module: &str, name: &str, integers: &str) {
-    let name = format!("{module}_Mpi_{name}");
+    let name = format!("{module}_M{}", &name[1..]);
     let [table, default, copy] =
         ["vtab", "def_init", "copy"].map(|what| format!("__{module}_MOD___{what}_{name}"));
     let hash = name.bytes().fold(0_u32, |hash, byte| hash.wrapping_mul(65599).wrapping_add(byte.into()))
@@ -103,8 +138,8 @@ fn sizeof(text: &mut String, symbols: &[String], size: u32) {
 fn callbacks(text: &mut String) {
     for object in ["", "comm_", "type_", "win_"] {
         for (name, function) in CALLBACKS {
-            let mut symbols = fortran_manglings(&format!("{object}{name}"));
-            symbols.push(format!("__mpi_f08_callbacks_MOD_mpi_{object}{name}"));
+            let mut symbols = fortran_manglings("MPI", &format!("{object}{name}"));
+            symbols.extend(procedures("mpi_f08_callbacks", [format!("mpi_{object}{name}")]));
             // The forms from MPI-1 take INTEGER values, and the others addresses.
             let value = if object.is_empty() { "i32" } else { "i64" };
             let (inputs, arguments) = match function {
@@ -120,15 +155,22 @@ fn callbacks(text: &mut String) {
         }
     }
     // Only its address is ever used, to say that there is no conversion.
-    let mut symbols = fortran_manglings("conversion_fn_null");
-    symbols.extend(["", "_c"].map(|width| format!("__mpi_f08_callbacks_MOD_mpi_conversion_fn_null{width}")));
+    let mut symbols = fortran_manglings("MPI", "conversion_fn_null");
+    symbols
+        .extend(procedures("mpi_f08_callbacks", ["", "_c"].map(|it| format!("mpi_conversion_fn_null{it}"))));
     export(text, &symbols, &[], "()", "");
+}
 
-    let mut symbols = Vec::new();
-    for direction in ["f082f", "f2f08"] {
-        symbols.push(format!("__mpi_f08_types_MOD_mpi_status_{direction}"));
-        symbols.push(format!("mpi_status_{direction}_"));
-    }
-    let body = "from.copy_to(to, crate::constants::F_STATUS_SIZE as usize); fortran::report(0, ierror)";
+/// A status has one layout in every language, so each conversion or assignment is a copy.
+fn status_copies(text: &mut String) {
+    let names = ["c_assign_f08", "f08_assign_c", "c_assgn_f08", "f08_assgn_c", "c_assgn_f", "f_assgn_c"];
+    let symbols = procedures(TYPES, names.map(|it| format!("mpi_status_{it}")));
+    let body = "from.copy_to(to, crate::constants::F_STATUS_SIZE as usize)";
+    export(text, &symbols, &pointers(&["to", "from"]), "()", body);
+
+    let both = |direction| ["mpi", "pmpi"].map(|prefix| format!("{prefix}_status_{direction}"));
+    let mut symbols = procedures(TYPES, ["f082f", "f2f08", "c2f08", "f082c"].into_iter().flat_map(both));
+    symbols.extend(["mpi_status_f082f_".into(), "mpi_status_f2f08_".into()]);
+    let body = &format!("{body}; fortran::report(0, ierror)");
     export(text, &symbols, &pointers(&["from", "to", "ierror"]), "()", body);
 }

@@ -8,7 +8,7 @@
 //! | `logical` | `bool` | `Out` | `Ints` |
 //! | `count`, `displ`, `bytes`, `aint`, `offset`, `bigcount`, `oldcount`, `oldaint` | `i64` | `Out` | `Ints` |
 //! | `comm`, `datatype`, `file` and the other handles | `Handle<T>` | `Slot<T>` | `Handles<T>` |
-//! | `buffer`; `location`, which is never copied | `Buffer` | `Buffer` | |
+//! | `buffer`; `location`, which is never copied; `boolean` | `Buffer` | `Buffer` | |
 //! | `status` | `Statuses` | `Statuses` | `Statuses` |
 //! | `text` | `String` | `OutText` | |
 //! | `address` | | `Out` | |
@@ -37,6 +37,8 @@ pub enum Kind {
     Int,
     Index,
     Logical,
+    /// A Fortran `LOGICAL` of any size, which C passes by its address.
+    Boolean,
     Double,
     /// An integer whose type depends on the language or on the width of the call.
     Wide {
@@ -97,6 +99,7 @@ impl Kind {
             "int" => Self::Int,
             "index" => Self::Index,
             "logical" => Self::Logical,
+            "boolean" => Self::Boolean,
             "double" => Self::Double,
             "count" => wide(Int, Count),
             "displ" => wide(Int, Aint),

@@ -31,7 +31,8 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 
     let sections = table::parse(include_str!("../table/calls.txt"));
-    let calls: Vec<_> = sections.iter().flat_map(|section| &section.calls).collect();
+    let calls: Vec<_> =
+        sections.iter().flat_map(|section| &section.calls).filter(|call| call.is_declared).collect();
     let constants = constants::parse(include_str!("../table/constants.txt"));
 
     let directory = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));

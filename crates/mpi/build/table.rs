@@ -15,7 +15,9 @@ pub enum Home {
 
 #[derive(Clone)]
 pub struct Call {
-    /// Without `MPI_`, and without the `_c` of a large-count form.
+    /// `MPI`, or `MPIX` for an extension.
+    pub prefix: &'static str,
+    /// Without the prefix, and without the `_c` of a large-count form.
     pub name: String,
     pub width: Width,
     pub parameters: Vec<Parameter>,
@@ -28,6 +30,7 @@ pub struct Call {
     pub in_c: bool,
     pub in_fortran: bool,
     pub in_f08: bool,
+    pub is_declared: bool,
 }
 
 #[derive(Clone)]
@@ -48,7 +51,7 @@ pub enum Returns {
 }
 
 impl Call {
-    /// The name in C, without `MPI_`.
+    /// The name in C, without the prefix.
     pub fn c_name(&self) -> String {
         format!("{}{}", self.name, if self.width == Width::Large { "_c" } else { "" })
     }
@@ -57,11 +60,15 @@ impl Call {
         self.parameters.iter().filter(|parameter| !matches!(parameter.kind, Kind::OnlyC(_)))
     }
 
-    /// The name of the specific procedure behind `mpi_f08`'s generic one, as MPICH spells it.
+    /// The name of the specific procedure behind `mpi_f08`'s generic one, as MPICH spells it up to 4.1.
     pub fn f08_name(&self) -> String {
-        let described = self.parameters.iter().any(|p| matches!(p.kind, Kind::Buffer | Kind::Location));
         let large = if self.width == Width::Large { "_large" } else { "" };
-        format!("{}_f08{}{large}", self.name, if described { "ts" } else { "" })
+        format!("{}{}{large}", self.name, self.f08_suffix())
+    }
+
+    pub fn f08_suffix(&self) -> &'static str {
+        let described = self.parameters.iter().any(|p| matches!(p.kind, Kind::Buffer | Kind::Location));
+        if described { "_f08ts" } else { "_f08" }
     }
 }
 
@@ -88,7 +95,9 @@ fn calls_of(line: &str) -> Vec<Call> {
     else {
         panic!("calls.txt: expected `Name(parameters)`, found `{line}`");
     };
+    let (prefix, name) = name.strip_prefix("MPIX_").map_or(("MPI", name), |name| ("MPIX", name));
     let mut call = Call {
+        prefix,
         name: name.strip_suffix("_c").unwrap_or(name).into(),
         width: if name.ends_with("_c") { Width::Large } else { Width::Classic },
         parameters: parameters.split(", ").filter(|text| !text.is_empty()).map(parameter).collect(),
@@ -100,6 +109,7 @@ fn calls_of(line: &str) -> Vec<Call> {
         in_c: true,
         in_fortran: true,
         in_f08: true,
+        is_declared: prefix == "MPI",
     };
     let mut words = rest.split_whitespace();
     while let Some(word) = words.next() {
@@ -114,6 +124,7 @@ fn calls_of(line: &str) -> Vec<Call> {
             "+any_thread" => call.any_thread = true,
             "+no_f08" => call.in_f08 = false,
             "+c_only" => (call.in_fortran, call.in_f08) = (false, false),
+            "+undeclared" => call.is_declared = false,
             "+fortran_only" => call.in_c = false,
             _ => panic!("calls.txt: `{word}` means nothing in `{line}`"),
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
-use crate::abi::{Buffer, Out, OutText};
+use crate::abi::{Buffer, Out, OutText, Slot};
 use crate::collective::{self, Channel, Link};
 use crate::comm::{Comm, Context};
 use crate::constants::*;
@@ -54,6 +54,7 @@ fn start(thread_level: i32) -> Result<()> {
     ensure!(phase() == Phase::Unstarted, ERR_OTHER, "MPI was initialized before, and can be only once.");
     let (rank, size, may_have_scripts) = regrow_rank::init();
     crate::abi::layers::check_late_loads();
+    warn_of_other_mpi();
     // As under MPICH, so that no line is lost if another rank ends the job.
     // SAFETY: the C library's own stream, which is given no buffer of ours.
     unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0) };
@@ -68,6 +69,16 @@ fn start(thread_level: i32) -> Result<()> {
         collective::calls::barrier(Handle::new(COMM_WORLD))?.run()?;
     }
     Ok(())
+}
+
+/// Whatever needs that library gets this one's calls, and passes them handles that mean nothing here.
+fn warn_of_other_mpi() {
+    if let Some(other) = crate::abi::objects::loaded().iter().find(|it| it.is_mpi && !it.has_own_abi()) {
+        regrow_rank::warn(format!(
+            "has loaded {}, which is of an MPI with another ABI. Use the builds of its libraries that are made for MPICH",
+            other.path.to_string_lossy()
+        ));
+    }
 }
 
 pub fn init() -> Result<()> {
@@ -147,6 +158,11 @@ pub fn get_library_version(version: OutText, len: Out) -> Result<()> {
 
 pub fn get_processor_name(name: OutText, len: Out) -> Result<()> {
     name.set_with_len(&regrow_rank::machine_name(), MAX_PROCESSOR_NAME, len)
+}
+
+/// It names no hardware, since a rank may move to another machine at any time.
+pub fn get_hw_resource_info(info: Slot<Info>) -> Result<()> {
+    info.create(Info::default())
 }
 
 pub fn wtime() -> f64 {

@@ -200,3 +200,12 @@ impl<T: Object> Handle<T> {
         Ok(())
     }
 }
+
+/// A handle is the same integer in every language.
+pub fn to_integer<T>(handle: Handle<T>) -> i32 {
+    handle.raw()
+}
+
+pub fn from_integer(handle: i32) -> i32 {
+    handle
+}

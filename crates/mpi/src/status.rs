@@ -44,6 +44,30 @@ pub fn status_set_cancelled(status: Statuses, cancelled: bool) -> Result<()> {
     Ok(())
 }
 
+pub fn status_get_source(status: Statuses, source: Out) -> Result<()> {
+    source.set(status.get()?.source)
+}
+
+pub fn status_set_source(status: Statuses, source: i32) -> Result<()> {
+    status.get().map(|old| status.set(Status { source, ..old }))
+}
+
+pub fn status_get_tag(status: Statuses, tag: Out) -> Result<()> {
+    tag.set(status.get()?.tag)
+}
+
+pub fn status_set_tag(status: Statuses, tag: i32) -> Result<()> {
+    status.get().map(|old| status.set(Status { tag, ..old }))
+}
+
+pub fn status_get_error(status: Statuses, code: Out) -> Result<()> {
+    code.set(status.raw()?.error)
+}
+
+pub fn status_set_error(status: Statuses, code: i32) -> Result<()> {
+    status.raw().map(|_| status.set_error(code))
+}
+
 pub fn status_set_elements(
     status: Statuses,
     datatype: Handle<Datatype>,

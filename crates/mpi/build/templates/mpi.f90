@@ -1,8 +1,9 @@
 ! Regrow's module `mpi`. Generated from crates/mpi/table and crates/mpi/build/templates.
-! Only the .mod file is needed (gfortran -fsyntax-only): the library holds every symbol.
+! Only the .mod file is needed: the library holds every symbol.
 module mpi
   implicit none
   include 'mpif.h'
+  integer(merge(4, -1, kind(0) == 4)), parameter, private :: default_integers_must_have_4_bytes = 0
 
 @INTERFACES@
 end module mpi

@@ -1,5 +1,5 @@
 ! Regrow's module `mpi_f08`. Generated from crates/mpi/table and crates/mpi/build/templates.
-! Only the .mod files are needed (gfortran -fsyntax-only): the library holds every symbol. The modules
+! Only the .mod files are needed: the library holds every symbol. The modules
 ! are divided and named as MPICH's are, so that programs compiled with either want the same symbols.
 module mpi_f08_types
   use, intrinsic :: iso_c_binding, only: c_int
@@ -7,6 +7,7 @@ module mpi_f08_types
   private :: c_int
 
   integer, parameter :: MPI_ADDRESS_KIND = 8, MPI_OFFSET_KIND = 8, MPI_COUNT_KIND = 8, MPI_INTEGER_KIND = 4
+  integer(merge(4, -1, kind(0) == 4)), parameter, private :: default_integers_must_have_4_bytes = 0
 
   type, bind(C) :: MPI_Status
     integer(c_int) :: count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR
@@ -37,7 +38,7 @@ module mpi_f08_link_constants
   type(MPI_Status), bind(C, name="MPIR_F08_MPI_STATUSES_IGNORE_OBJ"), target :: MPI_STATUSES_IGNORE(1)
   integer(c_int), bind(C, name="MPIR_F08_MPI_IN_PLACE"), target :: MPI_IN_PLACE
   integer(c_int), bind(C, name="MPIR_F08_MPI_BOTTOM"), target :: MPI_BOTTOM
-  integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1)
+  integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1), MPI_BUFFER_AUTOMATIC
   character, target :: MPI_ARGV_NULL(1), MPI_ARGVS_NULL(1, 1)
 end module mpi_f08_link_constants
 

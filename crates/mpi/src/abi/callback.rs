@@ -40,6 +40,22 @@ impl Callback {
     }
 }
 
+/// A function with the state that it is given at each call, as MPICH's bindings for C++ pass one since 4.3.
+pub struct Closure {
+    pub function: Callback,
+    pub destructor: Callback,
+    pub state: i64,
+}
+
+impl Drop for Closure {
+    fn drop(&mut self) {
+        if !self.destructor.is_null() {
+            // SAFETY: not null, and a destructor takes the state.
+            unsafe { self.destructor.function::<unsafe extern "C" fn(i64)>()(self.state) }
+        }
+    }
+}
+
 /// An attribute's value or a callback's extra state: a pointer in C, and an integer in Fortran.
 #[derive(Clone, Copy)]
 pub struct Word {

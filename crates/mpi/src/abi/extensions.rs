@@ -1,24 +1,27 @@
-//! MPICH's calls for taking back error classes, codes and strings, which MPI 4.1 has under other names.
+//! Questions that only MPICH has, which libraries ask before they choose how to communicate.
 
-use super::entry;
-use crate::error::{Owner, codes};
+use super::{Out, entry};
+use crate::comm::Comm;
+use crate::error::{Owner, Result};
+use crate::handle::Handle;
+use crate::request::{Request, complete};
 
-#[unsafe(no_mangle)]
-extern "C" fn MPIX_Delete_error_class(class: i32) -> i32 {
-    entry::call::<true>("MPIX_Delete_error_class", Owner::Nobody, || codes::remove_error_code(class), || {})
+pub fn supports_gpus() -> bool {
+    false
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn MPIX_Delete_error_code(code: i32) -> i32 {
-    entry::call::<true>("MPIX_Delete_error_code", Owner::Nobody, || codes::remove_error_code(code), || {})
+pub fn gpu_query_support(_kind: i32, is_supported: Out) -> Result<()> {
+    is_supported.set(supports_gpus())
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn MPIX_Delete_error_string(code: i32) -> i32 {
-    entry::call::<true>(
-        "MPIX_Delete_error_string",
-        Owner::Nobody,
-        || codes::add_error_string(code, String::new()),
-        || {},
-    )
+pub fn comm_test_threadcomm(comm: Handle<Comm>, flag: Out) -> Result<()> {
+    comm.get().and_then(|_| flag.set(false))
+}
+
+/// It returns no code, so a request that is invalid counts as complete once the handler has been told.
+pub fn request_is_complete(request: Handle<Request>) -> bool {
+    let mut is_complete = true;
+    let ask = || complete::is_complete(request).map(|it| is_complete = it);
+    entry::call::<true>("MPIX_Request_is_complete", Owner::Nobody, ask, || {});
+    is_complete
 }

@@ -1,4 +1,9 @@
-//! Fortran's way of returning an error code.
+//! Fortran's error codes, truth values and derived types.
+
+/// Intel's compilers look at the lowest bit alone, and their `.not.` may turn this library's 1 into -2.
+pub fn is_true(logical: impl Into<i64>) -> bool {
+    !matches!(logical.into(), 0 | -2)
+}
 
 /// # Safety
 /// `ierror` is writable, or null because `mpi_f08` lets a program leave it out.

@@ -20,6 +20,14 @@ pub struct Object {
 }
 
 impl Object {
+    /// Whether it is named as the libraries for C and Fortran with MPICH's ABI are.
+    pub fn has_own_abi(&self) -> bool {
+        matches!(
+            self.soname,
+            b"libmpi.so.12" | b"libmpich.so.12" | b"libmpifort.so.12" | b"libmpichfort.so.12"
+        )
+    }
+
     pub fn is_called(&self, name: &[u8]) -> bool {
         let last = |path: &[u8]| path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
         let (path, name) = (self.path.to_bytes(), &name[last(name)..]);
@@ -137,6 +145,10 @@ unsafe fn read(info: &dl_phdr_info) -> Option<Object> {
                     object.functions.push((string(at), base + symbol.st_value as usize));
                 }
             }
+        }
+        // An alias (`regrow_code::ALIASES`) asks for this library, and yet is no user of MPI.
+        if object.has_own_abi() {
+            object.needed.clear();
         }
         Some(object)
     }

@@ -31,6 +31,8 @@ variables! {
     mpifcmb5_: Common<1>,
     // MPI_WEIGHTS_EMPTY.
     mpifcmb9_: Common<1>,
+    // MPI_BUFFER_AUTOMATIC.
+    mpifcmba_: Common<1>,
     // An executable has copies of these, and the loader complains unless the sizes are MPICH's.
     MPIR_F08_MPI_BOTTOM: i32,
     MPIR_F08_MPI_IN_PLACE: i32,
@@ -41,6 +43,22 @@ variables! {
     __mpi_f08_link_constants_MOD_mpi_errcodes_ignore: i32,
     __mpi_f08_link_constants_MOD_mpi_argv_null: u8,
     __mpi_f08_link_constants_MOD_mpi_argvs_null: u8,
+    __mpi_f08_link_constants_MOD_mpi_buffer_automatic: i32,
+    // The same, as Intel's compilers and flang name them.
+    mpi_f08_link_constants_mp_mpi_unweighted_: i32,
+    mpi_f08_link_constants_mp_mpi_weights_empty_: i32,
+    mpi_f08_link_constants_mp_mpi_errcodes_ignore_: i32,
+    mpi_f08_link_constants_mp_mpi_argv_null_: u8,
+    mpi_f08_link_constants_mp_mpi_argvs_null_: u8,
+    mpi_f08_link_constants_mp_mpi_buffer_automatic_: i32,
+    _QMmpi_f08_link_constantsEmpi_unweighted: i32,
+    _QMmpi_f08_link_constantsEmpi_weights_empty: i32,
+    _QMmpi_f08_link_constantsEmpi_errcodes_ignore: i32,
+    _QMmpi_f08_link_constantsEmpi_argv_null: u8,
+    _QMmpi_f08_link_constantsEmpi_argvs_null: u8,
+    _QMmpi_f08_link_constantsEmpi_buffer_automatic: i32,
+    // Profilers call `mpirinitf_` unless this is 0, and then read the pointers below.
+    MPIR_F_NeedInit: i32,
 }
 
 macro_rules! integer {
@@ -63,8 +81,20 @@ pointers! {
     MPI_F_STATUSES_IGNORE = integer!(mpipriv2_[0]);
     MPI_F08_STATUS_IGNORE = integer!(MPIR_F08_MPI_STATUS_IGNORE_OBJ[0]);
     MPI_F08_STATUSES_IGNORE = integer!(MPIR_F08_MPI_STATUSES_IGNORE_OBJ[0]);
+    MPI_F_ERRCODES_IGNORE = integer!(mpipriv2_[5]);
+    MPI_F_ARGVS_NULL = integer!(mpiprivc_[0]);
+    MPI_F_ARGV_NULL = integer!(mpiprivc_[0]).wrapping_add(1);
+    MPIR_F_MPI_BOTTOM = integer!(mpipriv1_[0]);
+    MPIR_F_MPI_IN_PLACE = integer!(mpipriv1_[1]);
+    MPIR_F_MPI_UNWEIGHTED = integer!(mpifcmb5_[0]);
+    MPIR_F_MPI_WEIGHTS_EMPTY = integer!(mpifcmb9_[0]);
+    MPIR_F_MPI_BUFFER_AUTOMATIC = integer!(mpifcmba_[0]);
     MPI_T_PVAR_ALL_HANDLES = std::ptr::dangling_mut();
 }
+
+/// Under MPICH this sets those pointers, which here are right from the start.
+#[unsafe(no_mangle)]
+extern "C" fn mpirinitf_() {}
 
 pub fn is_bottom(address: *mut u8) -> bool {
     address == integer!(mpipriv1_[0]) || address == integer!(MPIR_F08_MPI_BOTTOM[0])
@@ -81,18 +111,32 @@ pub fn is_status_ignore(address: *mut u8) -> bool {
         || address == integer!(MPIR_F08_MPI_STATUSES_IGNORE_OBJ[0])
 }
 
+/// Whether it is `MPI_BUFFER_AUTOMATIC` in any language.
+pub fn is_automatic(address: *mut u8) -> bool {
+    address.addr().cast_signed() == -2
+        || address == integer!(mpifcmba_[0])
+        || address == integer!(__mpi_f08_link_constants_MOD_mpi_buffer_automatic[0])
+        || address == integer!(mpi_f08_link_constants_mp_mpi_buffer_automatic_[0])
+        || address == integer!(_QMmpi_f08_link_constantsEmpi_buffer_automatic[0])
+}
+
+fn is_unweighted(address: *mut u8) -> bool {
+    address == integer!(mpifcmb5_[0])
+        || address == integer!(__mpi_f08_link_constants_MOD_mpi_unweighted[0])
+        || address == integer!(mpi_f08_link_constants_mp_mpi_unweighted_[0])
+        || address == integer!(_QMmpi_f08_link_constantsEmpi_unweighted[0])
+}
+
 /// The weights of a graph's edges, or `None` for `MPI_UNWEIGHTED` in any language.
 ///
 /// # Safety
 /// As for [`Ints::of_i32`].
 pub unsafe fn weights(address: *mut u8) -> Option<Ints> {
-    let unweighted = [integer!(mpifcmb5_[0]), integer!(__mpi_f08_link_constants_MOD_mpi_unweighted[0])];
     // SAFETY: the caller's promise.
-    (!unweighted.contains(&address)).then(|| unsafe { Ints::of_i32(address) })
+    (!is_unweighted(address)).then(|| unsafe { Ints::of_i32(address) })
 }
 
 /// The weights of a graph's edges, with C's `MPI_UNWEIGHTED` in place of that of `mpi_f08`.
 pub fn weights_in_c(address: *mut u8) -> *mut u8 {
-    let is_unweighted = address == integer!(__mpi_f08_link_constants_MOD_mpi_unweighted[0]);
-    if is_unweighted { integer!(mpifcmb5_[0]) } else { address }
+    if is_unweighted(address) { integer!(mpifcmb5_[0]) } else { address }
 }

@@ -140,9 +140,11 @@ pub fn comm_split_type(
     out: Slot<Comm>,
 ) -> Result<()> {
     let comm = comm.get()?;
+    // Before MPICH 4.2, the number of a split that is guided by a resource was that of its split by a file system.
+    let is_by_files = || Info::hints(hints).is_ok_and(|it| it.value("nbhd_common_dirname").is_some());
     let by_memory = match kind {
         COMM_TYPE_SHARED => true,
-        COMM_TYPE_HW_GUIDED => {
+        COMM_TYPE_HW_GUIDED | COMM_TYPE_RESOURCE_GUIDED if !is_by_files() => {
             Info::hints(hints)?.value("mpi_hw_resource_type").is_some_and(|name| name == "mpi_shared_memory")
         }
         COMM_TYPE_HW_UNGUIDED | UNDEFINED => false,

@@ -24,6 +24,7 @@ use crate::error::handler::{Errhandler, HasErrhandler};
 use crate::error::{Result, codes, ensure};
 use crate::group::Group;
 use crate::handle::{Handle, object};
+use crate::point::buffers::Attached;
 use crate::topology::Topology;
 
 pub struct Comm {
@@ -40,6 +41,7 @@ pub struct Comm {
     pub hierarchy: OnceCell<Hierarchy>,
     pub errhandler: RefCell<Rc<Errhandler>>,
     pub tags: Tags,
+    pub attached: Attached,
     name: RefCell<String>,
     hints: Hints,
     attributes: Attributes,
@@ -73,6 +75,7 @@ impl Comm {
             hierarchy: OnceCell::new(),
             errhandler: RefCell::new(errhandler),
             tags: Tags::default(),
+            attached: Attached::default(),
             name: RefCell::default(),
             hints: Hints::default(),
             attributes: Attributes::default(),

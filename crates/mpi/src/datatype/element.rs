@@ -10,6 +10,7 @@ pub enum Element {
     I16,
     I32,
     I64,
+    I128,
     U8,
     U16,
     U32,
@@ -18,11 +19,14 @@ pub enum Element {
     Long,
     UnsignedLong,
     F16,
+    /// The upper half of an `F32`.
+    BF16,
     F32,
     F64,
     /// x87's 80 bits, in 16 bytes.
     F80,
     F128,
+    ComplexF16,
     ComplexF32,
     ComplexF64,
     ComplexF80,
@@ -37,21 +41,22 @@ impl Element {
     pub fn size(self) -> usize {
         match self {
             Self::Byte | Self::Bool | Self::I8 | Self::U8 => 1,
-            Self::I16 | Self::U16 | Self::F16 => 2,
-            Self::Logical | Self::I32 | Self::U32 | Self::F32 => 4,
+            Self::I16 | Self::U16 | Self::F16 | Self::BF16 => 2,
+            Self::Logical | Self::I32 | Self::U32 | Self::F32 | Self::ComplexF16 => 4,
             Self::I64 | Self::U64 | Self::Long | Self::UnsignedLong | Self::F64 | Self::ComplexF32 => 8,
-            Self::F80 | Self::F128 | Self::ComplexF64 => 16,
+            Self::I128 | Self::F80 | Self::F128 | Self::ComplexF64 => 16,
             Self::ComplexF80 | Self::ComplexF128 => 32,
         }
     }
 
     pub fn is_real(self) -> bool {
-        matches!(self, Self::F16 | Self::F32 | Self::F64 | Self::F80 | Self::F128)
+        matches!(self, Self::F16 | Self::BF16 | Self::F32 | Self::F64 | Self::F80 | Self::F128)
     }
 
     /// The type of a complex number's two parts, and any other element itself.
     pub fn part(self) -> Self {
         match self {
+            Self::ComplexF16 => Self::F16,
             Self::ComplexF32 => Self::F32,
             Self::ComplexF64 => Self::F64,
             Self::ComplexF80 => Self::F80,

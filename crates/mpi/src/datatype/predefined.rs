@@ -11,6 +11,11 @@ use crate::handle::Handle;
 
 /// MPICH's extension `MPIX_C_FLOAT16`, which mpi4py uses for NumPy's halves.
 const FLOAT16: i32 = 0x4c00_0246;
+/// `MPIX_BFLOAT16`, in MPICH and in Intel MPI.
+const BFLOAT16: i32 = 0x4c00_024c;
+const INTEL_BFLOAT16: i32 = 0x4c00_0247;
+const EXTENSIONS: [(i32, &str); 3] =
+    [(FLOAT16, "MPIX_C_FLOAT16"), (BFLOAT16, "MPIX_BFLOAT16"), (INTEL_BFLOAT16, "MPIX_C_BF16")];
 
 /// The same arguments must give the same handle. Each entry is the combiner and its arguments.
 type Precision = (i32, Vec<i32>);
@@ -19,19 +24,22 @@ static BY_PRECISION: Global<Vec<(Precision, Handle<Datatype>)>> = Global::new(Ve
 fn element(raw: i32) -> Option<Element> {
     Some(match raw {
         BYTE | PACKED => Element::Byte,
-        C_BOOL | CXX_BOOL => Element::Bool,
-        LOGICAL => Element::Logical,
+        C_BOOL | CXX_BOOL | LOGICAL1 => Element::Bool,
+        LOGICAL | LOGICAL4 => Element::Logical,
         CHAR | SIGNED_CHAR | CHARACTER | INT8_T | INTEGER1 => Element::I8,
-        SHORT | INT16_T | INTEGER2 => Element::I16,
+        SHORT | INT16_T | INTEGER2 | LOGICAL2 => Element::I16,
         INT | WCHAR | INT32_T | INTEGER | INTEGER4 => Element::I32,
-        LONG_LONG | INT64_T | INTEGER8 | AINT | OFFSET | COUNT => Element::I64,
+        LONG_LONG | INT64_T | INTEGER8 | LOGICAL8 | AINT | OFFSET | COUNT => Element::I64,
+        INTEGER16 | LOGICAL16 => Element::I128,
         UNSIGNED_CHAR | UINT8_T => Element::U8,
         UNSIGNED_SHORT | UINT16_T => Element::U16,
         UNSIGNED | UINT32_T => Element::U32,
         UNSIGNED_LONG_LONG | UINT64_T => Element::U64,
         LONG => Element::Long,
         UNSIGNED_LONG => Element::UnsignedLong,
-        FLOAT16 => Element::F16,
+        FLOAT16 | REAL2 => Element::F16,
+        BFLOAT16 | INTEL_BFLOAT16 => Element::BF16,
+        COMPLEX4 => Element::ComplexF16,
         FLOAT | REAL | REAL4 => Element::F32,
         DOUBLE | DOUBLE_PRECISION | REAL8 => Element::F64,
         LONG_DOUBLE => Element::LONG_DOUBLE,
@@ -65,7 +73,7 @@ pub fn named(raw: i32) -> Option<Datatype> {
     };
     let datatype = Datatype::new(shape, COMBINER_NAMED, Vec::new(), Vec::new());
     datatype.committed.set(true);
-    let mut names = DATATYPE_NAMES.iter().chain(&[(FLOAT16, "MPIX_C_FLOAT16")]);
+    let mut names = DATATYPE_NAMES.iter().chain(&EXTENSIONS);
     datatype.name.replace(names.find(|(value, _)| *value == raw)?.1.into());
     Some(datatype)
 }
@@ -123,4 +131,25 @@ pub fn type_match_size(class: i32, size: i32, out: Slot<Datatype>) -> Result<()>
         Some(&raw) => out.set(Handle::new(raw)),
         None => bail!(ERR_ARG, "No type of this class has {size} bytes."),
     }
+}
+
+/// Only the pairs that MPI names can be reduced, so any other is null.
+pub fn type_get_value_index(
+    value: Handle<Datatype>,
+    index: Handle<Datatype>,
+    out: Slot<Datatype>,
+) -> Result<()> {
+    value.get().and(index.get())?;
+    out.set(Handle::new(match (value.raw(), index.raw()) {
+        (FLOAT, INT) => FLOAT_INT,
+        (DOUBLE, INT) => DOUBLE_INT,
+        (LONG_DOUBLE, INT) => LONG_DOUBLE_INT,
+        (LONG, INT) => LONG_INT,
+        (SHORT, INT) => SHORT_INT,
+        (INT, INT) => PAIR_2INT,
+        (INTEGER, INTEGER) => PAIR_2INTEGER,
+        (REAL, REAL) => PAIR_2REAL,
+        (DOUBLE_PRECISION, DOUBLE_PRECISION) => PAIR_2DOUBLE_PRECISION,
+        _ => DATATYPE_NULL,
+    }))
 }

@@ -84,6 +84,8 @@ fn meaning(class: i32) -> &'static str {
         ERR_SESSION => "Invalid session",
         ERR_PROC_ABORTED => "A process aborted",
         ERR_VALUE_TOO_LARGE => "Value too large",
+        ERR_ERRHANDLER => "Invalid error handler",
+        ERR_ABI => "The ABI cannot be changed",
         _ => "Unknown error",
     }
 }
@@ -168,4 +170,8 @@ fn not_added(code: i32) -> Error {
 
 pub fn add_error_string(code: i32, text: String) -> Result<()> {
     with_added(code, |added| added.text = text).ok_or_else(|| not_added(code))
+}
+
+pub fn remove_error_string(code: i32) -> Result<()> {
+    add_error_string(code, String::new())
 }

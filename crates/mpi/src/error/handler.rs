@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use super::{Result, codes, end_job, ensure};
-use crate::abi::{Callback, Slot};
+use crate::abi::{Callback, Closure, Slot, Word};
 use crate::constants::*;
 use crate::entry_lock::EntryLock;
 use crate::handle::{Handle, KIND, Object, object};
@@ -25,6 +25,7 @@ pub enum Errhandler {
         function: Callback,
         proxy: Cell<Option<ErrhandlerProxy>>,
     },
+    Closure(Closure),
 }
 
 object!(Errhandler, "error handler", ERRHANDLER_NULL, ERR_ARG, |raw| match raw {
@@ -59,6 +60,14 @@ impl Errhandler {
             Self::Fatal | Self::Unset => end_job(codes::class_of(code).clamp(1, 127), &codes::describe(code)),
             Self::Return => return code,
             Self::Program { function, proxy } => (function, proxy.get()),
+            Self::Closure(Closure { function, state, .. }) => {
+                // SAFETY: it is not null, and takes these by value. A handle that is an int is the first half of a wide one.
+                EntryLock::without(|| unsafe {
+                    function.function::<unsafe extern "C" fn(i64, i32, i64)>()(object.into(), code, *state)
+                });
+                // As for a proxy, below.
+                return SUCCESS;
+            }
         };
         let kind_for_proxy = match object & KIND {
             FILE_NULL => 1,
@@ -85,6 +94,16 @@ impl Errhandler {
 pub fn create_errhandler(function: Callback, errhandler: Slot<Errhandler>) -> Result<()> {
     ensure!(!function.is_null(), ERR_ARG, "The handler's function is a null pointer.");
     errhandler.create(Errhandler::Program { function, proxy: Cell::new(None) })
+}
+
+pub fn create_errhandler_x(
+    function: Callback,
+    destructor: Callback,
+    state: Word,
+    errhandler: Slot<Errhandler>,
+) -> Result<()> {
+    ensure!(!function.is_null(), ERR_ARG, "The handler's function is a null pointer.");
+    errhandler.create(Errhandler::Closure(Closure { function, destructor, state: state.value }))
 }
 
 pub fn set_errhandler<T: HasErrhandler>(object: Handle<T>, errhandler: Handle<Errhandler>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The loops of the predefined operations.
 
-use super::numbers::{F16, F80, F128, Number, Real};
+use super::numbers::{BF16, F16, F80, F128, Number, Real};
+use crate::abi::fortran::is_true;
 use crate::constants::*;
 use crate::datatype::{Element, Shape};
 
@@ -55,6 +56,15 @@ fn product<T: Real>(left: T, right: T) -> T {
     left * right_operand(left, right)
 }
 
+fn logical(op: i32) -> Option<Kernel> {
+    match op {
+        LAND => kernel!(i32, |a, b| (is_true(a) && is_true(b)).into()),
+        LOR => kernel!(i32, |a, b| (is_true(a) || is_true(b)).into()),
+        LXOR => kernel!(i32, |a, b| (is_true(a) != is_true(b)).into()),
+        _ => None,
+    }
+}
+
 fn real<T: Real>(op: i32) -> Option<Kernel> {
     match op {
         SUM => kernel!(T, sum),
@@ -107,20 +117,24 @@ pub fn find(op: i32, shape: &Shape) -> Option<Kernel> {
         },
         _ => match shape.signature.element()? {
             Element::Byte if !matches!(op, BAND | BOR | BXOR) => None,
-            Element::Bool | Element::Logical if !matches!(op, LAND | LOR | LXOR) => None,
+            Element::Logical => logical(op),
+            Element::Bool if !matches!(op, LAND | LOR | LXOR) => None,
             Element::I8 => integer!(i8, op),
             Element::I16 => integer!(i16, op),
-            Element::I32 | Element::Logical => integer!(i32, op),
+            Element::I32 => integer!(i32, op),
             Element::I64 | Element::Long => integer!(i64, op),
+            Element::I128 => integer!(i128, op),
             Element::U8 | Element::Byte | Element::Bool => integer!(u8, op),
             Element::U16 => integer!(u16, op),
             Element::U32 => integer!(u32, op),
             Element::U64 | Element::UnsignedLong => integer!(u64, op),
             Element::F16 => real::<F16>(op),
+            Element::BF16 => real::<BF16>(op),
             Element::F32 => real::<f32>(op),
             Element::F64 => real::<f64>(op),
             Element::F80 => real::<F80>(op),
             Element::F128 => real::<F128>(op),
+            Element::ComplexF16 => complex::<F16>(op),
             Element::ComplexF32 => complex::<f32>(op),
             Element::ComplexF64 => complex::<f64>(op),
             Element::ComplexF80 => complex::<F80>(op),

@@ -3,10 +3,10 @@
 mod kernels;
 mod numbers;
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
 
-use crate::abi::{Buffer, Callback, Out, Slot};
+use crate::abi::{Buffer, Callback, Closure, Out, Slot, Word};
 use crate::constants::*;
 use crate::datatype::{Data, Datatype};
 use crate::error::{Result, bail, ensure};
@@ -18,18 +18,28 @@ use kernels::Kernel;
 pub type OpProxy = unsafe extern "C" fn(*const u8, *mut u8, i32, i32, *mut u8);
 /// The count is an `int` unless the function came from `MPI_Op_create_c`.
 type Function = unsafe extern "C" fn(*const u8, *mut u8, &mut i64, &mut i32);
+/// The operands, their count and datatype, and the state.
+type WithState = unsafe extern "C" fn(*const u8, *mut u8, i64, i32, i64);
 
 pub enum Op {
     Predefined(i32),
-    Program { function: Callback, commutes: bool, proxy: Cell<Option<OpProxy>> },
+    Program { function: Callback, commutes: bool, convention: RefCell<Convention> },
+}
+
+/// How a program's function is called.
+#[derive(Clone)]
+pub enum Convention {
+    Standard,
+    Proxy(OpProxy),
+    Closure(Rc<Closure>),
 }
 
 object!(Op, "operation", OP_NULL, ERR_OP, |raw| (MAX..=NO_OP).contains(&raw).then_some(Op::Predefined(raw)));
 
 impl Op {
     pub fn call_through(&self, through: OpProxy) {
-        if let Self::Program { proxy, .. } = self {
-            proxy.set(Some(through));
+        if let Self::Program { convention, .. } = self {
+            convention.replace(Convention::Proxy(through));
         }
     }
 }
@@ -45,7 +55,7 @@ enum Method {
     /// The function is given the datatype's handle, so this has a copy of it. The program may free its own meanwhile.
     Program {
         function: Callback,
-        proxy: Option<OpProxy>,
+        convention: Convention,
         datatype: Handle<Datatype>,
     },
 }
@@ -54,9 +64,11 @@ impl Reducer {
     pub fn new(op: Handle<Op>, handle: Handle<Datatype>) -> Result<Self> {
         let datatype = Datatype::committed(handle)?;
         let method = match &*op.get()? {
-            Op::Program { function, proxy, .. } => {
-                Method::Program { function: *function, proxy: proxy.get(), datatype: handle.retain() }
-            }
+            Op::Program { function, convention, .. } => Method::Program {
+                function: *function,
+                convention: convention.borrow().clone(),
+                datatype: handle.retain(),
+            },
             Op::Predefined(op) => match kernels::find(*op, &datatype.shape) {
                 Some(kernel) => Method::Kernel(kernel),
                 None => bail!(ERR_OP, "MPI does not define this operation on this datatype."),
@@ -82,7 +94,7 @@ impl Reducer {
         }
         match self.method {
             Method::Kernel(kernel) => kernel(left, right),
-            Method::Program { function, proxy, datatype } => {
+            Method::Program { function, ref convention, datatype } => {
                 // So that the count fits in an int.
                 let most = self.item_len().saturating_mul(i32::MAX as usize);
                 for (left, right) in left.chunks(most).zip(right.chunks_mut(most)) {
@@ -90,11 +102,18 @@ impl Reducer {
                         // SAFETY: the function is not null, and gets `count` items laid out as its datatype
                         // says. An int is the first half of a wide count on a little-endian machine.
                         unsafe {
-                            match proxy {
-                                Some(proxy) => {
+                            match convention {
+                                Convention::Closure(closure) => function.function::<WithState>()(
+                                    left,
+                                    right,
+                                    count,
+                                    datatype.raw(),
+                                    closure.state,
+                                ),
+                                Convention::Proxy(proxy) => {
                                     proxy(left, right, count as i32, datatype.raw(), function.address())
                                 }
-                                None => function.function::<Function>()(
+                                Convention::Standard => function.function::<Function>()(
                                     left,
                                     right,
                                     &mut count,
@@ -148,8 +167,23 @@ impl Drop for Reducer {
 }
 
 pub fn op_create(function: Callback, commutes: bool, op: Slot<Op>) -> Result<()> {
+    create(function, commutes, Convention::Standard, op)
+}
+
+pub fn op_create_x(
+    function: Callback,
+    destructor: Callback,
+    commutes: bool,
+    state: Word,
+    op: Slot<Op>,
+) -> Result<()> {
+    let closure = Closure { function, destructor, state: state.value };
+    create(function, commutes, Convention::Closure(closure.into()), op)
+}
+
+fn create(function: Callback, commutes: bool, convention: Convention, op: Slot<Op>) -> Result<()> {
     ensure!(!function.is_null(), ERR_ARG, "The operation's function is a null pointer.");
-    op.create(Op::Program { function, commutes, proxy: Cell::new(None) })
+    op.create(Op::Program { function, commutes, convention: convention.into() })
 }
 
 pub fn op_free(op: Slot<Op>) -> Result<()> {

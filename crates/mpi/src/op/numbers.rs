@@ -3,7 +3,7 @@
 use std::ops::{Add, Mul, Sub};
 
 use rustc_apfloat::Float;
-use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
+use rustc_apfloat::ieee::{BFloat, Half, Quad, X87DoubleExtended};
 
 pub trait Number: Copy {
     const SIZE: usize;
@@ -39,7 +39,7 @@ macro_rules! primitives {
         }
     )*};
 }
-primitives!(i8 i16 i32 i64 u8 u16 u32 u64 f32 f64);
+primitives!(i8 i16 i32 i64 i128 u8 u16 u32 u64 f32 f64);
 
 /// A complex number, or a value with its index. Packed, so there is no padding between the two.
 impl<A: Number, B: Number> Number for (A, B) {
@@ -61,6 +61,7 @@ impl<A: Number, B: Number> Number for (A, B) {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub struct Soft<F>(F);
 pub type F16 = Soft<Half>;
+pub type BF16 = Soft<BFloat>;
 pub type F80 = Soft<X87DoubleExtended>;
 pub type F128 = Soft<Quad>;
 

@@ -1,5 +1,6 @@
 //! Point-to-point communication.
 
+pub mod buffers;
 mod incoming;
 pub mod probe;
 pub mod receive;

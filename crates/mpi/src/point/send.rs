@@ -2,20 +2,15 @@
 
 use regrow_rank::Address;
 
-use crate::abi::{Buffer, Out, Slot};
+use crate::abi::{Buffer, Slot};
 use crate::comm::Comm;
-use crate::constants::{ERR_ARG, ERR_BUFFER};
 use crate::datatype::{Data, Datatype};
-use crate::error::{Result, ensure, natural};
-use crate::global::Global;
+use crate::error::Result;
 use crate::handle::Handle;
 use crate::progress;
 use crate::request::{self, Request, State};
 
 type Type = Handle<Datatype>;
-
-/// The address and size of the buffer for buffered sends. It is only ever given back.
-static ATTACHED: Global<Option<(usize, usize)>> = Global::new(None);
 
 /// A send whose arguments have been checked.
 pub(super) struct Send {
@@ -126,23 +121,4 @@ pub fn ssend_init(
 ) -> Result<()> {
     let send = Send::new(buffer, count, datatype, to, tag, comm)?;
     request::give_persistent(out, move || send.start_synchronous())
-}
-
-pub fn buffer_attach(buffer: Buffer, size: i64) -> Result<()> {
-    let size = natural(size, ERR_ARG, "The size")?;
-    ATTACHED.with(|attached| {
-        ensure!(
-            attached.is_none(),
-            ERR_BUFFER,
-            "A buffer is attached already. Call MPI_Buffer_detach first."
-        );
-        *attached = Some((buffer.address().expose_provenance(), size)).filter(|_| size > 0);
-        Ok(())
-    })
-}
-
-pub fn buffer_detach(address: Out, size: Out) -> Result<()> {
-    let attached = ATTACHED.with(Option::take).unwrap_or_default();
-    address.set(attached.0)?;
-    size.set(attached.1)
 }

@@ -57,9 +57,14 @@ fn finish_many(
     chosen: impl Iterator<Item = usize>,
     statuses: Statuses,
 ) -> Result<()> {
+    report_many(chosen.map(|index| finish(requests, index)), statuses)
+}
+
+#[inline(always)]
+fn report_many(outcomes: impl Iterator<Item = Result<Outcome>>, statuses: Statuses) -> Result<()> {
     let mut first_error = None;
-    for (place, index) in chosen.enumerate() {
-        let Outcome { status, error } = finish(requests, index)?;
+    for (place, outcome) in outcomes.enumerate() {
+        let Outcome { status, error } = outcome?;
         statuses.at(place).set(status);
         statuses.at(place).set_error(error.as_ref().map_or(SUCCESS, |error| error.class()));
         first_error = first_error.or(error);
@@ -140,10 +145,7 @@ impl Survey {
         }
         progress::poll_background();
         self.take(count, requests)?;
-        if !self.pending.is_empty() {
-            self.complete.extend(regrow_rank::test_some(&self.pending).into_iter().map(|it| self.places[it]));
-        }
-        self.complete.sort_unstable();
+        self.test_pending();
         for &(_, handle) in
             self.entries.iter().filter(|(place, _)| self.complete.binary_search(place).is_err())
         {
@@ -153,6 +155,13 @@ impl Survey {
             self.complete.sort_by_cached_key(|&place| Reverse(requests.get(place).map_or(0, passes)));
         }
         Ok(is_active)
+    }
+
+    fn test_pending(&mut self) {
+        if !self.pending.is_empty() {
+            self.complete.extend(regrow_rank::test_some(&self.pending).into_iter().map(|it| self.places[it]));
+        }
+        self.complete.sort_unstable();
     }
 
     /// The places of the complete requests, for a call that returns some of them and passes over the others.
@@ -275,7 +284,7 @@ pub fn waitsome(
     })
 }
 
-fn is_complete(handle: Handle<Request>) -> Result<bool> {
+pub fn is_complete(handle: Handle<Request>) -> Result<bool> {
     progress::poll_background();
     Ok(match stage(handle)? {
         Stage::Idle | Stage::Complete => true,
@@ -290,9 +299,13 @@ pub fn test(request: Slot<Request>, flag: Out, status: Statuses) -> Result<()> {
     if complete { wait(request, status) } else { Ok(()) }
 }
 
-pub fn testall(count: i32, requests: Handles<Request>, flag: Out, statuses: Statuses) -> Result<()> {
+fn are_complete(count: i32, requests: &Handles<Request>) -> Result<bool> {
     progress::poll_background();
-    let complete = Survey::with(|survey| survey.take(count, &requests).map(|_| survey.test_all()))?;
+    Survey::with(|survey| survey.take(count, requests).map(|_| survey.test_all()))
+}
+
+pub fn testall(count: i32, requests: Handles<Request>, flag: Out, statuses: Statuses) -> Result<()> {
+    let complete = are_complete(count, &requests)?;
     flag.set(complete)?;
     if complete { waitall(count, requests, statuses) } else { Ok(()) }
 }
@@ -332,12 +345,75 @@ pub fn testsome(
 pub fn request_get_status(handle: Handle<Request>, flag: Out, status: Statuses) -> Result<()> {
     let complete = is_complete(handle)?;
     flag.set(complete)?;
-    if !complete {
-        return Ok(());
-    }
+    if complete { inspect(handle, status)?.report(status) } else { Ok(()) }
+}
+
+pub fn request_get_status_all(
+    count: i32,
+    requests: Handles<Request>,
+    flag: Out,
+    statuses: Statuses,
+) -> Result<()> {
+    let complete = are_complete(count, &requests)?;
+    flag.set(complete)?;
+    if complete { inspect_many(&requests, 0..count as usize, statuses) } else { Ok(()) }
+}
+
+pub fn request_get_status_any(
+    count: i32,
+    requests: Handles<Request>,
+    index: Out,
+    flag: Out,
+    status: Statuses,
+) -> Result<()> {
+    let chosen = find_complete(count, &requests)?;
+    flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
+    let Some(&chosen) = chosen.iter().flatten().next() else {
+        return report_one(&requests, None, index, status);
+    };
+    index.set(chosen)?;
+    inspect(requests.get(chosen)?, status)?.report(status)
+}
+
+pub fn request_get_status_some(
+    count: i32,
+    requests: Handles<Request>,
+    done: Out,
+    indices: Ints,
+    statuses: Statuses,
+) -> Result<()> {
+    let Some(chosen) = find_complete(count, &requests)? else { return done.set(UNDEFINED) };
+    done.set(chosen.len())?;
+    indices.write(chosen.iter().copied())?;
+    inspect_many(&requests, chosen.into_iter(), statuses)
+}
+
+/// The places of the complete requests, or `None` if none is active. They stay in the array, so it always asks about the others.
+fn find_complete(count: i32, requests: &Handles<Request>) -> Result<Option<Vec<usize>>> {
+    progress::poll_background();
+    Survey::with(|survey| {
+        let is_active = survey.take(count, requests)?;
+        survey.test_pending();
+        Ok(is_active.then(|| survey.complete.clone()))
+    })
+}
+
+fn inspect_many(
+    requests: &Handles<Request>,
+    chosen: impl Iterator<Item = usize>,
+    statuses: Statuses,
+) -> Result<()> {
+    report_many(
+        chosen.enumerate().map(|(place, index)| inspect(requests.get(index)?, statuses.at(place))),
+        statuses,
+    )
+}
+
+/// The outcome of a complete request, which stays as it is.
+fn inspect(handle: Handle<Request>, status: Statuses) -> Result<Outcome> {
     if handle.raw() == SENT.raw() || stage(handle)? == Stage::Idle {
         status.set_error(SUCCESS);
-        return Outcome::of(Status::EMPTY).report(status);
+        return Ok(Outcome::of(Status::EMPTY));
     }
     let (outcome, state) = match take_state(handle)? {
         State::Generalized(generalized) => (generalized.query(), State::Generalized(generalized)),
@@ -350,5 +426,5 @@ pub fn request_get_status(handle: Handle<Request>, flag: Out, status: Statuses) 
         request.sections.iter_mut().for_each(Section::copy_out);
         request.state = state;
     })?;
-    outcome.report(status)
+    Ok(outcome)
 }

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use super::{Neighbors, Topology};
+use crate::abi::fortran::is_true;
 use crate::abi::{Ints, Out, Slot};
 use crate::comm::{Comm, create};
 use crate::constants::*;
@@ -39,7 +40,9 @@ impl Grid {
         );
         let axes = lens.into_iter().zip(periodic.read(dimensions)?);
         Ok((
-            Self(axes.map(|(len, periodic)| Axis { len: len as usize, periodic: periodic != 0 }).collect()),
+            Self(
+                axes.map(|(len, periodic)| Axis { len: len as usize, periodic: is_true(periodic) }).collect(),
+            ),
             size,
         ))
     }
@@ -226,7 +229,7 @@ pub fn cart_sub(comm: Handle<Comm>, keep: Ints, out: Slot<Comm>) -> Result<()> {
     let comm = comm.get()?;
     let grid = Grid::of(&comm)?;
     let keep = keep.read(grid.0.len())?;
-    let (kept, dropped): (Vec<_>, Vec<_>) = (0..keep.len()).partition(|&axis| keep[axis] != 0);
+    let (kept, dropped): (Vec<_>, Vec<_>) = (0..keep.len()).partition(|&axis| is_true(keep[axis]));
     if kept.is_empty() {
         // As in MPICH, a grid of no dimensions has one rank, and the others get no communicator.
         return Topology::Cartesian(Grid(Vec::new())).create(&comm, 1, out);
