@@ -31,19 +31,61 @@ fn array_sections_from_gfortran_are_read_and_written_in_place() {
     Job::run("-n 3", &Program::new("sections.F90", "")).finish().assert_passed();
 }
 
-/// As a site would build it: the installed modules are gfortran's, so their source is compiled too.
+/// All at once, as under `make -j`.
 #[test]
-fn array_sections_from_flang_are_read_and_written_in_place() {
+fn mpifort_builds_modules_for_flang_outside_the_install_and_its_array_sections_are_right() {
     let (scratch, flang) = (tempfile::tempdir().unwrap(), "flang-new-19");
     if Command::new(flang).arg("--version").output().is_err() {
         return eprintln!("skipped: this computer has no {flang}");
     }
-    let (build, lib) = (staged_build(), staged_build().join("lib"));
-    let mut compile = Command::new(flang);
-    compile.args([build.join("include/mpi_f08.f90"), repository().join("tests/programs/sections.F90")]);
-    compile.args([format!("-L{}", lib.display()), format!("-Wl,-rpath,{}", lib.display())]);
-    succeed(compile.args(["-O2", "-lmpi", "-o", "sections"]).current_dir(&scratch));
-    assert_linked_to_regrow_and_passes(&scratch.path().join("sections"));
+    let cache = scratch.path().join("cache");
+    let build_and_run = |name: &str| {
+        let program = scratch.path().join(Path::new(name).file_stem().unwrap());
+        let mut mpifort = Command::new(staged_build().join("bin/mpifort"));
+        mpifort.env("REGROW_FC", flang).env("XDG_CACHE_HOME", &cache).current_dir(&scratch);
+        succeed(mpifort.arg(source(name)).args(["-O2", "-o"]).arg(&program));
+        assert_linked_to_regrow_and_passes(&program);
+    };
+    std::thread::scope(|scope| {
+        for name in ["use_mpi.f90", "use_mpi_f08.f90", "../sections.F90"] {
+            scope.spawn(move || build_and_run(name));
+        }
+    });
+    assert_eq!(cache.join("regrow").read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn the_calls_of_mpi_5_and_mpichs_callbacks_with_state_work() {
+    let scratch = tempfile::tempdir().unwrap();
+    let program = scratch.path().join("program");
+    succeed(
+        Command::new(staged_build().join("bin/mpicc"))
+            .arg(source("../newer_calls.c"))
+            .arg("-o")
+            .arg(&program),
+    );
+    assert_linked_to_regrow_and_passes(&program);
+}
+
+#[test]
+fn the_library_has_every_call_of_the_systems_mpich_and_each_spelling_of_other_mpis() {
+    let symbols = |files: &str| {
+        let mut shell = Command::new("sh");
+        succeed(shell.args(["-c", &format!("nm -Dj --defined-only {files}")]).current_dir(staged_build()))
+    };
+    let own = symbols("lib/libmpi.so.12");
+    let own = std::collections::HashSet::<_>::from_iter(own.lines());
+    let mpich = symbols("$(for l in mpich mpichfort; do cc -print-file-name=lib$l.so.12; done)");
+    let is_call = |name: &&str| {
+        ["mpi_", "mpix_"].iter().any(|it| name.to_lowercase().trim_start_matches('p').starts_with(it))
+    };
+    let others = "mpi_send_c_f08ts_ pmpir_type_size_c_f08_ pmpixr_comm_agree_f08_ MPIX_Isend_enqueue MPI_Comm_f2c mpifcmba_
+        __mpi_sizeofs_MOD_mpi_sizeof_r8v mpi_constants_mp_commeq_ mpi_f08_types_mp_mpi_comm_f08_ne_f_ mpi_free_mem_f08_
+        mpi_f08_compile_constants_mp_mpi_comm_world_ mpi_f08_link_constants_mp_mpi_unweighted_";
+    let mut wanted = Vec::from_iter(mpich.lines().filter(is_call).chain(others.split_whitespace()));
+    assert!(wanted.len() > 5000);
+    wanted.retain(|name| !own.contains(name));
+    assert_eq!(wanted, [""; 0]);
 }
 
 #[test]

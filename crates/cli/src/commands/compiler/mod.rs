@@ -2,9 +2,12 @@
 //!
 //! They answer both MPICH's and Open MPI's questions, since build systems ask either.
 
+mod modules;
+
 use crate::launch::installation::Installation;
-use crate::words::{Result, answer, refusal};
+use crate::words::{Result, answer, refusal, say};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,12 @@ impl Language {
 }
 
 pub fn compile(language: Language, args: &[String]) -> Result<i32> {
-    match plan(language, &language.compiler(), &Installation::find()?, args) {
+    let installation = Installation::find()?;
+    let modules = |compiler: &[String]| {
+        let all = modules::directories(compiler, &installation.include).into_iter();
+        all.filter_map(|it| it.map_err(|why| say(format!("warning: {why}"))).ok()).collect()
+    };
+    match plan(language, &language.compiler(), &installation, args, modules) {
         Plan::Show(words) => {
             // CMake understands double quotes, and only after the flag's own letters.
             let quote = |word: &String| match word.find('/') {
@@ -56,8 +64,15 @@ pub fn compile(language: Language, args: &[String]) -> Result<i32> {
     }
 }
 
-fn plan(language: Language, compiler: &str, installation: &Installation, args: &[String]) -> Plan {
-    let (include, lib) = (installation.include.display().to_string(), installation.lib.display().to_string());
+/// `modules` gives the directories of a Fortran compiler's own modules.
+fn plan(
+    language: Language,
+    compiler: &str,
+    installation: &Installation,
+    args: &[String],
+    modules: impl Fn(&[String]) -> Vec<PathBuf>,
+) -> Plan {
+    let lib = installation.lib.display().to_string();
     let mut compiler: Vec<String> = compiler.split_whitespace().map(String::from).collect();
     let mut question = None;
     let mut own = Vec::new();
@@ -71,7 +86,10 @@ fn plan(language: Language, compiler: &str, installation: &Installation, args: &
         }
     }
 
-    let mut compile = vec![format!("-I{include}")];
+    let modules = if language == Language::Fortran { modules(&compiler) } else { Vec::new() };
+    let include =
+        Vec::from_iter(modules.iter().chain([&installation.include]).map(|it| it.display().to_string()));
+    let mut compile = Vec::from_iter(include.iter().map(|directory| format!("-I{directory}")));
     let mut libraries = vec!["mpich".to_owned()];
     if language == Language::Fortran {
         libraries.insert(0, "mpichfort".to_owned());
@@ -95,7 +113,7 @@ fn plan(language: Language, compiler: &str, installation: &Installation, args: &
         "showme:compile" | "show-compile-info" => compile,
         "showme:link" | "show-link-info" => link,
         "showme:command" => compiler,
-        "showme:incdirs" => vec![include],
+        "showme:incdirs" => include,
         "showme:libdirs" => vec![lib],
         "showme:libs" => libraries,
         "showme:version" => vec!["Regrow".to_owned(), env!("CARGO_PKG_VERSION").to_owned()],
@@ -119,7 +137,13 @@ mod tests {
             lib: "/p/lib".into(),
             include: "/p/include".into(),
         };
-        match plan(language, "cc", &installation, &line.split(' ').map(String::from).collect::<Vec<_>>()) {
+        match plan(
+            language,
+            "cc",
+            &installation,
+            &line.split(' ').map(String::from).collect::<Vec<_>>(),
+            |_| Vec::new(),
+        ) {
             Plan::Show(words) => format!("show {}", words.join(" ")),
             Plan::Run(words) => format!("run {}", words.join(" ")),
         }
