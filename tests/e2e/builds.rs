@@ -250,7 +250,7 @@ fn a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over() {
 #[test]
 fn a_rank_with_two_copies_of_regrows_library_halts_and_says_so() {
     let other = tempfile::tempdir().unwrap();
-    let copy = other.path().join("libmpi.so.12");
+    let copy = other.path().join("copy.so");
     fs::copy(staged_build().join("lib/libmpi.so.12"), &copy).unwrap();
     let job =
         Job::run(&format!("-n 1 --env LD_PRELOAD={}", copy.display()), &Program::new("orphans.c", "10"));

@@ -26,7 +26,6 @@ fn assert_size(size: &str, build: &str, options: &str) {
 fn a_layer_in_a_shared_library_wraps_the_calls() {
     let build = format!("{LAYER}; mpicc.mpich $S/world_size.c -L. -llayer -Wl,-rpath,$PWD -o program");
     assert_size("2", &build, "");
-    // This loads the real MPICH too.
     assert_size("2", &format!("{build} -Wl,--disable-new-dtags,-rpath,{MPICH}"), "");
 }
 
@@ -167,4 +166,51 @@ fn ranks_that_load_the_real_mpich_do_not_run_as_jobs_of_one() {
     let outcome = run(&build, "", 15);
     assert!(outcome.stderr.contains("regrow-cannot-run-a-rank-that-loads-another-MPI"), "{}", outcome.stderr);
     assert_eq!(outcome.stdout, "");
+}
+
+/// Builds libraries of these names that end any process which loads them.
+fn forbidden(names: &str) -> String {
+    format!("for name in {names}; do cc -shared -fPIC $S/must_not_load.c -Wl,-soname,$name -o $name; done")
+}
+
+const BY_RPATH: &str = "-Wl,--no-as-needed,--disable-new-dtags,-rpath,$PWD";
+
+#[test]
+fn the_mpi_on_a_programs_rpath_is_not_loaded_even_after_a_script_has_replaced_ld_preload() {
+    let build = format!(
+        "mpifort.mpich $S/world_size.f90 -c; {}; mpifort.mpich world_size.o {BY_RPATH} lib*.12 -o program; {}",
+        forbidden("libmpifort.so.12 libmpi.so.12"),
+        forbidden("libmpichfort.so.12 libmpich.so.12")
+    );
+    assert_size("4", &build, "");
+    assert_size("4", &build, "--protection off");
+    let script = r"printf '#!/bin/sh\nLD_PRELOAD=libm.so.6 exec %s/model\n' $PWD >program; chmod +x program";
+    assert_size("4", &format!("{build}; mv program model; {script}"), "");
+}
+
+#[test]
+fn an_mpi_that_a_program_names_by_its_path_is_not_loaded() {
+    let build = "cc -shared -fPIC $S/must_not_load.c -o libmpi.so.12.6.1; ln -s libmpi.so.12.6.1 libmpi.so
+        mpicc.mpich $S/world_size.c -Wl,--no-as-needed $PWD/libmpi.so -o program";
+    assert_size("4", build, "");
+}
+
+#[test]
+fn the_network_libraries_that_mpichs_cxx_bindings_are_linked_with_are_not_loaded() {
+    let build = format!(
+        "{}; cc -shared {BY_RPATH} libucs.so.0 libfabric.so.1 -Wl,-soname,libmpicxx.so.12 -o libmpicxx.so.12
+        mpicc.mpich $S/world_size.c {BY_RPATH},--allow-shlib-undefined libmpicxx.so.12 -o program",
+        forbidden("libucs.so.0 libfabric.so.1")
+    );
+    assert_size("4", &build, "");
+}
+
+#[test]
+fn a_library_that_brings_in_an_mpi_of_another_abi_draws_a_warning() {
+    let build = format!(
+        "echo 'void *MPI_F_STATUS_IGNORE;' | cc -shared -xc - -o libmpi.so.40
+        cc -shared {BY_RPATH} libmpi.so.40 -o libsolver.so; mpicc.mpich $S/world_size.c {BY_RPATH} libsolver.so -o program"
+    );
+    let stderr = run(&build, "", 0).stderr;
+    assert!(stderr.contains("libmpi.so.40, which is of an MPI with another ABI"), "{stderr}");
 }

@@ -22,10 +22,13 @@ pub enum Form {
     Loader,
     /// The `regrow` command, without the debugging information that is most of it.
     Command,
+    /// MPICH's bindings for C++, without their need for its network libraries. They are used and pinned as `Plain`.
+    Bindings,
 }
 
 impl Form {
-    pub(crate) const ALL: [Form; 4] = [Form::Plain, Form::Program, Form::Loader, Form::Command];
+    pub(crate) const ALL: [Form; 5] =
+        [Form::Plain, Form::Bindings, Form::Program, Form::Loader, Form::Command];
 
     pub(crate) fn word(self) -> &'static str {
         match self {
@@ -33,6 +36,7 @@ impl Form {
             Form::Program => "program",
             Form::Loader => "loader",
             Form::Command => "regrow",
+            Form::Bindings => "bindings",
         }
     }
 
@@ -42,6 +46,11 @@ impl Form {
             return Ok(Box::new(original));
         }
         let (mut bytes, len) = (Vec::new(), original.metadata()?.len());
+        if self == Form::Bindings {
+            original.read_to_end(&mut bytes)?;
+            crate::bindings::drop_networks(&mut bytes);
+            return Ok(Box::new(io::Cursor::new(bytes)));
+        }
         original.take(if self == Form::Loader { len } else { HEAD }).read_to_end(&mut bytes)?;
         let (header, segments) = headers(&mut bytes).ok_or(ErrorKind::InvalidData)?;
         if self == Form::Loader {

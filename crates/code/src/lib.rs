@@ -10,6 +10,7 @@
 //! | `name`, `form` | name a kept file, and say how it is made from the original |
 //! | `store`, `probe` | keep files and pins in the job directory, and notice when that does not answer |
 //! | `resolver` | decides what a path stands for |
+//! | `aliases`, `bindings` | keep the libraries of the MPI that a program was built against out of its ranks |
 //! | `mapped` | says which copy of a library a process has already |
 //! | `server`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
@@ -18,6 +19,8 @@
 //! The loader still sees the original paths, so `$ORIGIN`, `dladdr` and the order of its search are as ever.
 #![deny(unsafe_code)]
 
+mod aliases;
+mod bindings;
 mod client;
 mod form;
 #[expect(unsafe_code, reason = "holds machine code, and writes to the loader's memory")]
@@ -30,6 +33,8 @@ mod server;
 mod store;
 pub mod unwatched;
 
+pub use aliases::{ALIASES, LIBRARY};
+pub use bindings::{is_cxx_bindings, is_network_library};
 pub use client::{Client, Launch};
 pub use form::{Form, is_go};
 pub use name::Name;

@@ -1,5 +1,6 @@
 //! Decides what a path stands for, when a process of the job wants to load or run it.
 
+use crate::aliases::{LIBRARY, is_mpi};
 use crate::form::{Interpreter, interpreter};
 use crate::store::Mark;
 use crate::{Form, Name, Store};
@@ -70,7 +71,8 @@ impl Resolver {
 
     /// Pins a file before the job starts. `original` has its contents.
     pub fn pin(&self, path: &Path, form: Form, original: &Path) -> io::Result<Name> {
-        self.store.pin(path, form, &self.store.keep(&File::open(original)?, form)?)
+        let own = if is_mpi(path) { self.store.pinned(LIBRARY.as_ref(), form)? } else { None };
+        self.store.pin(path, form, &own.map_or_else(|| self.store.keep(&File::open(original)?, form), Ok)?)
     }
 
     /// Pins a program before the job starts. Returns the executable that runs, which for a script is another.
@@ -84,6 +86,11 @@ impl Resolver {
     /// `form` is how the file is to be used.
     pub(crate) fn find(&self, asker: Asker, path: &Path, form: Form) -> io::Result<Found> {
         let path = &asker.absolute(path)?;
+        // No alias helps a program that names its MPI by a path.
+        let examine = |store, in_outage| match form == Form::Plain && path != LIBRARY && is_mpi(path) {
+            true => self.find(Asker { may_have_made: false, ..asker }, LIBRARY.as_ref(), form),
+            false => examine(store, path, form, in_outage),
+        };
         let present = fs::metadata(path).ok();
         let is_new = present.as_ref().is_some_and(|it| self.is_new(it));
         // A link on the way may have been changed to lead to another old file.
@@ -93,10 +100,10 @@ impl Resolver {
         };
         // What lies under /proc is another file in each process.
         if path.starts_with("/proc") || asker.may_have_made && (is_new || leads_elsewhere()) {
-            return examine(&self.store, path, form, false);
+            return examine(&self.store, false);
         }
         if let Some(stand_in) = self.stand_in(asker, path) {
-            return self.store.known(path, form).map_or_else(|| examine(stand_in, path, form, true), Ok);
+            return self.store.known(path, form).map_or_else(|| examine(stand_in, true), Ok);
         }
         if let Some(name) = self.store.pinned(path, form)? {
             return Ok(Found::Kept(name));
@@ -105,7 +112,7 @@ impl Resolver {
         } else if asker.is_repeating && present.is_some() && self.was_only_absent(path)? {
             return Ok(Found::Absent);
         }
-        let found = examine(&self.store, path, form, false)?;
+        let found = examine(&self.store, false)?;
         // The job goes on without a pin that cannot be written, since receipts show whether a rank has its build.
         match &found {
             // A running program may generate a library, load it, and generate it again.

@@ -82,6 +82,11 @@ impl Store {
     /// The name that `original` would be kept under.
     pub(crate) fn name_of(original: &File, form: Form) -> io::Result<Name> {
         let origin = fs::read_link(format!("/proc/self/fd/{}", original.as_raw_fd()))?.into_os_string();
+        let form = if form == Form::Plain && crate::is_cxx_bindings(origin.as_ref()) {
+            Form::Bindings
+        } else {
+            form
+        };
         Ok(Name { digest: copy(form.contents(original)?, io::sink())?, form, origin })
     }
 

@@ -206,6 +206,18 @@ pub fn library() -> Option<Vec<u8>> {
     (entries(&path).count() == 1).then_some(path)
 }
 
+fn is_alias(path: &[u8]) -> bool {
+    regrow_code::ALIASES.iter().any(|alias| path.ends_with(alias.as_bytes()))
+}
+
+/// The same for its aliases.
+fn aliases() -> Vec<Vec<u8>> {
+    let paths = mapped_files().into_iter().map(|(.., path)| path);
+    let mut aliases = Vec::from_iter(paths.filter(|path| is_alias(path) && entries(path).count() == 1));
+    aliases.dedup();
+    aliases
+}
+
 /// That of an `execve`, with this library in its `LD_PRELOAD`, if it has one. Environment modules empty that for their
 /// helpers, and scripts set it to a profiler or an allocator. To remove the variable is the way to run a program unwatched.
 ///
@@ -215,7 +227,8 @@ fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
     for variable in &mut environment {
         let Some(value) = variable.strip_prefix(b"LD_PRELOAD=") else { continue };
         let Some(own) = (is_swapped || library_in(value).is_none()).then(library).flatten() else { continue };
-        let mut list = Vec::from_iter(entries(value));
+        let own = [vec![own], aliases()].concat().join(&b':');
+        let mut list = Vec::from_iter(entries(value).filter(|path| !is_alias(path)));
         match list.iter().position(|path| is_library(path)) {
             Some(at) => list[at] = &own,
             None if crate::unwatched::cannot_be_watched(call) => continue,

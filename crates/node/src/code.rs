@@ -1,7 +1,7 @@
 //! Keeps a job's build as the job is made, and starts ranks from the copies (`regrow_code`).
 
 use crate::process::{Launcher, give_up};
-use regrow_code::{Client, Form, Name, Resolver, Store, unwatched};
+use regrow_code::{Client, Form, LIBRARY, Name, Resolver, Store, unwatched};
 use regrow_job::JobDir;
 use regrow_shm::Board;
 use regrow_undo::outage::outlast;
@@ -51,7 +51,9 @@ pub fn keep_build(job: &JobDir) -> io::Result<()> {
     let resolver = Resolver::new(Store::new(job.code()), description.created);
     resolver.pin(COMMAND.as_ref(), Form::Command, OWN_EXECUTABLE.as_ref())?;
     let launcher = Launcher::new(Some(&description.regrow_lib))?;
+    resolver.pin(LIBRARY.as_ref(), Form::Plain, &launcher.library())?;
     let mut libraries = names_of(&launcher.library())?;
+    libraries.extend(launcher.aliases());
     for program in description.distinct_programs() {
         if let Some(executable) = resolver.pin_program(&program.path)? {
             libraries.extend(crate::linkage::libraries(description, program, &launcher, &executable));

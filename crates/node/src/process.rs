@@ -215,6 +215,10 @@ impl Launcher {
         self.lib.join("libmpi.so.12")
     }
 
+    pub fn aliases(&self) -> impl Iterator<Item = PathBuf> {
+        regrow_code::ALIASES.iter().map(|alias| self.lib.join(alias))
+    }
+
     /// Runs `executable` in the directory and environment of `program`.
     pub fn command(&self, job: &Description, program: &Program, executable: &Path) -> Command {
         let (mut command, environment) = (Command::new(executable), job.environment_of(program));
@@ -222,8 +226,10 @@ impl Launcher {
         command.current_dir(&program.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
         command.envs(&environment).env("PMI_PORT", ANOTHER_MPI);
-        for (variable, ours) in [("LD_LIBRARY_PATH", self.lib.clone()), ("LD_PRELOAD", self.library())] {
-            let mut value = ours.into_os_string();
+        let mut preloaded = self.library().into_os_string();
+        self.aliases().for_each(|alias| preloaded.extend([":".as_ref(), alias.as_os_str()]));
+        for (variable, mut value) in [("LD_LIBRARY_PATH", self.lib.clone().into()), ("LD_PRELOAD", preloaded)]
+        {
             if let Some(theirs) = environment.get(variable).filter(|theirs| !theirs.is_empty()) {
                 value.push(format!(":{theirs}"));
             }

@@ -86,6 +86,7 @@ pub fn other_mpi(library: &str) -> Option<&'static str> {
         ("libmpi" | "libmpich" | "libmpi_abi" | "libmpi_ibm" | "libmpi_cray" | "libmpi_intel", _) => {
             Some("another MPI")
         }
+        ("libmpi_ilp64", _) => Some("Intel MPI's bindings for integers of 8 bytes"),
         _ if name.starts_with("libmpi_gnu") => Some("another MPI"),
         _ => None,
     }

@@ -12,13 +12,14 @@ impl Sandbox {
     /// The library is an empty file, since these tests start no rank.
     pub fn new() -> Sandbox {
         let sandbox = Sandbox(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-        for directory in ["bin", "lib"] {
+        for directory in ["bin", "lib", "lib/regrow"] {
             fs::create_dir(sandbox.path(directory)).unwrap();
         }
         // A copy could not be run while another test's child, between fork and exec, had it open.
         fs::hard_link(env!("CARGO_BIN_EXE_regrow"), sandbox.path("bin/regrow")).unwrap();
         symlink("regrow", sandbox.path("bin/mpiexec")).unwrap();
         sandbox.write("lib/libmpi.so.12", "");
+        regrow_code::ALIASES.iter().for_each(|alias| sandbox.write(&format!("lib/{alias}"), ""));
         sandbox
     }
 

@@ -4,6 +4,7 @@ use super::findings::{Findings, Topic};
 use crate::launch::program::other_mpi;
 use goblin::elf::program_header::{PF_W, PT_LOAD};
 use goblin::elf::{Elf, Sym};
+use regrow_code::{is_cxx_bindings, is_network_library};
 use regrow_job::{Description, Program};
 use regrow_node::Linkage;
 use std::collections::BTreeSet;
@@ -53,7 +54,10 @@ pub fn check(job: &Description, described: &Program, findings: &mut Findings) ->
     let mut uses_mpi = check_imports(&described.path, &program, findings);
     for library in &libraries {
         let name = library.file_name().unwrap_or_default().to_string_lossy();
-        if let Some(mpi) = other_mpi(&name) {
+        // Those that MPICH's bindings for C++ ask for are not loaded.
+        if is_network_library(name.as_bytes()) && libraries.iter().any(|it| is_cxx_bindings(it)) {
+            continue;
+        } else if let Some(mpi) = other_mpi(&name) {
             let text = format!(
                 "one of its libraries needs {mpi} ({name}), and Regrow replaces only MPICH's ABI. Use the \
                  builds of its libraries that are made for MPICH."
@@ -94,8 +98,8 @@ pub fn check_linkage(Linkage { missing, undefined, .. }: &Linkage, findings: &mu
         findings.fatal(Topic::Program, text);
     } else if !undefined.is_empty() {
         let text = format!(
-            "neither Regrow nor any library defines {}. Regrow has the calls of MPI 4.0, without MPICH's \
-             extensions. Rebuild the program with Regrow's mpicc or mpifort.",
+            "neither Regrow nor any library defines {}. Regrow has MPI's calls, and not the inner parts \
+             of another MPI. Rebuild the program with Regrow's mpicc or mpifort.",
             few(undefined)
         );
         findings.fatal(Topic::Program, text);
@@ -113,8 +117,9 @@ fn check_imports(path: &Path, elf: &Elf, findings: &mut Findings) -> bool {
             continue;
         };
         let listed = lines.lines().filter_map(|line| Some(line.split_once('(')?.0));
-        let used =
-            listed.filter(|call| calls.contains(&call.to_lowercase())).map(|call| format!("MPI_{call}"));
+        let used = listed
+            .filter(|call| calls.contains(&call.to_lowercase()))
+            .map(|call| if call.starts_with("MPIX_") { call.into() } else { format!("MPI_{call}") });
         if let used @ [_, ..] = &Vec::from_iter(used)[..]
             && !section.starts_with('#')
         {
@@ -140,7 +145,8 @@ fn imports<'a>(elf: &'a Elf) -> impl Iterator<Item = &'a str> {
 /// The call's name in lower case, without `MPI_`, for its symbol in C or in any form of Fortran.
 fn mpi_call(symbol: &str) -> Option<String> {
     let symbol = symbol.to_lowercase();
-    let name = symbol.trim_start_matches('p').strip_prefix("mpi_")?.trim_end_matches('_');
+    let symbol = symbol.trim_start_matches('p').trim_end_matches('_');
+    let name = if symbol.starts_with("mpix_") { symbol } else { symbol.strip_prefix("mpi_")? };
     let suffixes = ["_large", "_f08ts", "_f08", "_c"];
     Some(suffixes.iter().fold(name, |name, suffix| name.strip_suffix(suffix).unwrap_or(name)).to_owned())
 }
