@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek};
-use std::os::unix::ffi::OsStrExt;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -64,14 +66,33 @@ impl Form {
             header.e_shstrndx.set(LE, 0);
             return Ok(Box::new(io::Cursor::new(bytes).chain(original).take(end)));
         }
-        // The kernel finds the loader's path by its offset in the file. The loader and debuggers find it by its
-        // address, and so still see the old one.
-        let path = format!("/proc/self/fd/{}\0", fd::LOADER);
-        let request = segments.iter_mut().find(|it| it.p_type.get(LE) == PT_INTERP);
-        let request = request.ok_or(ErrorKind::InvalidData)?;
-        request.p_offset.set(LE, len);
-        request.p_filesz.set(LE, path.len() as u64);
-        Ok(Box::new(io::Cursor::new(bytes).chain(original).take(len).chain(io::Cursor::new(path))))
+        // A debugger refuses a program whose headers differ from those in a process or a core file. So only the loader's
+        // path is replaced, and the old one goes at the end of the file.
+        let request =
+            *segments.iter().find(|it| it.p_type.get(LE) == PT_INTERP).ok_or(ErrorKind::InvalidData)?;
+        let (at, room) = (request.p_offset.get(LE), request.p_filesz.get(LE));
+        let Some(Interpreter::Loader(old)) = interpreter(original)? else {
+            return Err(ErrorKind::InvalidData.into());
+        };
+        let padded =
+            |path: PathBuf| io::Cursor::new(path.into_os_string().into_vec()).chain(io::repeat(0)).take(room);
+        let (before, after) = (Part(original, 0..at), Part(original, at.saturating_add(room)..len));
+        Ok(Box::new(before.chain(padded(kept_loader())).chain(after).chain(padded(old))))
+    }
+}
+
+/// It is shorter than the name of any loader that can be kept.
+fn kept_loader() -> PathBuf {
+    format!("/proc/self/fd/{}", fd::LOADER).into()
+}
+
+struct Part<'a>(&'a File, Range<u64>);
+
+impl Read for Part<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let Part(file, rest) = self;
+        let len = bytes.len().min(rest.end.saturating_sub(rest.start) as usize);
+        file.read_at(&mut bytes[..len], rest.start).inspect(|&len| rest.start += len as u64)
     }
 }
 
@@ -100,15 +121,19 @@ pub(crate) enum Interpreter {
     Script(PathBuf, Option<PathBuf>),
 }
 
-/// `None` for all else, such as a static program.
-pub(crate) fn interpreter(file: &File) -> io::Result<Option<Interpreter>> {
+/// `None` for all else, such as a static program. A kept program gives the loader of its original.
+pub(crate) fn interpreter(file: &impl AsFd) -> io::Result<Option<Interpreter>> {
     let mut failure = None;
-    let found =
-        interpreter_in(|bytes, at| file.read_at(bytes, at).map_err(|cause| failure = Some(cause)).ok());
+    let found = interpreter_in(rustix::fs::fstat(file)?.st_size as u64, |bytes, at| {
+        rustix::io::pread(file, bytes, at).map_err(|errno| failure = Some(errno.into())).ok()
+    });
     failure.filter(regrow_undo::outage::may_pass).map_or(Ok(found), Err)
 }
 
-pub(crate) fn interpreter_in(mut read: impl FnMut(&mut [u8], u64) -> Option<usize>) -> Option<Interpreter> {
+pub(crate) fn interpreter_in(
+    file_len: u64,
+    mut read: impl FnMut(&mut [u8], u64) -> Option<usize>,
+) -> Option<Interpreter> {
     let path = |bytes: &[u8]| PathBuf::from(OsStr::from_bytes(bytes));
     let mut bytes = vec![0; HEAD as usize];
     let len = read(&mut bytes, 0)?;
@@ -121,13 +146,13 @@ pub(crate) fn interpreter_in(mut read: impl FnMut(&mut [u8], u64) -> Option<usiz
     }
     let (_, segments) = headers(&mut bytes[..len])?;
     let request = segments.iter().find(|it| it.p_type.get(LE) == PT_INTERP)?;
-    // The address gives the original path in a kept program too.
-    let address = request.p_vaddr.get(LE);
-    let offset = segments.iter().filter(|it| it.p_type.get(LE) == PT_LOAD).find_map(|it| {
-        let within = address.checked_sub(it.p_vaddr.get(LE))?;
-        (within < it.p_filesz.get(LE)).then(|| it.p_offset.get(LE) + within)
-    })?;
-    let len = read(&mut bytes[..libc::PATH_MAX as usize], offset)?;
-    let loader = path(bytes[..len].split(|&byte| byte == 0).next()?);
+    let (at, room) = (request.p_offset.get(LE), request.p_filesz.get(LE));
+    (room <= libc::PATH_MAX as u64).then_some(())?;
+    let mut path_at = |at| {
+        let len = read(&mut bytes[..libc::PATH_MAX as usize], at)?;
+        bytes[..len].split(|&byte| byte == 0).next().map(path)
+    };
+    let named = path_at(at)?;
+    let loader = if named == kept_loader() { path_at(file_len.checked_sub(room)?)? } else { named };
     loader.ends_with("ld-linux-x86-64.so.2").then_some(Interpreter::Loader(loader))
 }

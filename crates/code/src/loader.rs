@@ -10,15 +10,18 @@
 //!
 //! Once Regrow's library has started, it sets the hook, and the routine calls that instead.
 
-use crate::form::headers;
+use crate::form::{Interpreter, headers, interpreter};
 use crate::server::ADDRESS_LEN;
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, Register};
 use object::LittleEndian as LE;
 use object::elf::{PF_R, PF_X, PT_GNU_STACK, PT_LOAD};
 use regrow_shm::{CODE_SERVER_AT, fd};
+use rustix::fs::{Mode, OFlags};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::collections::HashSet;
+use std::ffi::{CString, c_char};
 use std::io;
+use std::os::unix::ffi::OsStringExt;
 
 /// What the hook gets in rax, where no system call has this number. It gets the call's own number in r9. That is
 /// `openat`, `newfstatat` or `readlinkat`, with a path that is not relative to a descriptor.
@@ -283,6 +286,34 @@ fn own_segment() -> Option<*mut u64> {
 /// Whether this process was started by a kept loader.
 pub fn is_diverted() -> bool {
     own_segment().is_some()
+}
+
+/// A kept loader takes its name from the kept program, where that is a descriptor which has been closed since. This gives it
+/// the original's name, for debuggers and `dladdr`.
+///
+/// # Safety
+/// The process must have one thread.
+pub unsafe fn take_original_name() -> Option<()> {
+    #[repr(C)]
+    struct LinkMap {
+        base: u64,
+        name: *const c_char,
+        dynamic: usize,
+        next: *mut LinkMap,
+    }
+    unsafe extern "C" {
+        /// A version, and the first of the loaded objects.
+        static _r_debug: [*mut LinkMap; 2];
+    }
+    let program = rustix::fs::open(c"/proc/self/exe", OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let Interpreter::Loader(path) = interpreter(&program).ok()?? else { return None };
+    let name = CString::new(path.into_os_string().into_vec()).ok()?;
+    // SAFETY: these are the layouts of `link.h`, nothing else is using the list, and the loader never frees its own name.
+    unsafe {
+        let mut objects = std::iter::successors(_r_debug[1].as_mut(), |it| it.next.as_mut());
+        objects.find(|it| it.base == libc::getauxval(libc::AT_BASE))?.name = name.into_raw();
+    }
+    Some(())
 }
 
 /// From now on the loader calls `hook`, with [`HOOKED`]. Says whether it will.

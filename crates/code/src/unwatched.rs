@@ -37,7 +37,7 @@ pub fn ignores_preload(path: &[u8]) -> bool {
             0 => Some(len).inspect(|_| bytes[..len].copy_from_slice(&head[..len])),
             _ => rustix::io::pread(&file, &mut bytes[..512], at).ok(),
         };
-        match interpreter_in(read) {
+        match interpreter_in(status.st_size as u64, read) {
             Some(Interpreter::Script(next, _)) => path = next.as_os_str().as_bytes().to_vec(),
             Some(Interpreter::Loader(_)) => return is_privileged(&path, &status) || is_go(&head[..len]),
             // The kernel refuses a text, and the caller then gives it to a shell.

@@ -33,6 +33,8 @@ pub fn divert_loader() {
     let Some(name) = Name::in_path(&script::link(threads::real_pid() as u32, "exe")) else { return };
     // SAFETY: there is one thread, and `entry` is made to stand in for `syscall`.
     if unsafe { loader::set_hook(crate::patch::entry) } {
+        // SAFETY: there is one thread.
+        unsafe { loader::take_original_name() };
         PROGRAM.get_or_init(|| name);
         // Later another thread could fork meanwhile, and its child would wait for ever for this to be done.
         SCRIPT.get_or_init(|| {
@@ -91,7 +93,7 @@ fn is_own_executable(path: &[u8]) -> bool {
         || path.ends_with(b"/exe") && path == format!("/proc/{}/exe", threads::real_pid()).as_bytes()
 }
 
-/// The kernel would name the kept copy, or after a restore the `regrow` command.
+/// The kernel would name the kept copy.
 fn read_own_link(call: Syscall, path: usize) -> Option<Returned> {
     let origin =
         PROGRAM.get().filter(|_| is_own_executable(call.path(path)))?.origin().as_os_str().as_bytes();

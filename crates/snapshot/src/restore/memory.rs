@@ -60,6 +60,22 @@ impl<'a> AddressSpace<'a> {
         Ok(Self { image, vdso: Vdso::prepare(image, numbers)?, files, unlinked: HashMap::new() })
     }
 
+    /// The file that the captured process was started from.
+    pub fn program(&self) -> Option<&OwnedFd> {
+        let [start_of_code, ..] = self.image.process.bounds;
+        match self
+            .image
+            .regions
+            .iter()
+            .find(|it| (it.mapping.start..it.mapping.end).contains(&start_of_code))?
+            .mapping
+            .backing
+        {
+            Backing::File { path, .. } => self.files.get(&(path, false)),
+            _ => None,
+        }
+    }
+
     /// `descriptors` must stay open until the script has run.
     pub fn find_unlinked(&mut self, descriptors: &Descriptors) -> Result<(), RestoreError> {
         for region in &self.image.regions {

@@ -5,6 +5,7 @@
 //! of system calls, and run from a corner of the address space that neither process uses.
 
 mod descriptors;
+mod executable;
 mod memory;
 mod script;
 mod vdso;
@@ -48,14 +49,17 @@ pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 /// The caller's command line is run once more if it was started with another limit on its stack than that process,
 /// and must then make the same call.
 pub fn restore(image: File, offset: u64, locate: Locate) -> RestoreError {
-    let laid_out = layout_of(&image, offset).and_then(Layout::adopt);
-    laid_out.err().unwrap_or_else(|| restore_sharing(image, offset, locate, &[]))
+    restore_alone(image, offset, locate, false)
 }
 
 /// The same for a process that has done nothing since its capture, and checks the shared mappings that it watches.
 pub fn resume(image: File, offset: u64, locate: Locate) -> RestoreError {
+    restore_alone(image, offset, locate, true)
+}
+
+fn restore_alone(image: File, offset: u64, locate: Locate, is_resumed: bool) -> RestoreError {
     let Err(error) = (layout_of(&image, offset).and_then(Layout::adopt))
-        .and_then(|_| try_restore(image, offset, locate, &[], true));
+        .and_then(|_| try_restore(image, offset, locate, None, is_resumed));
     error
 }
 
@@ -76,7 +80,7 @@ fn layout_of(image: &File, offset: u64) -> Result<Layout, RestoreError> {
 ///
 /// `AT_FDCWD` stands for the working directory. A caller that gives that vouches for every file, so none is opened by its path.
 pub fn restore_sharing(image: File, offset: u64, locate: Locate, given: &[(i32, i32)]) -> RestoreError {
-    let Err(error) = try_restore(image, offset, locate, given, false);
+    let Err(error) = try_restore(image, offset, locate, Some(given), false);
     error
 }
 
@@ -84,9 +88,10 @@ fn try_restore(
     file: File,
     offset: u64,
     locate: Locate,
-    given: &[(i32, i32)],
+    shared: Option<&[(i32, i32)]>,
     is_resumed: bool,
 ) -> Result<Infallible, RestoreError> {
+    let given = shared.unwrap_or_default();
     let (header, manifest) = Header::read(&file, offset)?;
     let image = Image::parse(&manifest, header.manifest.at)?;
     if let Some(difference) = Platform::get().difference_from(&image.process.platform) {
@@ -122,6 +127,9 @@ fn try_restore(
     let loaded = script::load(|range| image.leaves_free(range), space.vdso.place, write_script)?;
 
     let _blocked = SignalsBlocked::new();
+    if let Some(program) = space.program().filter(|_| shared.is_none()) {
+        executable::run_as(program, || loaded.as_executable(image.process.stack_pointer, &space.vdso));
+    }
     // Otherwise the kernel would go on writing to our old thread block, by then the program's memory.
     Rseq::get().map_or(Ok(()), Rseq::unregister).doing("unregister rseq")?;
     // SAFETY: we are the only thread, signals are blocked, and the script puts back a whole process.

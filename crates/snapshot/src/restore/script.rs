@@ -11,10 +11,13 @@ use std::arch::global_asm;
 use std::ops::Range;
 use std::{mem, slice};
 
+use object::elf::{ET_EXEC, PF_R, PF_W, PF_X, PT_LOAD};
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 
+use super::vdso::Vdso;
 use super::{FAILURE_PREFIX, Handover, RESTORE_FAILED};
+use crate::elf::{self, Segment};
 use crate::error::{Doing, Failure};
 use crate::launcher;
 use crate::sys::{PAGE, USER_TOP};
@@ -32,14 +35,25 @@ struct Step {
     complaint: [u64; 2],
 }
 
+/// The arguments of an interpreter that the kernel starts. They follow its code.
+#[repr(C)]
+struct AfterExec {
+    steps: u64,
+    stack_pointer: u64,
+    handover: u64,
+    /// Where the vdso was when the script was written, and how many of the first steps move a part of it.
+    vdso_code: u64,
+    vdso_steps: u64,
+}
+
 const END: i64 = -1;
 /// A script starts at a multiple of this.
 pub const STRIDE: u64 = 1 << 36;
 
 global_asm!(
     ".pushsection .rodata.regrow_interpreter, \"a\"",
-    ".globl regrow_interpreter, regrow_interpreter_end",
-    ".hidden regrow_interpreter, regrow_interpreter_end",
+    ".globl regrow_interpreter, regrow_interpreter_after_exec, regrow_interpreter_end",
+    ".hidden regrow_interpreter, regrow_interpreter_after_exec, regrow_interpreter_end",
     "regrow_interpreter:",
     "    mov rbx, rdi; mov r12, rsi; mov r13, rdx",
     "2:  mov rax, [rbx]",
@@ -59,6 +73,22 @@ global_asm!(
     "    mov edi, {failed}; mov eax, {exit}; syscall",
     // Resumes a `Context`.
     "4:  mov rsp, r12; mov rax, r13; ret",
+    // `exec` has put the vdso elsewhere. The auxiliary vector, which follows one argument and no variable, says where.
+    "regrow_interpreter_after_exec:",
+    "    lea rbp, [rip + 9f]",
+    "    mov rbx, [rbp + {steps}]; mov r12, [rbp + {stack_pointer}]; mov r13, [rbp + {handover}]",
+    "    mov rcx, [rbp + {vdso_steps}]",
+    "    test rcx, rcx",
+    "    jz 2b",
+    "    lea rax, [rsp + 16]",
+    "5:  add rax, 16",
+    "    cmp qword ptr [rax], {at_vdso}",
+    "    jne 5b",
+    "    mov rax, [rax + 8]; sub rax, [rbp + {vdso_code}]; mov rdx, rbx",
+    "6:  add [rdx + 8], rax; add rdx, {step}",
+    "    loop 6b",
+    "    jmp 2b",
+    "9:",
     "regrow_interpreter_end:",
     ".popsection",
     end = const END,
@@ -69,10 +99,17 @@ global_asm!(
     write = const libc::SYS_write,
     exit = const libc::SYS_exit_group,
     failed = const RESTORE_FAILED,
+    at_vdso = const libc::AT_SYSINFO_EHDR,
+    steps = const mem::offset_of!(AfterExec, steps),
+    stack_pointer = const mem::offset_of!(AfterExec, stack_pointer),
+    handover = const mem::offset_of!(AfterExec, handover),
+    vdso_code = const mem::offset_of!(AfterExec, vdso_code),
+    vdso_steps = const mem::offset_of!(AfterExec, vdso_steps),
 );
 
 unsafe extern "C" {
     static regrow_interpreter: u8;
+    static regrow_interpreter_after_exec: u8;
     static regrow_interpreter_end: u8;
 }
 
@@ -194,6 +231,35 @@ fn reserve(len: u64, is_free: impl Fn(&Range<u64>) -> bool) -> Result<Range<u64>
 }
 
 impl Loaded {
+    /// The script as a program that does what [`Loaded::run`] does. It must have begun by putting `vdso` aside.
+    pub fn as_executable(&self, stack_pointer: u64, vdso: &Vdso) -> Vec<u8> {
+        let (start, len) = (self.own.start, self.own.end - self.own.start);
+        let offset = |symbol: *const u8| symbol as u64 - &raw const regrow_interpreter as u64;
+        let (vdso_code, vdso_steps) = vdso.code_and_steps();
+        let arguments =
+            AfterExec { steps: self.steps, stack_pointer, handover: self.handover, vdso_code, vdso_steps };
+        let segment = |flags, at, len| Segment {
+            kind: PT_LOAD,
+            flags,
+            offset: PAGE + at,
+            address: start + at,
+            stored: len,
+            len,
+        };
+        let mut file =
+            elf::header(ET_EXEC, start + offset(&raw const regrow_interpreter_after_exec), 2).to_vec();
+        file.extend(segment(PF_R | PF_X, 0, PAGE).encode());
+        file.extend(segment(PF_R | PF_W, PAGE, len - PAGE).encode());
+        file.resize(PAGE as usize, 0);
+        // SAFETY: the script's mapping is readable, and its first page has room after the interpreter.
+        unsafe {
+            file.extend(slice::from_raw_parts(start as *const u8, len as usize));
+            let at = PAGE + offset(&raw const regrow_interpreter_end);
+            file.as_mut_ptr().add(at as usize).cast::<AfterExec>().write_unaligned(arguments);
+        }
+        file
+    }
+
     /// The point of no return. After the last step, resumes the context at `stack_pointer`.
     ///
     /// # Safety

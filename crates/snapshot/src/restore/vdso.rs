@@ -18,8 +18,9 @@ use crate::sys::USER_TOP;
 use crate::vdso::{self, Place};
 
 pub struct Vdso {
-    /// The kernel's mappings, as they are now.
+    /// The kernel's mappings, and the code among them, as they are now.
     parts: Vec<Range<u64>>,
+    code: u64,
     /// Where it is to be.
     pub place: Place,
     /// If the image had another: where that was, and a file with what stands in for it.
@@ -31,7 +32,7 @@ impl Vdso {
         let (own, parts) = vdso::find().doing("examine the vdso")?;
         let (old, old_code) = (image.process.vdso, image.process.vdso_code);
         if own.len() == old.len() && own.bytes() == old_code {
-            return Ok(Vdso { parts, place: old, stand_in: None });
+            return Ok(Vdso { parts, code: own.code, place: old, stand_in: None });
         }
         // It keeps clear of the script, and of where the kernel will put the program's next mappings.
         let mut places = (1..USER_TOP / STRIDE).map(|index| own.moved_to(index * STRIDE + STRIDE / 2));
@@ -42,7 +43,12 @@ impl Vdso {
         let doing = "stand in for another kernel's vdso";
         let mut file = File::from(rustix::fs::memfd_create("vdso", MemfdFlags::CLOEXEC).doing(doing)?);
         file.write_all(&bytes).map_err(|source| RestoreError::System { doing, source })?;
-        Ok(Vdso { parts, place, stand_in: Some((old, numbers.move_aside(file.into())?)) })
+        Ok(Vdso { parts, code: own.code, place, stand_in: Some((old, numbers.move_aside(file.into())?)) })
+    }
+
+    /// Where its code is now, and how many steps [`Vdso::put_aside`] takes.
+    pub fn code_and_steps(&self) -> (u64, u64) {
+        (self.code, self.parts.len() as u64)
     }
 
     /// It goes by way of the script's own room, since its old and new places may overlap.
