@@ -16,6 +16,7 @@ mod confined;
 mod copied_jobs;
 mod coupled;
 mod cut_short;
+mod debugging;
 mod descriptors;
 mod doctor;
 mod doubts;

@@ -271,6 +271,12 @@ fn look_for_deleted(call: Syscall, path: usize) -> Option<Returned> {
     Some(with_path(call, path, &Client::inherited()?.recall(call.path(path), false).ok()??))
 }
 
+/// The path of the kept copy that this process runs.
+pub fn kept_program() -> Option<Vec<u8>> {
+    let program = PROGRAM.get()?;
+    mapped_code().into_iter().map(|(_, path)| path).find(|path| Name::in_path(path).as_ref() == Some(program))
+}
+
 fn mapped_code() -> Vec<(Range<usize>, Vec<u8>)> {
     mapped_files().into_iter().filter(|area| area.1).map(|(addresses, _, path)| (addresses, path)).collect()
 }

@@ -12,6 +12,7 @@
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
 //! | `code` | makes the rank and its script run the kept copies of programs and libraries |
+//! | `core_file` | leaves one when the rank crashes for the last time |
 //! | `script` | watches the processes around the rank, and brings them back with it |
 //! | `fence`, `doubt` | halt a restart, or end the job with code 1, for what cannot be recorded |
 //! | `background` | lets an archive go on without a monitor |
@@ -28,6 +29,7 @@ mod background;
 mod canary;
 mod children;
 mod code;
+mod core_file;
 mod datagrams;
 pub mod doubt;
 pub mod fence;
@@ -92,7 +94,7 @@ pub fn divert_system_calls() {
 /// These load MPI only when the script asks for it.
 const INTERPRETERS: [&[u8]; 3] = [b"python", b"pypy", b"julia"];
 
-/// It is asked as the process starts, since a restored one runs the `regrow` command as far as the kernel knows.
+/// It is asked as the process starts, since a restored one may run the `regrow` command as far as the kernel knows.
 pub fn is_interpreter() -> bool {
     static IS_INTERPRETER: OnceLock<bool> = OnceLock::new();
     *IS_INTERPRETER.get_or_init(|| {
@@ -240,6 +242,7 @@ impl Session<'_> {
             self.recorder.halt("what it did to files was not recorded, so replay might do it again".into());
         }
         self.require_kept_build();
+        core_file::prepare();
         unwatched::doubt_if_moved(&self.outside.children.unwatched);
         // After a resume there is nothing to replay, and the system may have been brought up to date meanwhile.
         if !self.outside.files.comes_from_archive() {

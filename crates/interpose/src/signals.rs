@@ -21,7 +21,7 @@
 
 use crate::fence::{self, Fence};
 use crate::syscall::{Returned, Syscall, raw};
-use crate::{children, last_words, script, threads};
+use crate::{children, core_file, last_words, script, threads};
 use libc::*;
 use regrow_shm::Board;
 use rustix::fs::{Mode, OFlags};
@@ -127,6 +127,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     if is_failure(signal, details) {
         return die_of(signal);
     }
+    core_file::before_handler(signal);
     let sender = sender(details).filter(|&(pid, _)| pid != threads::real_pid());
     // Slurm signals every process of a step, so the daemon has it too, and passes it on in a way that can be replayed.
     if regrow_shm::USER_SIGNALS.contains(&signal) && sender.is_some_and(is_slurm) && threads::is_rank() {
@@ -416,6 +417,7 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
             handler.store(std::mem::replace(&mut new.handler, own), SeqCst);
             new.flags |= SA_SIGINFO as usize;
         }
+        *new = core_file::in_place_of(call.int(0), *new);
     }
     let address = new.as_ref().map_or(0, |new| std::ptr::from_ref(new) as usize);
     let result = call.with(1, address).with(2, &raw mut old as usize).execute();
@@ -430,7 +432,7 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
         if call.int(0) == SIGINT && new.is_some() {
             BEFORE_INTERRUPT.store(old.handler, SeqCst);
         }
-        call.output(2, old);
+        call.output(2, core_file::as_shown(old));
     }
     Some(result)
 }

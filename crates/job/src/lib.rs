@@ -12,6 +12,7 @@
 //!   sign-of-life       changes while the job runs, once a machine has been lost or while it has no console
 //!   farewells/ views/  how each daemon left
 //!   left-output/       output that no console had collected when its rank exited
+//!   crash/             the core file of a rank whose crash has ended the job
 //!   output.journal     output that a console has collected
 //!   console.lock       held by the console that collects; on NFS there may be later ones, numbered
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs

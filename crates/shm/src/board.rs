@@ -51,6 +51,8 @@ struct Layout {
     is_script_lost: u32,
     has_unseen_writes: u32,
     is_script_signalled: u32,
+    wants_core: u32,
+    fault: u32,
     first_process_start: u64,
     former_ids: [u32; MOST_FORMER_IDS as usize],
     key_digest: u32,
@@ -233,6 +235,24 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_awaited_ranks(&self, ranks: u32) {
         self.set_word(at!(awaited_ranks), ranks);
+    }
+
+    /// Whether the rank has died so often at one point that another crash would end the job.
+    pub fn wants_core(&self) -> bool {
+        self.word(at!(wants_core)) != 0
+    }
+
+    pub fn set_wants_core(&self, does: bool) {
+        self.set_word(at!(wants_core), does.into());
+    }
+
+    /// The signal of which such a rank has died. Behind a script, only its parent would know.
+    pub fn fault(&self) -> Option<i32> {
+        Some(self.word(at!(fault)) as i32).filter(|&signal| signal != 0)
+    }
+
+    pub fn set_fault(&self, signal: i32) {
+        self.set_word(at!(fault), signal as u32);
     }
 
     pub fn has_script(&self) -> bool {

@@ -3,13 +3,16 @@
 use crate::words::units;
 use jiff::Zoned;
 use regrow_job::JobDir;
+use regrow_protocol::Rank;
 use regrow_protocol::roster::{Archived, End};
+use std::fs::DirEntry;
 
-/// The end's report, and after it the way on. There is none if the program itself ended the job.
+/// The end's report, and after it the way on. If the program itself ended the job, that is at most a core file.
 pub fn after(end: &End, is_stopped: bool, job: &JobDir) -> String {
     let way_on = match end.halted || is_stopped {
         true => Some(after_failure(job)),
-        false => is_interruption(end).then(|| from_archive(job)).flatten(),
+        false if is_interruption(end) => from_archive(job),
+        false => (end.code > 128).then(|| after_crash(job)).flatten(),
     };
     way_on.map_or_else(|| end.report.clone(), |way_on| format!("{} {way_on}", end.report))
 }
@@ -40,6 +43,17 @@ pub fn after_failure(job: &JobDir) -> String {
             job.path().display()
         ),
     })
+}
+
+fn after_crash(job: &JobDir) -> Option<String> {
+    let directory = job.leg_path().join("crash");
+    let core = |entry: DirEntry| {
+        let rank: Rank = entry.file_name().to_str()?.strip_prefix("core.")?.parse().ok()?;
+        Some((entry.metadata().ok()?.modified().ok()?, rank))
+    };
+    let (_, rank) = directory.read_dir().ok()?.flatten().filter_map(core).max()?;
+    let [program, core] = ["program", "core"].map(|name| directory.join(format!("{name}.{rank}")));
+    Some(format!("See where rank {rank} crashed with: gdb {} {}", program.display(), core.display()))
 }
 
 fn from_archive(job: &JobDir) -> Option<String> {

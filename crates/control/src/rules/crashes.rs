@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 const FAULTS: [(i32, &str); 5] =
     [(4, "SIGILL"), (6, "SIGABRT"), (7, "SIGBUS"), (8, "SIGFPE"), (11, "SIGSEGV")];
 const SIGKILL: i32 = 9;
+/// So many of those at one point end the job.
+pub const MOST_FAULTS: u32 = 3;
 
 /// A rank's deaths since it last got further.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +64,7 @@ impl Crashes {
 impl Cause {
     fn limit(self) -> u32 {
         match self {
-            Cause::Fault => 3,
+            Cause::Fault => MOST_FAULTS,
             Cause::Memory => 8,
             Cause::Unknown => 50,
             // Only a program that does nothing but kill this rank gets that far, and the job must not wait for ever.

@@ -31,6 +31,7 @@ use std::sync::Arc;
 use sweeps::Sweeps;
 
 pub use archives::{Past, STOPPED};
+pub use crashes::MOST_FAULTS;
 pub(crate) use links::REVIEW_EVERY;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};
 pub(crate) use seats::{VoterId, Voters, voters_for};

@@ -111,6 +111,7 @@ impl RankProcess {
         {
             // Only its parent learns how it died. But a signal that has ended the script was most likely for both.
             let signalled = death.filter(|death| matches!(death, Death::Killed(_)));
+            let signalled = self.board.fault().map(Death::Killed).or(signalled);
             self.bury(signalled.unwrap_or(Death::Killed(libc::SIGKILL)), news);
         } else if let Some(death) = death {
             self.bury(death, news);
@@ -337,6 +338,7 @@ impl RankProcess {
                     incarnation_id.rank
                 );
                 let progress = self.link.progress();
+                super::deaths::note(incarnation_id.rank, progress);
                 return news.proposals.push(Proposal::Crashed {
                     incarnation_id,
                     signal,

@@ -1,6 +1,7 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
 mod computers;
+mod deaths;
 mod doubts;
 mod input;
 mod input_readers;
@@ -192,6 +193,7 @@ impl RankProcess {
         board.set_code_server(&regrow_code::address());
         board.set_rank(incarnation_id.rank);
         board.set_incarnation(incarnation_id.incarnation);
+        board.set_wants_core(deaths::may_next_be_last(incarnation_id.rank));
         board.set_computers(&spawn_config.job.path().join("computers"), &job.trusted);
         let computers = job.protection.then(|| computers::Computers::mark(&board, spawn_config.workers));
         let computers = computers.transpose()?.unwrap_or_default();

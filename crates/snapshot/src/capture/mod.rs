@@ -3,7 +3,7 @@
 mod descriptors;
 mod identities;
 mod memory;
-mod pagemap;
+pub(crate) mod pagemap;
 mod writer;
 
 use std::os::fd::RawFd;
