@@ -75,6 +75,8 @@ The [bugs](#bugs) follow the decisions.
 | [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
 | [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
+| [Other builds](other-builds.md) | empty libraries take MPICH's other sonames, and Fortran modules are built at first use |
+| [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls, and past the cache on NFS |

@@ -26,7 +26,7 @@ Only the last was built. The verdicts on the others come from reading glibc's lo
 | **Change the kept copy of the loader, so that it asks before each `openat`, `stat` and `readlink`** | chosen |
 
 The loader is told another path for the system call alone. So it searches, names and expands as it always does, and needs no variable.
-The kept program differs from the original in one header, which makes the kernel start the kept loader through a descriptor.
+The kept program differs from the original in the path of its loader, which makes the kernel start the kept loader through a descriptor.
 That also keeps the loader and the C library together when the system upgrades both.
 
 ## What a path means

@@ -1,0 +1,38 @@
+# Binaries that were built against another MPICH
+
+**Decision:** preload an empty library under each of MPICH's other sonames, export every compiler's names from the one library, and build Fortran modules at first use.
+
+## The problem
+
+conda and Spack link with `DT_RPATH`, which outranks `LD_LIBRARY_PATH`. Such programs loaded the real `libmpifort.so.12`, which needs MPICH's inner symbols, and exited with 127.
+Against conda-forge's MPICH 5.0.2 the library also lacked 298 names of the C library and 879 of the Fortran one. PETSc imports three of them, and binds eagerly.
+
+## Keeping the other library out
+
+| Option | Outcome |
+|---|---|
+| Preload a link named `libmpifort.so.12` | Not tried. The loader knows a file by its inode and its one soname, so it would still search |
+| `LD_AUDIT` | Not tried. It needs a second namespace in every process |
+| Only have the kept loader answer with Regrow's library | It does not reach a rank's children, such as conda's `ncdump`, or jobs with protection off. **Kept for full paths,** which nothing else catches |
+| **Preload empty libraries with those sonames** | Chosen. Every process of a rank maps three more small files |
+| Write our own `libmpicxx` | Not built. It is large, and the original only calls C |
+
+The wrong guess was that MPICH's `libmpicxx` is harmless. conda-forge links it with UCX and libfabric, though it uses neither, and PnetCDF needs it.
+Ranks then warned that they used System V shared memory, which cannot be replayed. The kept copy now lacks those requests, and the warning is gone.
+
+Since 4.3 that library makes error handlers with `MPIX_Comm_create_errhandler_x`. The first version returned the error after such a handler, and C++ then called it a second time.
+
+## Fortran
+
+| Option | Outcome |
+|---|---|
+| Install modules for each compiler that is found | Not built. Sites load compilers long after the install |
+| Link the modules' object files into the program | Not built. Binaries for Intel MPI need Intel's names from the library anyway, and `MPI_IN_PLACE` would have a second definition that a version script could hide |
+| **Build only `.mod` files at first use, and export three compilers' names** | Chosen. With flang 19 the first `mpifort` took 1.5 s, and a later `-show` 0.07 s, on busy cores |
+
+conda-forge's flang 22 has no `REAL(16)`, so the forms of `MPI_Sizeof` for it take their kind from `selected_real_kind`. Its runtime library could not be had.
+
+Intel's compiler could not be had either. Its names and conventions were read from Intel MPI's `libmpifort`: `.true.` is -1 there, and is tested by its lowest bit.
+So a bitwise `.not.` of this library's 1 would be -2, which was taken for true. It now counts as false, which needs no knowledge of the compiler.
+
+`tests/programs/newer_calls.c` hung under MPICH 5.0.2 itself, for a reason that was not looked for. So no other MPI has confirmed its checks.
