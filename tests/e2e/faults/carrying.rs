@@ -151,6 +151,6 @@ fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver() {
     let [sender, receiver] = ["m0", "m1"].map(|name| cluster.daemon(name).unwrap().pid);
     cluster.expect_to_lose(&["m0", "m1"]).shell(&format!("kill -STOP {sender} {receiver}"));
     cluster.tell("go").wait_for_line("relayed");
-    cluster.crash(&["m0", "m1"]);
+    cluster.crash(&["m0", "m1"]).boot("m0").boot("m1");
     cluster.end_orphans();
 }
