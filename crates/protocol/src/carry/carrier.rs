@@ -1,5 +1,6 @@
 //! All that a rank decides about carrying. Its driver only moves the bytes.
 
+use super::entry::Holders;
 use super::table::{OWN, Slot, Table};
 use super::{Entry, Malformed, Mode, Safe, Settings, frame};
 use crate::IncarnationId;
@@ -42,8 +43,16 @@ struct Scratch {
     news: Vec<u8>,
     /// Where the rank's own receipts that were staged end.
     own_end: u64,
-    /// Each entry with news: its slot, and how far it begins from the end of its frame.
-    staged: Vec<(Slot, usize)>,
+    staged: Vec<Staged>,
+}
+
+/// An entry with news, whose bytes are behind the end of its row.
+#[derive(Clone, Debug)]
+struct Staged {
+    slot: Slot,
+    /// Where its holders are in its frame.
+    holders: Range<usize>,
+    is_spread: bool,
 }
 
 /// There is one for each incarnation. It must see each report that reaches the daemon, and each append.
@@ -285,7 +294,7 @@ impl Carrier {
         news.clear();
         staged.clear();
         let (sender, mut list) = frame::split(frame)?;
-        while let from_end @ 1.. = list.len() {
+        while !list.is_empty() {
             let (entry, holders) = Entry::split_off(&mut list).ok_or(Malformed)?;
             let Some(slot) = self.table.slot_of(entry.origin) else { continue };
             let row = &mut self.table[slot];
@@ -299,7 +308,12 @@ impl Carrier {
                 let bytes = &entry.bytes[(row.end - entry.at) as usize..];
                 Entry { safe: row.safe, at: row.end, bytes, ..entry }.encode(news);
                 row.stage(bytes);
-                staged.push((slot, from_end));
+                let end = frame.len() - list.len() - entry.bytes.len();
+                staged.push(Staged {
+                    slot,
+                    holders: end - size_of_val(holders.machines)..end,
+                    is_spread: holders.is_spread,
+                });
             } else if (row.safe + 1..=row.end).contains(&entry.end()) {
                 row.count(entry.end(), sender, holders, &self.settings);
             }
@@ -315,11 +329,10 @@ impl Carrier {
     pub fn keep(&mut self, frame: &[u8], record: Range<u64>) {
         let (sender, _) = frame::split(frame).expect("it was staged");
         for index in 0..self.scratch.staged.len() {
-            let (slot, from_end) = self.scratch.staged[index];
-            let (entry, holders) =
-                Entry::split_off(&mut &frame[frame.len() - from_end..]).expect("it was staged");
-            if entry.end() == self.table[slot].filled() && self.grow(slot, entry.end(), record.start) {
-                self.table[slot].count(entry.end(), sender, holders, &self.settings);
+            let Staged { slot, holders, is_spread } = self.scratch.staged[index].clone();
+            let (end, machines) = (self.table[slot].filled(), frame[holders].as_chunks().0);
+            if self.grow(slot, end, record.start) {
+                self.table[slot].count(end, sender, Holders { machines, is_spread }, &self.settings);
             }
         }
         self.ring_end = record.end;

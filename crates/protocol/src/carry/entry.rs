@@ -78,7 +78,8 @@ impl<'a> Entry<'a> {
         }
     }
 
-    #[inline]
+    // Its result is large, and to pass that through memory took a third of the time of reading a frame.
+    #[inline(always)]
     pub(super) fn split_off(list: &mut &'a [u8]) -> Option<(Entry<'a>, Holders<'a>)> {
         let (rank, shape) = (take(list)?.try_into().ok()?, take(list)?);
         let incarnation = if shape & IS_RESTARTED == 0 { 0 } else { take(list)?.try_into().ok()? };
@@ -103,7 +104,7 @@ fn put(mut number: u64, list: &mut Vec<u8>) {
 }
 
 /// It takes at most 56 bits, so no sum of a few overflows.
-#[inline]
+#[inline(always)]
 fn take(list: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for place in 0..8 {

@@ -126,7 +126,7 @@ impl Row {
     }
 
     /// Takes note that `sender` and `holders` have all up to `end`, as this machine does.
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, end: u64, sender: Holder, holders: Holders, settings: &Settings) {
         let (known, me) = (self.others.len(), settings.holder.machine.to_le_bytes());
         let mut add = |machine| {

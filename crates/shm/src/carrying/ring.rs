@@ -11,6 +11,7 @@
 use crate::ring::Corrupt;
 use regrow_protocol::carry::Safe;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -113,7 +114,10 @@ impl KeptRing {
         self.write(start + PREFIX as u64, entries);
         while word & CLOSED == 0 && is_admitted() {
             match from_rank.end.compare_exchange(word, word + len, AcqRel, Acquire) {
-                Ok(_) => return Ok(start..start + len),
+                Ok(_) => {
+                    self.prefetch(start + len);
+                    return Ok(start..start + len);
+                }
                 Err(sealed) => word = sealed,
             }
         }
@@ -162,6 +166,15 @@ impl KeptRing {
             if wrapped > 0 {
                 second.copy_from_nonoverlapping(bytes[before_end..].as_ptr(), wrapped);
             }
+        }
+    }
+
+    /// The ring is in no cache, and the exchange that publishes a record would wait for its lines.
+    #[inline]
+    fn prefetch(&self, position: u64) {
+        for line in 1..5 {
+            // SAFETY: a prefetch never faults.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(self.parts(position + 64 * line, 0)[0].0.cast()) };
         }
     }
 
