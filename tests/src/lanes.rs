@@ -48,6 +48,25 @@ impl Job {
         })
     }
 
+    /// Waits until the rank may ask its loggers. It then has a timer, to wake its daemon with.
+    pub fn wait_for_logger_lanes(&mut self, rank: usize) -> &mut Job {
+        let descriptors = format!("/proc/{}/fd", self.process_of(rank).pid);
+        self.wait(&format!("rank {rank} to have logger lanes"), |_| {
+            let mut targets =
+                std::fs::read_dir(&descriptors).ok()?.flatten().flat_map(|it| it.path().read_link());
+            targets.find(|target| target.as_os_str() == "anon_inode:[timerfd]")
+        });
+        self
+    }
+
+    pub fn wait_for_deliveries(&mut self, ranks: &[usize]) -> &mut Job {
+        let before = self.status();
+        self.wait_until("ranks to receive more", |now| {
+            ranks.iter().all(|&rank| now.ranks[rank].deliveries > before.ranks[rank].deliveries + 200)
+        });
+        self
+    }
+
     pub fn kill_in_lane(&mut self, rank: usize, moment: InLane) -> &mut Job {
         self.expect_restart_of(&[rank]).signal_in_lane(rank, moment, Signal::KILL)
     }

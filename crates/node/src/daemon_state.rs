@@ -78,6 +78,7 @@ pub struct DaemonState {
     pub full_links: Vec<MachineId>,
     /// Whether the protocol has closed an end of a lane that has yet to be retired.
     pub has_closed_lane: bool,
+    pub answering: crate::lanes::answering::Answering,
 }
 
 /// The daemon's state with its two networks, which are lent out separately while their frames are handled.

@@ -1,10 +1,15 @@
-//! Lets the protocol reach the rings in which the ranks keep carried receipts.
+//! Lets the protocol reach the rings in which the ranks keep carried receipts, and the asks that they answer.
 
 use crate::daemon_state::DaemonIo;
-use regrow_protocol::Rank;
+use regrow_protocol::carry::Entry;
 use regrow_protocol::machine::{Assurance, RingState, Rings, Stretch};
 use regrow_protocol::roster::Roster;
+use regrow_protocol::{IncarnationId, Rank};
 use std::ops::Range;
+
+fn stretch(entry: Entry) -> Stretch {
+    Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes }
+}
 
 impl Rings for DaemonIo<'_> {
     fn ring(&mut self, rank: Rank) -> RingState {
@@ -13,9 +18,7 @@ impl Rings for DaemonIo<'_> {
 
     fn read_ring(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
         let Some(process) = self.rank_process(rank) else { return };
-        process.link.ring.read(range, |entry| {
-            each(Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes })
-        });
+        process.link.ring.read(range, |entry| each(stretch(entry)));
     }
 
     fn seal_ring(&mut self, rank: Rank, roster: &Roster) {
@@ -28,5 +31,18 @@ impl Rings for DaemonIo<'_> {
         if let Some(process) = self.rank_process(rank) {
             process.link.ring.assure(assurance);
         }
+    }
+
+    fn logged(&mut self) -> Range<u64> {
+        self.state.answering.held()
+    }
+
+    fn free_logged(&mut self, end: u64) {
+        self.state.answering.free(end);
+    }
+
+    fn seal_logged(&mut self, roster: &Roster, mut each: impl FnMut(IncarnationId, Stretch)) {
+        self.state.answering.review(|asker| !roster.has_replaced(asker), &mut self.state.rank_processes);
+        self.state.answering.entries().for_each(|(asker, entry)| each(asker, stretch(entry)));
     }
 }

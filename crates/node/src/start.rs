@@ -199,6 +199,7 @@ pub fn start(
             most_logger_bytes: 0,
             full_links: Vec::new(),
             has_closed_lane: false,
+            answering: Default::default(),
             loopback: Default::default(),
         },
         poll,

@@ -15,6 +15,8 @@ const LONGEST_US: u64 = 3600 * 1_000_000;
 struct Group {
     /// By [`regrow_shm::clock`].
     written: Duration,
+    /// Whether they woke the daemon. Others are saved in bulk, which says nothing of what a send would wait.
+    is_stamped: bool,
     count: u64,
     /// The position that they are saved with, once that is known.
     end: Option<u64>,
@@ -23,7 +25,7 @@ struct Group {
 /// One rank's receipts that are being timed, oldest first.
 #[derive(Default)]
 pub struct Unsaved {
-    stamp: Duration,
+    stamp: Option<Duration>,
     groups: VecDeque<Group>,
     /// It moves an eighth of the way to each time, or by an eighth of itself if that is less. So a stall hardly counts.
     pub usual: Duration,
@@ -37,18 +39,35 @@ impl Unsaved {
         self.groups.is_empty()
     }
 
-    /// The receipts that follow were written at this time, or just after.
-    pub fn stamp(&mut self, written: Duration) {
+    /// The receipts that follow were written at this time, or just after. `None` for those that woke nobody.
+    pub fn stamp(&mut self, written: Option<Duration>) {
         self.stamp = written;
+        if written.is_some() {
+            self.add(0);
+        }
     }
 
     pub fn add(&mut self, count: u64) {
+        self.add_written(self.stamp, count);
+    }
+
+    /// Adds receipts that never have a stamp.
+    pub fn add_found(&mut self, count: u64) {
+        self.add_written(None, count);
+    }
+
+    fn add_written(&mut self, stamp: Option<Duration>, count: u64) {
         let is_full = self.groups.len() >= MOST_GROUPS;
         match self.groups.back_mut() {
-            Some(last) if is_full || last.end.is_none() && last.written == self.stamp => {
+            Some(last)
+                if is_full || last.end.is_none() && last.is_stamped.then_some(last.written) == stamp =>
+            {
                 (last.count, last.end) = (last.count + count, None);
             }
-            _ => self.groups.push_back(Group { written: self.stamp, count, end: None }),
+            _ => {
+                let written = stamp.unwrap_or_else(regrow_shm::clock);
+                self.groups.push_back(Group { written, is_stamped: stamp.is_some(), count, end: None });
+            }
         }
     }
 
@@ -61,7 +80,9 @@ impl Unsaved {
             let time = now.saturating_sub(group.written);
             times.0.saturating_record_n(time.as_micros() as u64, group.count);
             let time = time.min((self.usual * 2).max(FIRST_GUESS));
-            self.usual = if self.usual.is_zero() { time } else { (self.usual * 7 + time) / 8 };
+            if group.is_stamped {
+                self.usual = if self.usual.is_zero() { time } else { (self.usual * 7 + time) / 8 };
+            }
         }
     }
 }
@@ -86,11 +107,11 @@ mod tests {
     fn a_receipt_is_timed_from_its_own_stamp_until_its_position_is_saved() {
         let (mut unsaved, mut times, us) =
             (Unsaved::default(), TimeToSaved::default(), Duration::from_micros);
-        unsaved.stamp(us(100));
+        unsaved.stamp(Some(us(100)));
         unsaved.add(1);
         unsaved.add(1);
         unsaved.settle(20, 0, us(101), &mut times);
-        unsaved.stamp(us(105));
+        unsaved.stamp(Some(us(105)));
         unsaved.add(1);
         unsaved.settle(30, 19, us(106), &mut times);
         assert_eq!(times.delays(), Delays::default());

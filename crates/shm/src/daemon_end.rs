@@ -265,8 +265,10 @@ impl DaemonEnd {
         &self.header().user_signals
     }
 
-    pub fn set_cost_of_hold(&self, time: Duration) {
-        self.header().from_daemon.cost_of_hold.store(time.as_micros() as u32, Relaxed);
+    /// A hold costs the job its time to saved, and `more`.
+    pub fn set_cost_of_hold(&self, time_to_saved: Duration, more: Duration) {
+        self.header().from_daemon.time_to_saved.store(time_to_saved.as_micros() as u32, Relaxed);
+        self.header().from_daemon.cost_of_hold.store((time_to_saved + more).as_micros() as u32, Relaxed);
     }
 
     pub fn want_capture(&mut self) {

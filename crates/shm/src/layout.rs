@@ -87,6 +87,8 @@ pub struct FromDaemon {
     pub spin: AtomicU32,
     /// How many microseconds it usually costs that a receipt holds a send, or zero before the first.
     pub cost_of_hold: AtomicU32,
+    /// How many of those the daemon takes to have it saved.
+    pub time_to_saved: AtomicU32,
     /// When the lease ends, in nanoseconds of [`clock`](crate::clock).
     pub lease: AtomicU64,
     /// The number of the latest cut that the job had passed when that lease was given.

@@ -1,7 +1,8 @@
 //! What goes through the outbox and the inbox.
 
-use crate::holds::Hold;
+use crate::holds::{Hold, Moment};
 use crate::tally::Reading;
+use regrow_protocol::lane::Clearance;
 use regrow_protocol::rank::Report;
 use regrow_protocol::{Mark, Rank};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,11 @@ pub enum Record {
     OpenFile(Vec<u8>),
     /// Encoded receipts, which the daemon's end has taken from [their ring](crate::receipt_ring).
     Receipts(Vec<u8>),
+    /// Its loggers have answered on their lanes. This too only serves to time holds.
+    Answered {
+        cleared: Clearance,
+        at: Moment,
+    },
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

@@ -2,7 +2,7 @@
 
 use crate::Address;
 use crate::fd;
-use crate::lane::MOST_SOCKETS_IN;
+use crate::lane::MOST_SOCKETS;
 use rustix::event::{FdSetElement, PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::RecvFlags;
@@ -16,8 +16,8 @@ pub fn sleep_while(_word: &AtomicU32, _value: u32, most: Duration, sockets: &[Po
     // The timeout lets a capture that had to be put off be tried again.
     let timeout = Timespec { tv_sec: 0, tv_nsec: most.as_nanos().min(250_000_000) as _ };
     let wake = fd::inherited(fd::WAKE);
-    let mut polled: [_; 1 + MOST_SOCKETS_IN] = std::array::from_fn(|_| PollFd::new(&wake, PollFlags::IN));
-    let len = sockets.len().min(MOST_SOCKETS_IN);
+    let mut polled: [_; 1 + MOST_SOCKETS] = std::array::from_fn(|_| PollFd::new(&wake, PollFlags::IN));
+    let len = sockets.len().min(MOST_SOCKETS);
     polled[1..][..len].clone_from_slice(&sockets[..len]);
     let is_refused = rustix::event::poll(&mut polled[..1 + len], Some(&timeout)) == Err(Errno::INVAL);
     if is_refused {

@@ -23,20 +23,13 @@ fn hub(options: &str, bytes: usize) -> (Cluster, BTreeSet<u64>) {
     (cluster, lanes)
 }
 
-fn wait_for_deliveries(job: &mut Job, ranks: &[usize]) {
-    let before = job.status();
-    job.wait_until("ranks to receive more", |now| {
-        ranks.iter().all(|&rank| now.ranks[rank].deliveries > before.ranks[rank].deliveries + 200)
-    });
-}
-
 /// Rank 4 is struck. Its neighbours, and the hub that it sends to, must do without it.
 fn frozen_in(moment: InLane, bytes: usize) {
     let (mut cluster, _) = hub("--checkpoint-every 1s", bytes);
     for _ in 0..2 {
         cluster.pause_in_lane(4, moment);
-        wait_for_deliveries(&mut cluster, &[0, 3, 5]);
-        wait_for_deliveries(cluster.resume_rank(4), &[3, 4, 5]);
+        cluster.wait_for_deliveries(&[0, 3, 5]);
+        cluster.resume_rank(4).wait_for_deliveries(&[3, 4, 5]);
     }
     cluster.stop().assert_passed();
 }
@@ -46,7 +39,7 @@ fn killed_in(moment: InLane, bytes: usize) {
     for _ in 0..2 {
         cluster.kill_in_lane(4, moment).wait_for_recovery();
         cluster.wait_for_lanes(4, 1, &lanes);
-        wait_for_deliveries(&mut cluster, &[0, 3, 4, 5]);
+        cluster.wait_for_deliveries(&[0, 3, 4, 5]);
     }
     cluster.stop().assert_passed();
 }
@@ -95,7 +88,7 @@ fn outlive_their_daemon(cluster: &mut Cluster, is_late: bool) {
     cluster.wait_for_lanes(0, 1, &lanes);
     assert!(zombies.iter().all(|zombie| !zombie.lanes().is_empty()), "they must have kept their lanes");
     cluster.shell(&format!("kill -CONT {pids}"));
-    wait_for_deliveries(cluster, &[0, 1, 2, 3]);
+    cluster.wait_for_deliveries(&[0, 1, 2, 3]);
     cluster.shell(&format!("kill -CONT {daemon}"));
     cluster.wait("the zombies to go", |_| zombies.iter().all(|zombie| !zombie.is_alive()).then_some(()));
 }
@@ -156,11 +149,11 @@ fn a_send_that_waits_in_vain_for_the_next_arrives_while_its_sender_computes() {
 #[test]
 fn a_receiver_that_computes_holds_up_neither_its_neighbours_nor_the_recovery_of_its_sender() {
     let (mut cluster, lanes) = hub("--checkpoint-every 1h", 2000);
-    wait_for_deliveries(cluster.tell("compute-4").wait_for_line("rank 4 computes"), &[3, 5]);
+    cluster.tell("compute-4").wait_for_line("rank 4 computes").wait_for_deliveries(&[3, 5]);
     cluster.kill_rank(0).wait_for_recovery();
     cluster.wait_for_lanes(3, 1, &lanes);
-    wait_for_deliveries(&mut cluster, &[3, 5]);
-    wait_for_deliveries(cluster.tell("return"), &[4]);
+    cluster.wait_for_deliveries(&[3, 5]);
+    cluster.tell("return").wait_for_deliveries(&[4]);
     cluster.stop().assert_passed();
 }
 
@@ -247,7 +240,7 @@ fn what_was_spilled_before_it_could_take_a_lane_arrives_unchanged() {
     let (mut cluster, _) = hub("--log-memory 8MiB --checkpoint-every 1s", 20_000);
     cluster.tell("compute-4").wait_for_line("rank 4 computes");
     cluster.wait_until("the hub's log to spill", |now| now.ranks[0].spilled_bytes > 16 << 20);
-    wait_for_deliveries(cluster.tell("return"), &[3, 4, 5]);
+    cluster.tell("return").wait_for_deliveries(&[3, 4, 5]);
     cluster.stop().assert_passed();
 }
 
@@ -255,7 +248,7 @@ fn what_was_spilled_before_it_could_take_a_lane_arrives_unchanged() {
 fn a_program_may_close_all_its_descriptors_and_fork_while_it_has_lanes() {
     let mut cluster = start(&format!("{PAIRS} --checkpoint-every 1s"), "mesh 1000");
     cluster.wait_for_lanes(2, 8, NONE);
-    wait_for_deliveries(cluster.tell("meddle").wait_for_line("rank 2 has meddled"), &[2]);
+    cluster.tell("meddle").wait_for_line("rank 2 has meddled").wait_for_deliveries(&[2]);
     let lanes = cluster.process_of(2).lanes().into_keys().collect();
     cluster.reset_lanes(2).wait_for_lanes(2, 6, &lanes);
     cluster.stop().assert_passed();
@@ -268,7 +261,7 @@ fn a_rank_that_has_no_descriptor_for_a_lane_is_left_out_of_it() {
     cluster.shell(&format!("prlimit --pid {} --nofile=256:", poor.pid));
     cluster.reset_lanes(3);
     cluster.wait_for_log("m1", "rank 4 has no room for a lane", 1).wait_for_lanes(3, 1, &lanes);
-    wait_for_deliveries(&mut cluster, &[3, 4, 5]);
+    cluster.wait_for_deliveries(&[3, 4, 5]);
     cluster.stop().assert_passed();
 }
 
@@ -279,7 +272,7 @@ fn lanes_leave_a_daemon_the_descriptors_that_it_may_need() {
     let daemon = cluster.daemon("m1").unwrap();
     cluster.shell(&format!("prlimit --pid {} --nofile=229:", daemon.pid));
     cluster.wait("only the lanes within m1 to be left", |_| (daemon.lanes().len() == 2).then_some(()));
-    wait_for_deliveries(&mut cluster, &[2, 3]);
+    cluster.wait_for_deliveries(&[2, 3]);
     cluster.shell(&format!("prlimit --pid {} --nofile=1024:", daemon.pid));
     cluster.wait_for_lanes(2, 8, NONE);
     cluster.stop().assert_passed();

@@ -8,6 +8,7 @@ mod disks;
 mod halting;
 mod hangs;
 mod lanes;
+mod logger_lanes;
 mod machines;
 mod moments;
 mod network;

@@ -3,7 +3,7 @@
 //! The tests feed each one random and mutated input. `scripts/fuzz` feeds it from libFuzzer. Decoders
 //! that are private have their function in their own crate, behind its `fuzz` feature.
 //!
-//! A stranger reaches only `handshake` and `datagram`, and one who can alter traffic also `frames` and `lane_frames`.
+//! A stranger reaches only `handshake` and `datagram`, and one who can alter traffic also `frames`, `lane_frames` and `logger_lane`.
 //! A rank's own program reaches `link`, `lane_memory`, `sender_log` and `daemon`. All else comes from holders of the key.
 #![forbid(unsafe_code)]
 
@@ -43,6 +43,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "image", feed: regrow_snapshot::fuzz::manifest, samples: regrow_snapshot::fuzz::samples },
     Target { name: "link", feed: regrow_shm::fuzz::link, samples: messages::link_samples },
     Target { name: "lane_frames", feed: lane::fuzz::frames, samples: lane::fuzz::frame_samples },
+    Target { name: "logger_lane", feed: lane::fuzz::logger_lane, samples: lane::fuzz::ask_samples },
     Target { name: "lane_memory", feed: lane::fuzz::memory, samples: || vec![vec![0xff; 8], vec![1; 24]] },
     Target {
         name: "sender_log",

@@ -317,7 +317,7 @@ impl EventLoop {
                 rank_process.unsaved.settle(unsaved.end, unsaved.start, now, &mut state.time_to_saved);
                 rank_process
                     .link
-                    .set_cost_of_hold(rank_process.unsaved.usual + state.cores.cost_of_waking_loggers());
+                    .set_cost_of_hold(rank_process.unsaved.usual, state.cores.cost_of_waking_loggers());
                 rank_process
                     .held_time
                     .settle_output(unsaved.end, unsaved.start, || rank_process.link.moment());

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 /// A stream is busy once this much has been appended to it without a lane, within a [`PERIOD`] or two.
 pub(super) const BUSY: u32 = 16;
+/// A rank gets logger lanes once this many holds have begun, in the same time.
+pub(super) const OFTEN_HELD: u32 = 64;
 
 /// One stream of a lane.
 pub struct End(pub(super) Arc<LaneMemory>, pub(super) usize);
@@ -22,6 +24,10 @@ pub struct Ends {
     pub(super) busy: Vec<Rank>,
     /// For how many more periods it gets no lane.
     pub(super) unfit_for: u64,
+    /// Its holds, which are halved likewise.
+    pub(super) holds: u32,
+    /// Whether its loggers have answered on their lanes, since the last tick.
+    pub was_answered: bool,
 }
 
 impl End {
@@ -45,6 +51,15 @@ impl Ends {
         if *count == BUSY {
             self.busy.push(to);
         }
+    }
+
+    pub fn note_hold(&mut self) {
+        self.holds = self.holds.saturating_add(1);
+    }
+
+    /// The daemon has to be woken anyway for a send that has no lane.
+    pub(super) fn wants_loggers(&self) -> bool {
+        self.holds >= OFTEN_HELD && !self.outlets.is_empty() && self.unfit_for == 0
     }
 
     /// The rank could not take a lane. Left open, that would delay each message until its daemon gave up on the sender.

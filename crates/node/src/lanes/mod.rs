@@ -4,39 +4,42 @@
 //! receivers, and the daemon there answers with those that it has given the lane. After that the socket is the ranks'.
 //! The protocol may close any end at any time. That, or anything else that is wrong, retires the whole lane.
 
+pub mod answering;
 pub mod ends;
+mod handshake;
+mod loggers;
+mod watch;
 
 use crate::blocking::Pending;
 use crate::daemon_state::{DaemonIo, DaemonState};
+use crate::rank_process::RankProcess;
 use ends::{BUSY, End, Ends};
+use handshake::{Request, reply};
+use loggers::LoggerLanes;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
 use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
 use regrow_shm::lane::{
     Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role,
 };
-use regrow_transport::{Channel, Connection, Credentials};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use regrow_transport::{Connection, Credentials};
 use rustix::process::Resource;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
+use watch::ReadWatch;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// A lane that has carried nothing for this long makes room for others. So one that found no room waits as long.
 const IDLE: Duration = Duration::from_secs(20);
 /// How long a rank waits between attempts at a lane to one machine. This doubles while they come to nothing.
 const RETRY: std::ops::Range<Duration> = Duration::from_millis(25)..Duration::from_secs(2);
-const HANDSHAKE: Duration = Duration::from_secs(5);
 /// In each direction.
 const MOST_HANDSHAKES: usize = 32;
-/// A read that has been under way for this many ticks is that of a frozen rank.
-const STUCK: u32 = 3;
 
-/// The sender, and the receivers that it asks for. The answer lists those that have the lane, or none if there is no room.
-type Request = (IncarnationId, Vec<IncarnationId>);
+type Processes = BTreeMap<Rank, RankProcess>;
 
 struct Lane {
     from: IncarnationId,
@@ -47,14 +50,13 @@ struct Lane {
     socket: Option<Connection>,
     /// How many bytes the sender has shipped on it, and when that last changed.
     used: (u64, Time),
-    /// The read that was under way at the last tick, and for how many it has been.
-    reading: (Option<u64>, u32),
+    reading: ReadWatch,
 }
 
 struct Attempt {
     not_before: Time,
     pause: Duration,
-    dialling: Option<Pending<(Connection, Request)>>,
+    dialling: Option<Pending<(Connection, Vec<IncarnationId>)>>,
 }
 
 pub struct Lanes {
@@ -66,6 +68,7 @@ pub struct Lanes {
     period_began: Time,
     /// How many lanes may have sockets.
     most_sockets: usize,
+    loggers: LoggerLanes,
 }
 
 impl Lanes {
@@ -77,15 +80,13 @@ impl Lanes {
             calls: Vec::new(),
             period_began: Time::ZERO,
             most_sockets: 0,
+            loggers: LoggerLanes::default(),
         }
     }
 
-    pub fn adopt(&mut self, mut connection: Connection, state: &DaemonState) {
+    pub fn adopt(&mut self, connection: Connection, state: &DaemonState) {
         if self.calls.len() < MOST_HANDSHAKES {
-            self.calls.push(state.workers.run("lane", move |_| {
-                let request = decode(connection.recv_timeout(HANDSHAKE))?;
-                Ok((connection, request))
-            }));
+            self.calls.push(state.workers.run("lane", move |_| handshake::hear(connection)));
         }
     }
 
@@ -96,24 +97,30 @@ impl Lanes {
         }
         let mut heard = Vec::new();
         self.calls.retain(|call| call.poll().map(|outcome| heard.extend(outcome)).is_none());
-        for (mut connection, (from, to)) in heard {
-            if self.is_full(from, &to, true, io) {
-                let _ = answer(&mut connection, from, &[]);
-            } else {
-                self.connect(from, &to, io.state.me, Some(connection), machine, now, io);
+        for (mut connection, request) in heard {
+            match request {
+                Request::Payloads(from, to) if self.is_full(from, &to, true, io) => {
+                    let _ = reply(&mut connection, &Vec::<IncarnationId>::new());
+                }
+                Request::Payloads(from, to) => {
+                    self.connect(from, &to, io.state.me, Some(connection), machine, now, io)
+                }
+                Request::Receipts(from) => self.answer_for(from, connection, machine, io),
             }
         }
+        self.review_logger_lanes(machine, io);
+        self.finish_dialling_loggers(machine, now, io);
         let mut answered = Vec::new();
-        for (&(_, there), attempt) in &mut self.attempts {
+        for (&(from, there), attempt) in &mut self.attempts {
             if let Some(outcome) = attempt.dialling.as_ref().and_then(Pending::poll) {
                 attempt.dialling = None;
                 match outcome {
-                    Ok((_, (_, to))) if to.is_empty() => attempt.not_before = now + IDLE,
-                    outcome => answered.extend(outcome.map(|answer| (there, answer))),
+                    Ok((_, to)) if to.is_empty() => attempt.not_before = now + IDLE,
+                    outcome => answered.extend(outcome.map(|answer| (from, there, answer))),
                 }
             }
         }
-        for (there, (connection, (from, to))) in answered {
+        for (from, there, (connection, to)) in answered {
             self.connect(from, &to, there, Some(connection), machine, now, io);
         }
     }
@@ -122,12 +129,14 @@ impl Lanes {
         self.most_sockets = spare_descriptors(io.state).saturating_sub(2 * MOST_HANDSHAKES);
         self.look_over(now, io);
         self.retire(|lane| lane.memory.is_broken(), machine, now, io);
+        self.tick_logger_lanes(machine, now, io);
         let is_new_period = now >= self.period_began + PERIOD;
         let mut wanted = BTreeMap::<_, Vec<Rank>>::new();
         for process in io.state.rank_processes.values_mut() {
-            let Ends { outlets, appends, busy, unfit_for, .. } = &mut process.lanes;
+            let Ends { outlets, appends, busy, unfit_for, holds, .. } = &mut process.lanes;
             if is_new_period {
                 *unfit_for = unfit_for.saturating_sub(1);
+                *holds = ends::OFTEN_HELD.min(*holds) / 2;
                 appends.retain(|to, count| {
                     *count = if outlets.contains_key(to) { 0 } else { BUSY.min(*count) / 2 };
                     *count > 0
@@ -149,8 +158,10 @@ impl Lanes {
         }
     }
 
-    fn has_spare_socket(&self) -> bool {
-        self.open.iter().filter(|lane| lane.socket.is_some()).count() < self.most_sockets
+    fn spare_sockets(&self, io: &DaemonIo) -> usize {
+        let for_payloads = self.open.iter().filter(|lane| lane.socket.is_some()).count();
+        self.most_sockets
+            .saturating_sub(for_payloads + self.loggers.descriptors() + io.state.answering.descriptors())
     }
 
     /// Whether this rank, which is here, has no room for one more lane.
@@ -165,29 +176,21 @@ impl Lanes {
     fn is_full(&self, from: IncarnationId, to: &[IncarnationId], with_socket: bool, io: &DaemonIo) -> bool {
         let present = self.open.iter().find(|lane| (lane.from, lane.machine) == (from, io.state.me));
         let mut new = to.iter().filter(|to| present.is_none_or(|lane| !lane.to.contains(to))).peekable();
-        with_socket && present.is_none() && !self.has_spare_socket()
+        with_socket && present.is_none() && self.spare_sockets(io) == 0
             || new.peek().is_some() && new.all(|&to| self.lacks_room(to, with_socket, io))
     }
 
     /// Marks the lanes that are idle, stuck, too many, or have been closed at the other end.
     fn look_over(&mut self, now: Time, io: &mut DaemonIo) {
-        let with_sockets = || self.open.iter().filter_map(|lane| Some((lane, lane.socket.as_ref()?)));
-        with_sockets().skip(self.most_sockets).for_each(|(lane, _)| lane.memory.note_broken());
-        let mut polled =
-            Vec::from_iter(with_sockets().map(|(_, socket)| PollFd::new(socket, PollFlags::RDHUP)));
-        if !polled.is_empty() && rustix::event::poll(&mut polled, Some(&Timespec::default())) != Ok(0) {
-            let ended = with_sockets().zip(&polled).filter(|(_, polled)| !polled.revents().is_empty());
-            ended.for_each(|((lane, _), _)| lane.memory.note_broken());
-        }
+        let with_sockets = self.open.iter().filter_map(|lane| Some((&*lane.memory, lane.socket.as_ref()?)));
+        with_sockets.clone().skip(self.most_sockets).for_each(|(memory, _)| memory.note_broken());
+        watch::break_ended(with_sockets);
         for lane in &mut self.open {
-            let read = lane.memory.current_read();
-            lane.reading =
-                (read, if read.is_some() && read == lane.reading.0 { lane.reading.1 + 1 } else { 0 });
             let is_sender_here = lane.socket.is_none() || lane.machine != io.state.me;
             if is_sender_here {
                 lane.note_use(now, io);
             }
-            if lane.reading.1 >= STUCK || is_sender_here && now >= lane.used.1 + IDLE {
+            if lane.reading.is_stuck(&lane.memory) || is_sender_here && now >= lane.used.1 + IDLE {
                 lane.memory.note_broken();
             }
         }
@@ -214,7 +217,7 @@ impl Lanes {
         // A rank could not encrypt without the session's keys, which stay in the daemon.
         let can_dial = !self.credentials.encrypt
             && dialling.count() < MOST_HANDSHAKES
-            && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT && self.has_spare_socket());
+            && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT && self.spare_sockets(io) > 0);
         if to.len() >= MOST_STREAMS || !is_here && !can_dial {
             return;
         }
@@ -241,13 +244,7 @@ impl Lanes {
         };
         let credentials = self.credentials.clone();
         attempt.dialling = Some(io.state.workers.run("lane", move |_| {
-            let mut connection =
-                regrow_transport::dial(address, &credentials, Channel::Lane, Some(there), HANDSHAKE)
-                    .map_err(io::Error::other)?;
-            connection.set_timeout(Some(HANDSHAKE));
-            connection.send(&encode(&(from, to))).map_err(io::Error::other)?;
-            let answer = decode(connection.recv())?;
-            Ok((connection, answer))
+            handshake::dial(there, address, &credentials, &Request::Payloads(from, to))
         }));
     }
 
@@ -274,11 +271,16 @@ impl Lanes {
             memory: Arc::new(memory),
             socket,
             used: (0, now),
-            reading: (None, 0),
+            reading: ReadWatch::default(),
         };
         let mut granted = Ok(());
         if has_receivers {
             lane.to.retain(|&to| !self.lacks_room(to, !has_sender, io));
+        }
+        for &id in lane.to.iter().chain([&from]).filter(|_| lane.socket.is_some()) {
+            self.make_room_in(id, machine, io);
+        }
+        if has_receivers {
             granted = lane.open_inlets(&file, machine, now, io);
         }
         if has_sender {
@@ -329,7 +331,7 @@ impl Lane {
             return Err(io::ErrorKind::NotFound.into());
         }
         if let Some(socket) = &mut self.socket {
-            answer(socket, from, &self.to)?;
+            reply(socket, &self.to)?;
         }
         self.to.iter().enumerate().try_for_each(|(stream, to)| {
             self.grant(
@@ -393,11 +395,8 @@ impl Lane {
             }
         }
         self.note_use(now, io);
-        for id in self.to.iter().chain([&self.from]) {
-            io.rank_process(id.rank).into_iter().for_each(|process| process.link.announce_lanes());
-        }
-        // The ranks may keep their descriptors for as long as they compute.
-        self.socket.iter().for_each(|socket| _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both));
+        announce(self.to.iter().chain([&self.from]), &mut io.state.rank_processes);
+        self.socket.iter().for_each(handshake::hang_up);
     }
 }
 
@@ -446,21 +445,19 @@ impl machine::Lanes for DaemonIo<'_> {
     }
 }
 
+fn is_here(id: IncarnationId, processes: &Processes) -> bool {
+    processes.get(&id.rank).is_some_and(|process| process.incarnation_id == id)
+}
+
+/// Makes these ranks let go of the lanes that have been retired.
+fn announce<'a>(to: impl IntoIterator<Item = &'a IncarnationId>, processes: &mut Processes) {
+    for id in to {
+        processes.get_mut(&id.rank).into_iter().for_each(|process| process.link.announce_lanes());
+    }
+}
+
 /// What the daemon is sure not to need for anything else. `regrow doctor` allows for the same needs.
 fn spare_descriptors(state: &DaemonState) -> usize {
     let limit = rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
     limit.saturating_sub(state.roster.machines.len() + 12 * state.rank_processes.len() + 200)
-}
-
-fn answer(socket: &mut Connection, from: IncarnationId, to: &[IncarnationId]) -> io::Result<()> {
-    socket.queue(|frame| frame.extend(encode(&(from, to.to_vec()))));
-    socket.flush().is_ok_and(|is_all| is_all).then_some(()).ok_or(io::ErrorKind::WriteZero.into())
-}
-
-fn encode(request: &Request) -> Vec<u8> {
-    postcard::to_stdvec(request).expect("a Vec accepts every write")
-}
-
-fn decode(frame: Result<&[u8], regrow_transport::Error>) -> io::Result<Request> {
-    postcard::from_bytes(frame.map_err(io::Error::other)?).map_err(io::Error::other)
 }

@@ -118,6 +118,11 @@ impl RankProcess {
         }
     }
 
+    /// Whether it is between `MPI_Init` and `MPI_Finalize`.
+    pub fn is_communicating(&self) -> bool {
+        self.phase == Phase::Initialized
+    }
+
     fn may_read(&self) -> bool {
         let is_resting = self.pacing.rests_until().is_some();
         self.has_unread && !is_resting && !self.is_capturing && !self.log.is_output_full()
@@ -218,12 +223,18 @@ impl RankProcess {
                 news.events.push(RankEvent::Report(report));
             }
             Record::Receipts(readings) => {
-                self.unsaved.stamp(regrow_shm::clock());
-                self.unsaved.add(1);
+                self.unsaved.add_found(1);
                 news.events.push(RankEvent::Readings(readings));
             }
-            Record::Held(hold) => self.held_time.begin(hold),
-            Record::Stamp(written) => self.unsaved.stamp(written.unwrap_or_else(regrow_shm::clock)),
+            Record::Held(hold) => {
+                self.lanes.note_hold();
+                self.held_time.begin(hold);
+            }
+            Record::Answered { cleared, at } => {
+                self.lanes.was_answered = true;
+                self.held_time.clear(cleared, at);
+            }
+            Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => {
                 (self.flaw, self.rooting) = (None, None);
                 self.open_files.clear();

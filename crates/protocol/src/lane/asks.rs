@@ -5,7 +5,7 @@
 //!        <== answer ===
 //! ```
 //!
-//! The rank's own machine is the k-th logger, since its daemon reads the rank's ring even after a crash. Four rules make
+//! The rank's own machine is the k-th logger, since its daemon reads the rank's ring even after a crash. Five rules make
 //! an answer as good as a daemon's acknowledgement:
 //!
 //! 1. An *ask* has every receipt that is not safe: the rank's own, and those that it has been passed.
@@ -14,6 +14,8 @@
 //! 4. A rank keeps an ask and commits it before it answers. That fails once its daemon has closed the lane, which
 //!    that does, and reads what was kept, before it says anything to a successor of the asker.
 //!    See [`Machine::may_answer`](crate::machine::Machine::may_answer).
+//! 5. No answer counts once the asker's daemon has withdrawn its loggers, which that does before the flush that follows
+//!    a roster. See [`Machine::loggers_to_ask`](crate::machine::Machine::loggers_to_ask).
 
 use super::{Clearance, Gate};
 use crate::carry::{Carrier, Due};

@@ -6,11 +6,13 @@ pub mod ring;
 use crate::layout::Setup;
 use regrow_protocol::IncarnationId;
 use regrow_protocol::carry::{Carrier, Due};
+use regrow_protocol::lane::{Asks, Clearance, Gate};
 use regrow_protocol::rank::Report;
 use ring::{KeptRing, Refusal};
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::time::Duration;
 
 /// Away from the program's own mappings, and from the lanes.
 const ASIDE: usize = 0x22ff << 32;
@@ -90,6 +92,25 @@ impl Carrying {
             self.ring.header().from_rank.shared.store(self.carrier.shared(), Release);
         }
         Some(())
+    }
+
+    /// Makes an [ask](Asks::ask), at `now`.
+    pub fn ask(
+        &mut self,
+        asks: &mut Asks<Duration>,
+        gate: &Gate,
+        by_daemon: Clearance,
+        now: Duration,
+    ) -> Option<(u64, &[u8])> {
+        gate.askable(by_daemon).and_then(|_| self.share(Due::All))?;
+        asks.ask(gate, &mut self.carrier, by_daemon, |_| unreachable!("all have been shared"), now)
+    }
+
+    /// [Settles](Asks::settle) the oldest ask.
+    pub fn settle(&mut self, asks: &mut Asks<Duration>, gate: &mut Gate) -> Option<Duration> {
+        let asked = asks.settle(gate, &mut self.carrier)?;
+        self.ring.header().from_rank.safe.store(self.carrier.unsafe_from(), Release);
+        Some(asked)
     }
 
     /// Keeps what is new in a frame, and says whether its stream may go on.

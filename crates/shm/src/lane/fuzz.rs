@@ -1,5 +1,7 @@
 //! What reaches a lane's code from its socket, and from a rank with a wild pointer. See `regrow-fuzz-targets`.
 
+pub use super::loggers::fuzz::{ask_samples, logger_lane};
+
 use super::frame::{CARRIED, Frame, HEADER};
 use super::{FURTHEST, LaneMemory, MOST_STREAMS, Outlet, Stream};
 use std::os::unix::fs::FileExt;

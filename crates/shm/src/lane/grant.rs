@@ -1,4 +1,4 @@
-//! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and its socket, if it has one.
+//! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and any sockets.
 
 use crate::Address;
 use crate::fd;
@@ -28,15 +28,24 @@ pub enum Role {
         source: Rank,
         stream: usize,
     },
+    /// It may ask its loggers. It gets an alarm, and a socket to each.
+    Asker,
+    /// It is one of those that answer on a logger lane.
+    Logger,
 }
+
+const MOST_FILES: usize = 2 + super::MOST_ASKED;
 
 /// A lane's socket in a rank. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
 pub struct Socket(RawFd);
 
 impl Socket {
-    pub fn install(socket: OwnedFd, taken: impl Iterator<Item = RawFd> + Clone) -> Option<Socket> {
-        let number = fd::LANES.into_iter().find(|&number| taken.clone().all(|taken| taken != number))?;
-        replace(number, socket.as_fd()).then(|| Socket(number))
+    pub fn install(sockets: Vec<OwnedFd>, taken: impl Iterator<Item = RawFd> + Clone) -> Option<Vec<Socket>> {
+        let mut free = fd::LANES.filter(|&number| taken.clone().all(|taken| taken != number));
+        sockets
+            .into_iter()
+            .map(|it| free.next().filter(|&number| replace(number, it.as_fd())).map(Socket))
+            .collect()
     }
 
     pub fn number(&self) -> RawFd {
@@ -65,7 +74,7 @@ fn replace(number: RawFd, with: BorrowedFd) -> bool {
 /// Never waits. A rank that has left many grants unread gets no more.
 pub fn send(to: BorrowedFd, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
     let bytes = postcard::to_stdvec(grant).map_err(io::Error::other)?;
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
     let mut rights = SendAncillaryBuffer::new(&mut space);
     rights.push(SendAncillaryMessage::ScmRights(files));
     rustix::net::sendmsg(
@@ -77,19 +86,19 @@ pub fn send(to: BorrowedFd, grant: &Grant, files: &[BorrowedFd]) -> io::Result<(
     Ok(())
 }
 
-/// A grant, with its lane's memory and socket.
-pub type Granted = (Grant, OwnedFd, Option<OwnedFd>);
+/// A grant, with its lane's memory and sockets.
+pub type Granted = (Grant, OwnedFd, Vec<OwnedFd>);
 
 /// The next grant. The inner `None` is for one that came without its files, for want of descriptors.
 pub fn receive() -> Option<Option<Granted>> {
     let mut bytes = [0; 2048];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
     let mut rights = RecvAncillaryBuffer::new(&mut space);
     let (from, flags) = (fd::inherited(fd::GRANTS), RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC);
     let packet = rustix::net::recvmsg(from, &mut [IoSliceMut::new(&mut bytes)], &mut rights, flags).ok()?;
     (packet.bytes > 0).then(|| match rights.drain().next()? {
         RecvAncillaryMessage::ScmRights(mut files) if !packet.flags.contains(ReturnFlags::CTRUNC) => {
-            Some((postcard::from_bytes(&bytes).ok()?, files.next()?, files.next()))
+            Some((postcard::from_bytes(&bytes).ok()?, files.next()?, files.collect()))
         }
         _ => None,
     })

@@ -20,6 +20,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 pub const MOST_STREAMS: usize = 32;
 pub(super) const RING: usize = 256 << 10;
+/// A logger lane has one ring, which its daemon may leave unread for a tick.
+pub(super) const ASK_RING: usize = 4 * RING;
 
 const UNFINISHED_AT: usize = size_of::<Header>().next_multiple_of(4096);
 const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
@@ -192,6 +194,15 @@ impl LaneMemory {
     pub(super) unsafe fn ring(&self, index: usize) -> Ring {
         // SAFETY: `stream` checks the index, and the caller promises the rest.
         unsafe { Ring::new(&self.stream(index).ring, self.0.add(RINGS_AT + index * RING), RING) }
+    }
+
+    /// The one ring of a logger lane.
+    ///
+    /// # Safety
+    /// Likewise, but only the daemon may read it.
+    pub(super) unsafe fn ask_ring(&self) -> Ring {
+        // SAFETY: it takes the place of the first few streams' rings, and the caller promises the rest.
+        unsafe { Ring::new(&self.stream(0).ring, self.0.add(RINGS_AT), ASK_RING) }
     }
 }
 

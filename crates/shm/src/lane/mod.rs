@@ -17,6 +17,7 @@ mod frame;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod grant;
+mod loggers;
 mod memory;
 mod receiving;
 mod sending;
@@ -27,6 +28,8 @@ pub(crate) use ends::Inlet;
 pub use ends::{FURTHEST, Outlet};
 pub use grant::{Grant, Role};
 pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
+pub(crate) use loggers::{AnsweringLane, AskingLanes};
+pub use loggers::{CopiedAsks, KeptAsks, MOST_ASKED, create_alarm};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::IncomingLanes;
 pub(crate) use sending::{Cargo, OutgoingLanes};
@@ -36,6 +39,7 @@ pub const MOST_INLETS: usize = 32;
 /// The most lanes from and to other machines that one rank has. Each takes one of [`fd::LANES`](crate::fd::LANES).
 pub const MOST_SOCKETS_IN: usize = 26;
 pub const MOST_SOCKETS_OUT: usize = 12;
+/// Logger lanes have what those leave of this.
+pub const MOST_SOCKETS: usize = MOST_SOCKETS_IN + MOST_SOCKETS_OUT;
 
-const _: () =
-    assert!(MOST_SOCKETS_IN + MOST_SOCKETS_OUT == (crate::fd::LANES.end - crate::fd::LANES.start) as usize);
+const _: () = assert!(MOST_SOCKETS == (crate::fd::LANES.end - crate::fd::LANES.start) as usize);

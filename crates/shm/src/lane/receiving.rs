@@ -55,6 +55,9 @@ pub struct IncomingLanes {
     /// The sockets that are still open, and the lane of each.
     polled: Vec<PollFd<'static>>,
     polled_lanes: Vec<usize>,
+    /// Sockets of other kinds, which are polled after those.
+    others: Vec<PollFd<'static>>,
+    is_poll_refused: bool,
 }
 
 impl IncomingLanes {
@@ -66,6 +69,8 @@ impl IncomingLanes {
             buffer: Vec::new(),
             polled: Vec::new(),
             polled_lanes: Vec::new(),
+            others: Vec::new(),
+            is_poll_refused: false,
         }
     }
 
@@ -133,6 +138,21 @@ impl IncomingLanes {
             Some((PollFd::from_borrowed_fd(fd::inherited(socket), PollFlags::IN), index))
         });
         (self.polled, self.polled_lanes) = open.unzip();
+        self.polled.extend_from_slice(&self.others);
+    }
+
+    /// Has these polled too, in place of any before, so that a look stays one system call.
+    pub fn poll_too<'a>(&mut self, sockets: impl Iterator<Item = &'a Socket>) {
+        self.others =
+            sockets.map(|it| PollFd::from_borrowed_fd(fd::inherited(it.number()), PollFlags::IN)).collect();
+        self.list_sockets();
+    }
+
+    /// Which of those may have had something at the last [`read_sockets`](Self::read_sockets).
+    #[inline]
+    pub fn others_ready(&self) -> impl Iterator<Item = usize> {
+        let others = self.polled[self.polled_lanes.len()..].iter().enumerate();
+        others.filter(|(_, it)| self.is_poll_refused || !it.revents().is_empty()).map(|(index, _)| index)
     }
 
     #[inline]
@@ -207,6 +227,7 @@ impl IncomingLanes {
         }
         // It fails if the program has lowered its limit on descriptors below their number, and then all are tried.
         let ready = rustix::event::poll(&mut self.polled, Some(&Timespec::default()));
+        self.is_poll_refused = ready.is_err();
         if !matches!(ready, Ok(1..)) {
             let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
             lanes.find(|lane| lane.untold() >= CREDIT_STEP).into_iter().for_each(Lane::tell_credit);

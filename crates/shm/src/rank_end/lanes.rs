@@ -1,7 +1,7 @@
 //! Taking lanes from the daemon, and shipping on them.
 
 use super::RankEnd;
-use crate::lane::{self, Cargo, Grant, LaneMemory, OutgoingLanes, Role, Socket};
+use crate::lane::{self, AnsweringLane, AskingLanes, Cargo, Grant, LaneMemory, OutgoingLanes, Role, Socket};
 use crate::record::Record;
 use crate::sync;
 use regrow_protocol::lane::Clearance;
@@ -15,6 +15,12 @@ impl RankEnd {
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
             self.change_lanes();
         }
+        self.mind_in_wait(false);
+        self.ship_cleared();
+    }
+
+    #[inline]
+    pub(super) fn ship_cleared(&mut self) {
         if self.sending.is_stirred() {
             self.ship_from_log(OutgoingLanes::ship_all);
             if self.carrying.has_given_up {
@@ -46,10 +52,16 @@ impl RankEnd {
     #[inline]
     pub fn read_sockets(&mut self) {
         self.receiving.read_sockets();
+        self.read_logger_lanes();
     }
 
     #[inline]
     pub(super) fn cleared(&self) -> Clearance {
+        self.gate.cleared(self.cleared_by_daemon())
+    }
+
+    #[inline]
+    pub(super) fn cleared_by_daemon(&self) -> Clearance {
         let [holds, forecasts] = &self.header().from_daemon.cleared;
         match self.setup.protected {
             true => Clearance { holds: holds.load(Acquire), forecasts: forecasts.load(Acquire) },
@@ -65,6 +77,7 @@ impl RankEnd {
             let granted = lane::receive_grant();
             self.sending.drop_retired();
             self.receiving.drop_retired();
+            self.review_logger_lanes();
             let Some(granted) = granted else { return };
             if granted.and_then(|granted| self.add_lane(granted)).is_none() {
                 self.tell(&Record::RefusedLane);
@@ -72,17 +85,19 @@ impl RankEnd {
         }
     }
 
-    fn add_lane(&mut self, (Grant { role, doorbells }, memory, socket): lane::Granted) -> Option<()> {
-        let others = self.sending.memories().chain(self.receiving.memories());
+    fn add_lane(&mut self, (Grant { role, doorbells }, memory, sockets): lane::Granted) -> Option<()> {
+        let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
-        let taken = self.sending.sockets().chain(self.receiving.sockets()).map(Socket::number);
-        let socket = socket.map(|socket| Socket::install(socket, taken).ok_or(())).transpose().ok()?;
+        let taken = self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors());
+        let mut sockets = Socket::install(sockets, taken.map(Socket::number))?.into_iter();
         match role {
-            Role::Sender(to) => self.sending.add(memory, &to, socket, doorbells),
+            Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), doorbells),
             Role::Receiver { source, stream } => {
                 memory.protect_outlets().ok()?;
-                self.receiving.add(memory, source, stream, socket, doorbells)
+                self.receiving.add(memory, source, stream, sockets.next(), doorbells)
             }
+            Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets)?)),
+            Role::Logger => self.loggers.answering.push(AnsweringLane::new(memory, sockets.next()?)),
         }
         Some(())
     }

@@ -4,6 +4,7 @@ mod capture;
 mod handover;
 mod lanes;
 mod lease;
+mod loggers;
 mod outbox;
 mod port;
 #[cfg(all(test, not(loom)))]
@@ -19,6 +20,7 @@ use crate::ring::{Reader, Writer};
 use crate::runs::{Cutter, Run};
 use crate::spin::Spin;
 use crate::tally::Adder;
+use loggers::LoggerLanes;
 use regrow_protocol::lane::Gate;
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -58,6 +60,7 @@ pub struct RankEnd {
     vain_polls: u32,
     sending: OutgoingLanes,
     receiving: IncomingLanes,
+    loggers: LoggerLanes,
     lane_changes: u32,
     releases: u32,
     is_away: bool,
@@ -67,6 +70,8 @@ pub struct RankEnd {
     has_unsaved: bool,
     /// Whether the daemon has been told when the receipts since it was last woken were written.
     has_stamped: bool,
+    /// Whether its latest stamp had a time.
+    is_stamping: bool,
     captures: u32,
     scratch: Vec<u8>,
     /// Room for a receipt.
@@ -116,12 +121,14 @@ impl RankEnd {
             vain_polls: 0,
             sending: OutgoingLanes::new(setup.ranks, setup.page_size),
             receiving: IncomingLanes::new(setup.ranks),
+            loggers: LoggerLanes::default(),
             lane_changes: 0,
             releases: 0,
             is_away: false,
             has_taken: false,
             has_unsaved: setup.incarnation > 0,
             has_stamped: false,
+            is_stamping: false,
             captures: 0,
             scratch: Vec::with_capacity(256),
             encoded: Vec::new(),
@@ -137,6 +144,7 @@ impl RankEnd {
         self.sending.discard_after_restore();
         self.receiving.discard_after_restore();
         self.carrying.discard_after_restore();
+        self.loggers.discard_after_restore();
         std::mem::forget(self.mapping);
     }
 

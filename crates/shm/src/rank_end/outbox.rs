@@ -91,18 +91,32 @@ impl RankEnd {
         }
     }
 
-    /// Call before returning to the program, or sleeping. Leaves to the daemon whatever could not be shipped.
+    /// Call before returning to the program.
     #[inline]
     pub fn leave(&mut self) {
-        self.set_away(self.sending.is_stuck());
+        self.mind_before_leaving();
+        self.step_away();
+    }
+
+    /// Leaves to the daemon whatever could not be shipped.
+    #[inline]
+    pub(super) fn step_away(&mut self) {
+        if self.loggers.is_minding() {
+            // The daemon sees this if the alarm wakes it.
+            self.header().from_rank.is_away.store(1, Release);
+            self.is_away = false;
+        } else {
+            self.set_away(self.sending.is_stuck());
+        }
         self.wake_daemon();
     }
 
     #[inline]
     pub(super) fn set_away(&mut self, is_away: bool) {
-        if std::mem::replace(&mut self.is_away, is_away) != is_away {
-            self.header().from_rank.is_away.store(is_away.into(), Release);
-            self.is_urgent |= is_away;
+        let word = &self.mapping.header().from_rank.is_away;
+        if word.load(Relaxed) != u32::from(is_away) {
+            word.store(is_away.into(), Release);
         }
+        self.is_urgent |= !std::mem::replace(&mut self.is_away, is_away) && is_away;
     }
 }

@@ -44,6 +44,17 @@ impl RankEnd {
         self.encoded = long;
     }
 
+    /// Wakes the daemon for a hold. If no receipt has done that, it is to time the saving from now.
+    #[cold]
+    fn hand_over_hold(&mut self) {
+        self.is_urgent = true;
+        if !self.is_stamping {
+            self.mention(&Record::Stamp(Some(crate::clock())));
+        }
+        (self.has_stamped, self.is_stamping) = (false, false);
+        self.mention(&Record::Stamp(None));
+    }
+
     /// Gives the reason, and has the daemon time the hold. That wakes nobody.
     #[cold]
     fn note_held(&mut self, needs: Clearance, cleared: Clearance) -> Reason {
@@ -128,9 +139,10 @@ impl Port for RankEnd {
             }
             let (hold, needs) = self.gate.before_append(to);
             self.carrying.carrier.note_append(needs);
-            if let Some(hold) = hold.filter(|_| self.setup.protected) {
+            let is_new_hold = hold.is_some() && self.setup.protected;
+            if let Some(hold) = hold.filter(|_| is_new_hold) {
                 self.reasons.note_hold();
-                self.tell(&Record::Report(hold));
+                self.mention(&Record::Report(hold));
             }
             let cleared = self.cleared();
             if !cleared.covers(needs) {
@@ -147,7 +159,11 @@ impl Port for RankEnd {
             }
             appended += span.len as usize;
             let has_lane = self.sending.append(to, start..end, needs);
+            let is_minded = has_lane && !cleared.covers(needs) && self.mind(needs, cleared);
             self.is_urgent |= !has_lane;
+            if is_new_hold && !is_minded {
+                self.hand_over_hold();
+            }
             let is_whole = parts.iter().all(|part| part.is_empty());
             if has_lane {
                 self.ship_from_log(|sending, cargo| sending.ship_latest(to, is_whole, cargo));
@@ -183,17 +199,21 @@ impl Port for RankEnd {
             }
             _ => {}
         }
-        let can_wait = match report {
+        let mut can_wait = match report {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
             Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
             _ => false,
         };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
             self.reasons.note_receipt();
+            can_wait |= self.keeps_quiet();
             if can_wait {
                 self.has_stamped = false;
-                self.mention(&Record::Stamp(None));
+                if std::mem::take(&mut self.is_stamping) {
+                    self.mention(&Record::Stamp(None));
+                }
             } else if !std::mem::replace(&mut self.has_stamped, true) {
+                self.is_stamping = true;
                 self.tell(&Record::Stamp(Some(crate::clock())));
             }
         }

@@ -17,8 +17,11 @@ impl RankEnd {
     pub(super) fn has_mail(&mut self) -> bool {
         self.ship();
         self.receiving.has_mail() || self.inbox.refresh() || {
-            self.receiving.read_sockets();
-            self.receiving.has_mail()
+            self.read_sockets();
+            self.receiving.has_mail() || {
+                self.mind_in_wait(true);
+                false
+            }
         }
     }
 
@@ -62,6 +65,7 @@ impl RankEnd {
         if !has_missed {
             return self.end_polling();
         }
+        self.mind_in_wait(true);
         self.vain_polls = self.vain_polls.saturating_add(1);
         if self.vain_polls == POLLS_OF_A_WAIT {
             self.header().waits[Awaited::Poll].start(crate::clock());
@@ -112,14 +116,18 @@ impl RankEnd {
             match self.spin.pause(began, now, spin) {
                 Pause::Spin => std::hint::spin_loop(),
                 Pause::Yield => rustix::thread::sched_yield(),
-                Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
+                Pause::Sleep => {
+                    let most =
+                        if serves_lanes { self.mind_before_sleeping(now - began) } else { Duration::MAX };
+                    self.sleep(most.min(deadline - now), serves_lanes, &mut is_ready)
+                }
             }
         }
         true
     }
 
     fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
-        self.leave();
+        self.step_away();
         self.header().rank_doorbell.doze();
         self.receiving.doze();
         let lane_changes = self.lane_changes;

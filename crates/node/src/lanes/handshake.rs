@@ -1,0 +1,56 @@
+//! The one frame each way with which two daemons agree on a lane. After that the socket is the ranks'.
+
+use regrow_protocol::{IncarnationId, MachineId};
+use regrow_transport::{Channel, Connection, Credentials};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const HANDSHAKE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The sender, and the receivers that it asks for. The reply lists those that have the lane, or none if there is no room.
+    Payloads(IncarnationId, Vec<IncarnationId>),
+    /// A logger lane for this rank. The reply repeats that.
+    Receipts(IncarnationId),
+}
+
+pub fn dial<Reply: DeserializeOwned>(
+    there: MachineId,
+    address: SocketAddr,
+    credentials: &Credentials,
+    request: &Request,
+) -> io::Result<(Connection, Reply)> {
+    let mut connection = regrow_transport::dial(address, credentials, Channel::Lane, Some(there), HANDSHAKE)
+        .map_err(io::Error::other)?;
+    connection.set_timeout(Some(HANDSHAKE));
+    connection.send(&encode(request)).map_err(io::Error::other)?;
+    let reply = decode(connection.recv())?;
+    Ok((connection, reply))
+}
+
+pub fn hear(mut connection: Connection) -> io::Result<(Connection, Request)> {
+    let request = decode(connection.recv_timeout(HANDSHAKE))?;
+    Ok((connection, request))
+}
+
+pub fn reply(socket: &mut Connection, reply: &impl Serialize) -> io::Result<()> {
+    socket.queue(|frame| frame.extend(encode(reply)));
+    socket.flush().is_ok_and(|is_all| is_all).then_some(()).ok_or(io::ErrorKind::WriteZero.into())
+}
+
+/// The ranks may keep their descriptors for as long as they compute.
+pub fn hang_up(socket: &Connection) {
+    let _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both);
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a Vec accepts every write")
+}
+
+fn decode<T: DeserializeOwned>(frame: Result<&[u8], regrow_transport::Error>) -> io::Result<T> {
+    postcard::from_bytes(frame.map_err(io::Error::other)?).map_err(io::Error::other)
+}
