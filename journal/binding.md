@@ -34,4 +34,16 @@ The hardware is read from sysfs, because a copy of the binaries must run without
 
 ## The default
 
-Ranks are not bound unless something asks for it.
+Regrow's time over Open MPI's, in six turns on 32 cores of one socket (AMD EPYC, virtual, no hardware threads), with a rank on every core:
+
+    HYDRA_BINDING=none bench/same-cores build named coast --seconds 3 --turns 1 --touch-memory    # and then =core
+
+| Row | Ranks | Each turn | Median | Regrow's median time |
+|---|---|---|--:|--:|
+| `named` | unbound | 2.79, 3.00, 2.90, 2.73, 2.71, 3.15 | 2.85 | 10.9 s |
+| | bound | 2.85, 2.90, 2.75, 2.81, 2.87, 2.94 | 2.86 | 10.6 s |
+| `coast` | unbound | 1.17, 1.17, 1.09, 1.19, 1.30, 0.93 | 1.17 | 5.6 s |
+| | bound | 1.17, 1.10, 1.12, 1.18, 1.08, 1.15 | 1.14 | 5.2 s |
+
+The bound runs always came second, and there Open MPI was faster too. So no gain shows beyond the noise, and ranks stay unbound unless something asks for it.
+A default of one core would also take OpenMP's other cores from hybrid programs. Each clock reading still woke the daemons in these runs. Several sockets, where binding should gain most, were not measured.

@@ -15,8 +15,8 @@ use syntax::{BindTo, MapBy};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Args)]
 pub struct BindingOptions {
     // Keeps ranks near their memory, and the bound threads of different ranks apart. Off unless Slurm or OpenMP is told
-    // to bind, since a bound rank cannot avoid a daemon or a stranger on its core. Turn it on for hybrid programs, and on
-    // machines of several sockets. journal/binding.md has the measurements.
+    // to bind, since it gained nothing measurable on one socket, and one core is too few for a rank with threads. Turn it on
+    // for hybrid programs, and on machines of several sockets. See journal/binding.md.
     /// Where each rank may run: none, hwthread, core, l3cache, numa or socket, perhaps with `:N`; auto, for an equal part
     /// of the machine; or CPUs, as in user:0+1,2+3 [default: none, unless a variable of Slurm, an MPI or OpenMP asks for it]
     #[arg(long, alias = "cpu-bind", value_name = "WHAT", value_parser = syntax::bind_to)]
