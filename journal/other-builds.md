@@ -36,3 +36,4 @@ Intel's compiler could not be had either. Its names and conventions were read fr
 So a bitwise `.not.` of this library's 1 would be -2, which was taken for true. It now counts as false, which needs no knowledge of the compiler.
 
 `tests/programs/newer_calls.c` hung under MPICH 5.0.2 itself, for a reason that was not looked for. So no other MPI has confirmed its checks.
+mpi4py's tests found three faults that it had missed: error codes could be removed out of order, an empty status kept its error field, and `Abi_get_fortran_info` promised datatypes that older headers lack.

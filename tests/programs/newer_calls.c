@@ -106,6 +106,7 @@ static void questions(void) {
     char value[8];
     MPI_Info info;
     MPI_Add_error_class(&class), MPI_Add_error_code(class, &code), MPI_Add_error_string(code, "ebb");
+    CHECK(MPI_Remove_error_class(class) && MPI_Remove_error_code(code));
     CHECK(!MPI_Remove_error_string(code) && !MPI_Remove_error_code(code) && !MPI_Remove_error_class(class));
     CHECK(!MPI_Get_hw_resource_info(&info) && !MPI_Info_free(&info));
     if (!is_regrow()) return;

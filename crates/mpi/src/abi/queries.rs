@@ -27,15 +27,14 @@ pub fn abi_get_info(out: Slot<Info>) -> Result<()> {
 
 pub fn abi_get_fortran_info(out: Slot<Info>) -> Result<()> {
     let info = sizes(&[("logical", 4), ("integer", 4), ("real", 4), ("double_precision", 8)]);
-    for (name, sizes) in [
-        ("logical", &LOGICAL_SIZES[..]),
-        ("integer", &[1, 2, 4, 8, 16]),
-        ("real", &[2, 4, 8, 16]),
-        ("complex", &[4, 8, 16, 32]),
+    // The last ones work too, but only MPICH 5's header has their handles. For most programs they are null.
+    for (names, answer) in [
+        ("integer1 integer2 integer4 integer8 real4 real8 real16", "true"),
+        ("complex8 complex16 complex32 double_complex", "true"),
+        ("logical1 logical2 logical4 logical8 logical16 integer16 real2 complex4", "false"),
     ] {
-        sizes.iter().for_each(|size| info.set(format!("mpi_{name}{size}_supported"), "true".into()));
+        names.split(' ').for_each(|name| info.set(format!("mpi_{name}_supported"), answer.into()));
     }
-    info.set("mpi_double_complex_supported".into(), "true".into());
     out.create(info)
 }
 

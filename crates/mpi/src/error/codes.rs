@@ -160,7 +160,20 @@ pub fn add_error_code(class: i32, code: Out) -> Result<()> {
     code.set(add(Some(class)))
 }
 
+pub fn remove_error_class(class: i32) -> Result<()> {
+    let members = ADDED.with(|added| added.iter().flatten().filter(|it| it.class == class).count());
+    ensure!(members <= 1, ERR_OTHER, "The class {class} still has codes. Remove those first.");
+    remove_error_code(class)
+}
+
 pub fn remove_error_code(code: i32) -> Result<()> {
+    let has_string = with_added(code, |added| !added.text.is_empty()).unwrap_or(false);
+    ensure!(!has_string, ERR_OTHER, "{code} still has a string. Call MPI_Remove_error_string first.");
+    delete_error_code(code)
+}
+
+/// MPICH's older form, which takes things back in any order.
+pub fn delete_error_code(code: i32) -> Result<()> {
     with_entry(code, Option::take).map(drop).ok_or_else(|| not_added(code))
 }
 

@@ -369,6 +369,9 @@ pub fn request_get_status_any(
     let chosen = find_complete(count, &requests)?;
     flag.set(chosen.as_ref().is_none_or(|chosen| !chosen.is_empty()))?;
     let Some(&chosen) = chosen.iter().flatten().next() else {
+        if chosen.is_none() {
+            status.set_error(SUCCESS);
+        }
         return report_one(&requests, None, index, status);
     };
     index.set(chosen)?;
