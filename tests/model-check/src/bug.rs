@@ -3,7 +3,7 @@
 
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, peer_of};
-use regrow_protocol::message::{Message, Pressure, StreamStatus};
+use regrow_protocol::message::{Message, Part, Pressure, StreamStatus};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{MachineId, Mark};
 
@@ -67,12 +67,22 @@ pub enum Bug {
     IgnoreClaims,
     /// The fence counts what has left on a lane, but not what is about to.
     CountOnlyShipped,
+    /// A receipt counts as safe on k-1 machines.
+    CountTooFewHolders,
+    /// Loggers get a rank's receipts without the carried ones that those depend on.
+    LogWithoutCarried,
+    /// Recovery uses only the carried receipts that its own machine holds.
+    GatherNothing,
+    /// A holder frees a receipt as soon as that is safe.
+    FreeBeforeSweep,
+    /// A logger goes on answering the asks of an incarnation that has been replaced.
+    AnswerAfterSeal,
 }
 
 impl Bug {
     /// What arrives in place of `packet`.
     pub(crate) fn forge(self, mut packet: Packet, roster: &Roster) -> Vec<Packet> {
-        let Content::Message(message, _) = &mut packet.content else { return vec![packet] };
+        let Content::Message(message, body) = &mut packet.content else { return vec![packet] };
         let mut speaks_for_all = false;
         match (self, message) {
             (Bug::ReleaseEarly, Message::Saved { .. })
@@ -88,6 +98,13 @@ impl Bug {
             (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
             (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
             (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
+            (Bug::LogWithoutCarried, Message::Carried { .. }) => return Vec::new(),
+            (Bug::LogWithoutCarried, Message::Receipts { carrying: Some(it), .. }) => {
+                it.ring_safe = it.ring_end
+            }
+            (Bug::GatherNothing, Message::Gathered { part, .. }) => {
+                (*part, *body) = (Part { at: 0, len: 0, digest: 0 }, Vec::new());
+            }
             (Bug::OverlookSent, Message::Awaited { last, .. }) => last.taken = u64::MAX,
             (Bug::NeverPassOn, Message::Awaited { hops: 1.., .. }) => return Vec::new(),
             // A receiver says what has arrived only when it is asked.

@@ -16,6 +16,7 @@ macro_rules! catalogue {
 const ANSWERER: &[Step] = &[Foretell, Post(None), Wait, SendTo(1), Finish];
 const ASKER: &[Step] = &[SendTo(0), Post(Some(0)), Wait, Finish];
 const BOTH_FORETELL: &[&[Step]] = &[ANSWERER, &[Foretell, SendTo(0), Post(Some(0)), Wait, Finish]];
+const RELAY: &[&[Step]] = &[&[Send, Observe, Send], &[Tell(2), Await(0), Await(0), Tell(2)], &[]];
 
 catalogue! {
     /// A rank that was wrongly given up goes on making receipts, over a network that misbehaves.
@@ -124,6 +125,20 @@ catalogue! {
         &[Die(HomeOf(0))],
     ).calm(1).replicas(2, 3).lanes(&[(0, 1)]).brisk();
 
+    /// A reading rides to its receiver, and its rank's machine dies.
+    CARRIED = Scenario::new(&[&[Send, Observe, Send], &[Await(0), Await(0)]], &[Die(HomeOf(0))])
+        .calm(1).replicas(2, 3).lanes(&[(0, 1)]).carrying().brisk();
+    /// The rank goes on as a zombie, and its receiver may hear of that late.
+    CARRIED_ZOMBIE = Scenario { faults: &[Replace(HomeOf(0))], ..CARRIED };
+    /// The holders free the reading as soon as sweeps let them.
+    CARRIED_SWEPT = CARRIED.sweeping();
+    /// The receiver passes the news on and crashes, and then the reading's machine dies.
+    CARRIED_ON = Scenario::new(RELAY, &[Crash(1), Die(HomeOf(0))])
+        .calm(1).replicas(2, 3).lanes(&[(0, 1), (1, 2)]).carrying().laggard(2);
+    /// A rank has its logger clear a send, and becomes a zombie.
+    ASKED = Scenario::new(&[&[Send, Choose, Send], &[Await(0), Await(0)]], &[Replace(HomeOf(0))])
+        .calm(1).replicas(2, 3).lanes(&[(0, 1)]).asking(2).brisk();
+
     // These take up to a few minutes each.
     LARGE_RECEIPTS = Scenario::new(&[&[Choose, Choose]], &[Move(0), Move(0), Replace(HomeOf(0))]);
     LARGE_CHECKPOINTS =
@@ -180,6 +195,15 @@ catalogue! {
         ],
         &[Crash(1), Crash(2), Move(0)],
     ).calm(1).replicas(1, 4).laggard(1);
+    LARGE_CARRIED_UNHURRIED = Scenario { is_brisk: false, ..CARRIED_ZOMBIE };
+    LARGE_CARRIED_SWEPT = CARRIED_ZOMBIE.sweeping();
+    /// The successor crashes too, before or after it has saved what was gathered.
+    LARGE_CARRIED_TWICE = Scenario { faults: &[Die(HomeOf(0)), Crash(0)], ..CARRIED };
+    /// The first two of a reading's three holders die.
+    LARGE_CARRIED_BY_THREE = Scenario { faults: &[Die(HomeOf(1)), Die(HomeOf(0))], ..CARRIED_ON }.replicas(3, 5);
+    /// The second holder's message goes by its daemon.
+    LARGE_CARRIED_AND_LOGGED = LARGE_CARRIED_BY_THREE.lanes(&[(0, 1)]);
+    LARGE_ASKED_SWEPT = ASKED.sweeping();
     LARGE_LANE = LANE.whims(4).mishaps(1);
     LARGE_LANE_IMPATIENT = Scenario { faults: &[Impatience(0), Impatience(0)], ..LANE };
     /// The sender's daemon may free bytes that the rank has claimed.

@@ -98,7 +98,9 @@ impl Driver {
                 let capture = self.engine.capture(link)?;
                 link.events.push(RankEvent::Captured { capture, image_len: 1 });
             }
-            Step::Send | Step::Receive => unreachable!("those are for ranks without an engine"),
+            Step::Send | Step::Receive | Step::Observe | Step::Tell(_) | Step::Await(_) => {
+                unreachable!("those are for ranks without an engine")
+            }
         }
         Ok(())
     }

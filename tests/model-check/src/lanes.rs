@@ -2,9 +2,11 @@
 //!
 //! Each access to that memory is a step by itself, so the daemon may act between any two.
 
+use crate::carrying::Carrying;
 use crate::engine::Inbox;
 use crate::process::{MOST_RANKS, Process, offset, peer_of};
 use crate::{Bug, Scenario};
+use regrow_protocol::carry::Mode;
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
 use regrow_protocol::machine::{OutletState, RankEvent};
 use regrow_protocol::message::Ack;
@@ -20,6 +22,8 @@ pub enum Duty {
     /// Ships what it has claimed, whether or not the outlet is still open.
     Ship,
     TakeFromInbox,
+    /// Asks its logger for what is held.
+    Ask,
     /// Its daemon reads the oldest of its events.
     BeHeard,
 }
@@ -42,6 +46,8 @@ pub enum Whim {
 pub struct LanePiece {
     pub from: IncarnationId,
     pub to: IncarnationId,
+    /// The carried receipts that go ahead of it.
+    pub frame: Vec<u8>,
     pub at: u64,
     pub bytes: Vec<u8>,
 }
@@ -54,6 +60,7 @@ pub struct Outlet {
     shipped: u64,
     /// How far the daemon has shipped since it was opened.
     skip_to: u64,
+    cursor: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -67,11 +74,12 @@ pub struct Ends {
     /// Only a rank that is the source of a lane has one.
     gate: Option<Gate>,
     pub cleared: Clearance,
+    pub carrying: Option<Carrying>,
     /// By receiver, each with the position at which it began.
     backlogs: BTreeMap<Rank, (u64, Backlog<()>)>,
     written: [u64; MOST_RANKS],
     pub outlets: BTreeMap<Rank, Outlet>,
-    claim: Option<(IncarnationId, MachineId, Range<u64>)>,
+    claim: Option<(IncarnationId, MachineId, Range<u64>, Vec<u8>)>,
     /// Events that the daemon has yet to read.
     pub unread: VecDeque<RankEvent>,
     merger: Merger,
@@ -84,7 +92,7 @@ pub struct Ends {
 }
 
 impl Ends {
-    pub fn new(id: IncarnationId, written: [u64; MOST_RANKS], scenario: &Scenario) -> Ends {
+    pub fn new(id: IncarnationId, me: MachineId, written: [u64; MOST_RANKS], scenario: &Scenario) -> Ends {
         let receivers = scenario.lanes.iter().filter(|&&(from, _)| from == id.rank);
         let backlogs: BTreeMap<_, _> =
             receivers.map(|&(_, to)| (to, (written[to as usize], Backlog::default()))).collect();
@@ -92,6 +100,7 @@ impl Ends {
             gate: (!backlogs.is_empty()).then(|| Gate::new(id.incarnation)),
             cleared: Clearance::default(),
             backlogs,
+            carrying: (scenario.mode != Mode::Daemon).then(|| Carrying::new(id, me, scenario)),
             written,
             outlets: BTreeMap::new(),
             claim: None,
@@ -109,12 +118,14 @@ impl Ends {
         match (&event, &mut self.gate) {
             (RankEvent::Report(report), gate) => {
                 self.merger.note_report(report);
+                self.carrying.iter_mut().for_each(|it| it.carrier.note_report(report));
                 gate.iter_mut().for_each(|gate| gate.note_report(report));
             }
             (RankEvent::Captured { .. }, Some(gate)) => gate.note_capture(),
             (&RankEvent::Appended { to, len }, Some(gate)) => {
                 let to = peer_of(to);
                 let (hold, needs) = gate.before_append(to as Rank);
+                self.carrying.iter_mut().for_each(|it| it.carrier.note_append(needs));
                 self.unread.extend(hold.map(RankEvent::Report));
                 if let Some((_, backlog)) = self.backlogs.get_mut(&(to as Rank)) {
                     backlog.pieces.push_back(Piece { at: self.written[to], len, needs, place: () });
@@ -138,6 +149,7 @@ impl Ends {
     pub fn duties(&self) -> impl Iterator<Item = Duty> {
         let others = [
             self.claim.is_some().then_some(Duty::Ship),
+            self.carrying.as_ref().is_some_and(|it| it.asking.is_some()).then_some(Duty::Ask),
             (!self.inbox.is_empty()).then_some(Duty::TakeFromInbox),
             (!self.unread.is_empty()).then_some(Duty::BeHeard),
         ];
@@ -145,7 +157,8 @@ impl Ends {
     }
 
     pub fn open_outlet(&mut self, to: IncarnationId, machine: MachineId, from: u64) {
-        self.outlets.insert(to.rank, Outlet { to, machine, claimed: from, shipped: from, skip_to: from });
+        self.outlets
+            .insert(to.rank, Outlet { to, machine, claimed: from, shipped: from, skip_to: from, cursor: 0 });
     }
 
     pub fn outlet(&self, to: Rank) -> OutletState {
@@ -170,10 +183,11 @@ impl Ends {
 
     pub fn claim(&mut self, to: Rank, bug: Option<Bug>) {
         let (Some(outlet), None) = (self.outlets.get_mut(&to), &self.claim) else { return };
+        let cleared = self.gate.as_ref().expect("a source has a gate").cleared(self.cleared);
         let cleared = match bug {
-            Some(Bug::ShipUncleared) => Clearance { holds: u64::MAX, ..self.cleared },
-            Some(Bug::ShipBeforeForecastIsSaved) => Clearance { forecasts: u64::MAX, ..self.cleared },
-            _ => self.cleared,
+            Some(Bug::ShipUncleared) => Clearance { holds: u64::MAX, ..cleared },
+            Some(Bug::ShipBeforeForecastIsSaved) => Clearance { forecasts: u64::MAX, ..cleared },
+            _ => cleared,
         };
         let sent = outlet.claimed.max(outlet.skip_to);
         // Merely dropping what has been sent would make a state that differs in nothing else.
@@ -181,8 +195,21 @@ impl Ends {
         let mut backlog = kept.clone();
         if let Some(piece) = backlog.next(sent, cleared) {
             outlet.claimed = piece.at + piece.len;
-            self.claim = Some((outlet.to, outlet.machine, sent..outlet.claimed));
+            let frame =
+                self.carrying.as_mut().map_or_else(Vec::new, |it| it.frame(&mut outlet.cursor, cleared));
+            self.claim = Some((outlet.to, outlet.machine, sent..outlet.claimed, frame));
             *kept = backlog;
+        }
+    }
+
+    pub fn ask(&mut self) -> Option<(MachineId, u64, Vec<u8>)> {
+        let needs = self.backlogs[self.outlets.keys().next()?].1.pieces.back()?.needs;
+        self.carrying.as_mut()?.ask(self.gate.as_ref()?, self.cleared, needs)
+    }
+
+    pub fn hear_answer(&mut self, number: u64) {
+        if let (Some(carrying), Some(gate)) = (&mut self.carrying, &mut self.gate) {
+            carrying.hear_answer(number, gate);
         }
     }
 
@@ -227,7 +254,7 @@ impl Process {
 
     /// The daemon does not wait for a claim before it frees bytes, so the rank may ship rubbish in their place.
     pub fn ship(&mut self) -> Option<(MachineId, LanePiece)> {
-        let (to, machine, range) = self.ends().claim.take()?;
+        let (to, machine, range, frame) = self.ends().claim.take()?;
         let peer = to.rank as usize;
         if let Some(outlet) = self.ends().outlets.get_mut(&to.rank)
             && (outlet.to, outlet.claimed) == (to, range.end)
@@ -237,15 +264,19 @@ impl Process {
         self.note_shipped(peer, range.end);
         let byte = |index| if index < self.freed[peer] { u8::MAX } else { self.memory.sent[peer][index] };
         let bytes = (offset(range.start)..offset(range.end)).map(byte).collect();
-        Some((machine, LanePiece { from: self.incarnation_id, to, at: range.start, bytes }))
+        Some((machine, LanePiece { from: self.incarnation_id, to, frame, at: range.start, bytes }))
     }
 
     /// Commits and takes a piece, if it is the next and its inlet is open. Otherwise nothing changes.
     pub fn take_from_lane(&mut self, piece: &LanePiece) {
         let source = piece.from.rank;
-        let Ends { inlets, merger, taken, .. } = self.ends();
+        let Ends { inlets, merger, taken, carrying, .. } = self.ends();
         let Some(inlet) = inlets.get_mut(&source).filter(|inlet| inlet.from == piece.from) else { return };
-        if let Fit::Next(fresh, end) = merger.fit(source, piece.at, &piece.bytes) {
+        let fit = merger.fit(source, piece.at, &piece.bytes);
+        if fit != Fit::Early && !piece.frame.is_empty() {
+            carrying.as_mut().expect("the scenario carries").keep(&piece.frame);
+        }
+        if let Fit::Next(fresh, end) = fit {
             inlet.committed = Some(end);
             merger.advance(source, end);
             taken.insert(piece.from, end.position);

@@ -1,4 +1,4 @@
-//! Checks sealing, trimming, recovery, forecasts and lanes in every order of events, at a small size.
+//! Checks sealing, trimming, recovery, forecasts, lanes and carrying in every order of events, at a small size.
 //!
 //! What is checked is the real [`Machine`](regrow_protocol::machine::Machine) under the real
 //! [`Ledger`](regrow_control::Ledger). Disks and the network are models, and so are ranks, except
@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod bug;
+mod carrying;
 pub mod catalogue;
 mod engine;
 mod guesses;

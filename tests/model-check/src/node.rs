@@ -1,13 +1,15 @@
 //! One daemon: the real [`Machine`], in a `World` that is plain data.
 
+use crate::carrying::{ASKER, Carrying, Records, stretch};
 use crate::lanes::{Duty, Inlet, Whim};
 use crate::packet::{Content, Packet};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
+use regrow_protocol::carry::{Entry, Mode, entries_of};
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{
-    ArchiveStore, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer, RankEvent,
-    RankProcesses, Rings, SenderLogs, Task, VaultEvent, Vaults,
+    ArchiveStore, Assurance, Config, Consensus, Lanes, Limits, Machine, Manifest, Network, OutletState, Peer,
+    RankEvent, RankProcesses, RingState, Rings, SenderLogs, Stretch, Task, VaultEvent, Vaults,
 };
 use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::rank::Report;
@@ -52,6 +54,8 @@ pub struct DaemonState {
     pub vault: BTreeMap<CheckpointId, Option<Checkpoint>>,
     pinned: BTreeMap<Rank, Checkpoint>,
     fetched: BTreeMap<Rank, Checkpoint>,
+    /// The frames of the asks that it has answered.
+    logged: Records,
 }
 
 /// What a node did, besides changing.
@@ -77,6 +81,7 @@ impl Node {
         // A receipt takes four bytes, so a log of two is copied in two batches that split one.
         let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
         limits.between_rounds = never;
+        limits.between_sweeps = if scenario.sweeps { Duration::ZERO } else { never };
         if scenario.in_rounds {
             (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);
         }
@@ -87,7 +92,7 @@ impl Node {
             me,
             replicas: scenario.k,
             protected: true,
-            carries: false,
+            carries: scenario.mode != Mode::Daemon,
             checkpoint_every: never,
             archive_every: None,
             wait_for_machines: never,
@@ -99,6 +104,7 @@ impl Node {
             vault: BTreeMap::new(),
             pinned: BTreeMap::new(),
             fetched: BTreeMap::new(),
+            logged: Records::default(),
         };
         Node { machine: Machine::new(config), state, now: RECEIPT_TIME }
     }
@@ -109,12 +115,7 @@ impl Node {
         let mut output = Output::default();
         match input {
             Input::Packet(packet) => {
-                if let Some(piece) = packet.lane_piece() {
-                    let process = self.state.processes.get_mut(&piece.to.rank);
-                    process
-                        .into_iter()
-                        .filter(|it| it.incarnation_id == piece.to)
-                        .for_each(|it| it.take_from_lane(piece));
+                if self.receive_on_lane(packet, scenario, &mut output) {
                     return output;
                 }
                 self.receive(Packet::clone(packet), scenario, &mut output);
@@ -150,6 +151,28 @@ impl Node {
         }
     }
 
+    /// Says whether the packet was for a rank, and not for the daemon.
+    fn receive_on_lane(&mut self, packet: &Packet, scenario: &Scenario, output: &mut Output) -> bool {
+        let mut processes = self.state.processes.values_mut();
+        let mut process = |id| processes.find(|it| it.incarnation_id == id).into_iter();
+        match packet.content {
+            Content::Lane(ref piece) => process(piece.to).for_each(|it| it.take_from_lane(piece)),
+            Content::Answer(number) => process(ASKER).for_each(|it| it.ends().hear_answer(number)),
+            Content::Ask(number, ref frame) => {
+                if self.machine.may_answer(ASKER) || scenario.bug == Some(Bug::AnswerAfterSeal) {
+                    self.state.logged.push(frame);
+                    output.packets.push(Packet {
+                        from: packet.to,
+                        to: packet.from,
+                        content: Content::Answer(number),
+                    });
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
     /// Lets a rank take a step or do a duty, and returns what its daemon hears now.
     fn act(&mut self, rank: Rank, input: &Input, scenario: &Scenario, output: &mut Output) -> Vec<RankEvent> {
         let Some(process) = self.state.processes.get_mut(&rank) else { return Vec::new() };
@@ -160,6 +183,11 @@ impl Node {
                 from: self.state.me,
                 to,
                 content: Content::Lane(piece),
+            })),
+            Duty::Ask => output.packets.extend(process.ends().ask().map(|(to, number, frame)| Packet {
+                from: self.state.me,
+                to,
+                content: Content::Ask(number, frame),
             })),
             Duty::TakeFromInbox => process.take_from_inbox(),
             Duty::BeHeard => return Vec::from_iter(process.ends().unread.pop_front()),
@@ -296,7 +324,9 @@ impl DaemonIo<'_> {
                     self.state.fetched.insert(id.rank, checkpoint);
                 }
             }
-            Content::Lane(_) => unreachable!("no daemon reads a lane"),
+            Content::Lane(_) | Content::Ask(..) | Content::Answer(_) => {
+                unreachable!("no daemon reads a lane")
+            }
             Content::Fetched(id, None) => {
                 machine.handle_vault(VaultEvent::FetchFailed { id, from, reason }, now, self);
             }
@@ -311,6 +341,10 @@ impl DaemonIo<'_> {
         self.state.processes.get_mut(&rank).expect("the machine acts only on ranks that it has started")
     }
 
+    fn carrying(&mut self, rank: Rank) -> &mut Carrying {
+        self.process(rank).ends().carrying.as_mut().expect("the scenario carries")
+    }
+
     fn read(&mut self, rank: Rank, stream: Destination, range: Range<u64>) -> Vec<u8> {
         let peer = peer_of(stream);
         self.output.read_freed |= !range.is_empty() && offset(range.start) < self.process(rank).freed[peer];
@@ -318,7 +352,35 @@ impl DaemonIo<'_> {
     }
 }
 
-impl Rings for DaemonIo<'_> {}
+impl Rings for DaemonIo<'_> {
+    fn ring(&mut self, rank: Rank) -> RingState {
+        self.carrying(rank).state()
+    }
+
+    fn read_ring(&mut self, rank: Rank, mut range: Range<u64>, each: impl FnMut(Stretch)) {
+        if self.scenario.bug == Some(Bug::FreeBeforeSweep) {
+            range.start = self.ring(rank).safe.clamp(range.start, range.end);
+        }
+        let records = &self.carrying(rank).ring.all[range.start as usize..range.end as usize];
+        records.iter().flat_map(|record| Entry::all(record)).map(stretch).for_each(each);
+    }
+
+    fn assure(&mut self, rank: Rank, assurance: Assurance) {
+        self.carrying(rank).assure(assurance);
+    }
+
+    fn logged(&mut self) -> Range<u64> {
+        self.state.logged.kept()
+    }
+
+    fn free_logged(&mut self, end: u64) {
+        self.state.logged.free(end);
+    }
+
+    fn seal_logged(&mut self, _: &Roster, mut each: impl FnMut(IncarnationId, Stretch)) {
+        self.state.logged.all.iter().flat_map(|ask| entries_of(ask)).for_each(|it| each(ASKER, stretch(it)));
+    }
+}
 
 impl Lanes for DaemonIo<'_> {
     fn clear(&mut self, rank: Rank, cleared: Clearance) {
@@ -408,7 +470,7 @@ impl RankProcesses for DaemonIo<'_> {
         assert_eq!(fetched.is_some(), checkpoint.is_some(), "a rank starts from what was fetched for it");
         self.state.processes.insert(
             incarnation_id.rank,
-            Process::start(incarnation_id, fetched.as_ref(), receipts, self.scenario),
+            Process::start(incarnation_id, self.state.me, fetched.as_ref(), receipts, self.scenario),
         );
         self.state.pinned.extend(fetched.map(|fetched| (incarnation_id.rank, fetched)));
         true
@@ -479,6 +541,7 @@ impl Consensus for DaemonIo<'_> {
     fn propose(&mut self, proposal: Proposal) {
         // The others only inform the user.
         if let Proposal::Settled { .. }
+        | Proposal::Swept { .. }
         | Proposal::Commit { .. }
         | Proposal::Halt { .. }
         | Proposal::Crashed { .. } = proposal

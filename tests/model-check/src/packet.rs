@@ -23,6 +23,9 @@ pub enum Content {
     Fetched(CheckpointId, Option<Checkpoint>),
     /// It goes from rank to rank, and no daemon sees it.
     Lane(LanePiece),
+    /// On the logger lane, with its number.
+    Ask(u64, Vec<u8>),
+    Answer(u64),
 }
 
 /// Packets of one kind between two machines. They keep their order among themselves, barring mishaps.
@@ -42,7 +45,10 @@ impl Packet {
             self.from,
             self.to,
             discriminant(&self.content),
-            self.message().map(discriminant),
+            // Carried receipts keep their order with the batches that they go ahead of.
+            self.message()
+                .filter(|it| !matches!(it, Message::Receipts { .. } | Message::Carried { .. }))
+                .map(discriminant),
             self.question().cloned(),
             self.lane_piece().map(|piece| [piece.from, piece.to]),
         )
@@ -64,7 +70,10 @@ impl Packet {
     pub fn bears_on_forecasts(&self) -> bool {
         use Message::*;
         match &self.content {
-            Content::Message(Receipts { .. }, body) => !body.is_empty(),
+            Content::Message(Receipts { carrying, .. }, body) => {
+                !body.is_empty() || carrying.is_some_and(|it| it.ring_safe < it.ring_end)
+            }
+            Content::Message(Carried { .. }, _) | Content::Ask(..) | Content::Answer(_) => true,
             Content::Message(Payload { .. } | Awaited { .. } | InVain(_), _) | Content::Lane(_) => true,
             _ => false,
         }

@@ -6,7 +6,7 @@ use crate::{Scenario, Step};
 use regrow_protocol::machine::{Manifest, RankEvent};
 use regrow_protocol::rank::{Capture, Report, Stall};
 use regrow_protocol::receipt::Receipt;
-use regrow_protocol::{Destination, Incarnation, IncarnationId, Mark, ORIGIN, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, MachineId, Mark, ORIGIN, Rank};
 
 /// What a receipt records: the incarnation that first made it.
 pub type Choice = Incarnation;
@@ -26,6 +26,7 @@ pub struct Memory {
     /// The whole stream from each peer, and how much of it a program without an engine has used.
     pub arrived: Streams,
     used: usize,
+    awaited: u8,
     pub driver: Option<Box<Driver>>,
 }
 
@@ -67,6 +68,7 @@ pub fn peer_of(stream: Destination) -> usize {
 impl Process {
     pub fn start(
         incarnation_id: IncarnationId,
+        me: MachineId,
         checkpoint: Option<&Checkpoint>,
         mut script: &[u8],
         scenario: &Scenario,
@@ -89,7 +91,7 @@ impl Process {
         Process {
             incarnation_id,
             ends: (!scenario.lanes.is_empty())
-                .then(|| Box::new(Ends::new(incarnation_id, written, scenario))),
+                .then(|| Box::new(Ends::new(incarnation_id, me, written, scenario))),
             restored_at: memory.step,
             inherited: memory.choices.iter().copied().chain(to_replay).collect(),
             freed,
@@ -102,7 +104,7 @@ impl Process {
     }
 
     pub fn peer(&self) -> Rank {
-        1 - self.incarnation_id.rank
+        Rank::from(self.incarnation_id.rank == 0)
     }
 
     /// Every choice, including those that it has yet to replay.
@@ -177,18 +179,21 @@ impl Process {
     fn step_without_engine(&mut self, program: &[Step]) -> Option<RankEvent> {
         let peer = self.peer() as usize;
         let event = match *program.get(self.memory.step)? {
-            Step::Choose => self.choose(),
+            Step::Choose => self.choose(Report::Receipt),
+            Step::Observe => self.choose(Report::Carried),
+            Step::Await(source) => {
+                let byte = *self.memory.arrived[source as usize].get(self.memory.used)?;
+                self.memory.awaited = self.memory.awaited.wrapping_mul(7).wrapping_add(byte);
+                self.memory.used += 1;
+                None
+            }
             Step::Receive if self.memory.used == self.memory.arrived[peer].len() => return None,
             Step::Receive => {
                 self.memory.used += 1;
-                self.choose()
+                self.choose(Report::Receipt)
             }
-            Step::Send => {
-                let place = self.memory.sent[peer].len() as Choice;
-                let digest = self.memory.choices.iter().fold(place, |digest, choice| digest * 5 + choice);
-                self.memory.sent[peer].push(digest as u8);
-                Some(RankEvent::Appended { to: Destination::Rank(self.peer()), len: 1 })
-            }
+            Step::Send => Some(self.send(self.peer())),
+            Step::Tell(to) => Some(self.send(to)),
             Step::Checkpoint if self.is_replaying_receipts() => None,
             Step::Checkpoint if !self.is_capture_wanted => return None,
             Step::Checkpoint => Some(self.capture()),
@@ -198,12 +203,20 @@ impl Process {
         event
     }
 
-    fn choose(&mut self) -> Option<RankEvent> {
+    fn send(&mut self, to: Rank) -> RankEvent {
+        let sent = &mut self.memory.sent[to as usize];
+        let digest =
+            self.memory.choices.iter().fold(sent.len() as Choice, |digest, choice| digest * 5 + choice);
+        sent.push((digest as u8).wrapping_add(self.memory.awaited));
+        RankEvent::Appended { to: Destination::Rank(to), len: 1 }
+    }
+
+    fn choose(&mut self, report: fn(Receipt) -> Report) -> Option<RankEvent> {
         let replayed = self.inherited.get(self.memory.choices.len()).copied();
         let source = replayed.unwrap_or(self.incarnation_id.incarnation);
         self.memory.choices.push(source);
         let receipt = Receipt::Delivery { source, sequence: 0, receive: 0 };
-        replayed.is_none().then_some(RankEvent::Report(Report::Receipt(receipt)))
+        replayed.is_none().then_some(RankEvent::Report(report(receipt)))
     }
 
     fn capture(&mut self) -> RankEvent {

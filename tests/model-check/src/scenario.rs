@@ -3,6 +3,7 @@
 use crate::Bug;
 use crate::process::MOST_RANKS;
 use regrow_protocol::Rank;
+use regrow_protocol::carry::Mode;
 
 /// One step of a rank's program.
 ///
@@ -15,6 +16,12 @@ pub enum Step {
     Send,
     /// Waits for a byte, and makes a receipt.
     Receive,
+    /// Like `Choose`, but the receipt may be carried.
+    Observe,
+    /// Like `Send`, to this rank. The byte also depends on those that it has awaited.
+    Tell(Rank),
+    /// Waits for the next byte of its only source, as a receive does that was forecast long ago.
+    Await(Rank),
     /// Answers the daemon's request for a capture, which follows any new receipt. Replay skips it.
     Checkpoint,
     /// Forecasts all of the program's later receives, and its choices. Every possible forecast is tried.
@@ -78,6 +85,11 @@ pub struct Scenario {
     pub lanes: &'static [(Rank, Rank)],
     /// How often a driver may open or close an end, lose a piece on a lane, or leave a rank's bytes to its daemon.
     pub whims: u8,
+    pub mode: Mode,
+    /// The machine to which the first incarnation of rank 0 has a logger lane. Then k must be 2.
+    pub logger: Option<usize>,
+    /// Whether each sweep follows the last at once while anything is held. Otherwise there are only those of a repair.
+    pub sweeps: bool,
     /// Whether machines that have no rank hear of rosters, and so retire their replicas.
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
@@ -104,6 +116,9 @@ impl Scenario {
             mishaps: 0,
             lanes: &[],
             whims: 0,
+            mode: Mode::Daemon,
+            logger: None,
+            sweeps: false,
             bystanders_learn: false,
             in_rounds: false,
             is_brisk: false,
@@ -128,6 +143,19 @@ impl Scenario {
 
     pub const fn lanes(self, lanes: &'static [(Rank, Rank)]) -> Scenario {
         Scenario { lanes, ..self }
+    }
+
+    /// Every machine takes part in a gather, and so must hear of rosters.
+    pub const fn carrying(self) -> Scenario {
+        Scenario { mode: Mode::Carry, ..self.bystanders_learn() }
+    }
+
+    pub const fn asking(self, logger: usize) -> Scenario {
+        Scenario { logger: Some(logger), ..self.carrying() }
+    }
+
+    pub const fn sweeping(self) -> Scenario {
+        Scenario { sweeps: true, ..self }
     }
 
     pub const fn whims(self, whims: u8) -> Scenario {

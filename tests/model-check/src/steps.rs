@@ -9,6 +9,7 @@ use crate::properties::{Claims, Promised};
 use crate::table::{Id, Table};
 use crate::{Property, Scenario};
 use regrow_control::{Berth, Command, Ledger};
+use regrow_protocol::carry::Mode;
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Machine, Proposal};
 use regrow_protocol::{MachineId, Rank};
@@ -93,8 +94,8 @@ impl Steps {
             Berth { name, ranks, machine: Some((machine_id(index), machine)), voter: None }
         };
         let start = self.commands.id(Command::Start((0..self.scenario.machines).map(berth).collect()));
-        let empty =
-            self.consensus.id(Consensus { ledger: Ledger::new(self.scenario.k, true), rosters: Vec::new() });
+        let ledger = Ledger::new(self.scenario.k, true).carrying(self.scenario.mode != Mode::Daemon);
+        let empty = self.consensus.id(Consensus { ledger, rosters: Vec::new() });
         self.decide(empty, start)
     }
 

@@ -291,7 +291,8 @@ impl System {
         let &(version, input) = steps.consensus[self.consensus].rosters.last()?;
         let must_hear = |&(machine, node): &(usize, Id)| {
             steps.scenario.laggard.is_some_and(|laggard| laggard != machine)
-                && self.is_home(machine, steps)
+                && (steps.scenario.bystanders_learn || self.is_home(machine, steps))
+                && !self.roster(steps).is_lost(machine_id(machine))
                 && steps.nodes[node].machine.roster().version < version
         };
         let news = self.live().find(must_hear).map(|(machine, _)| Action::Local { machine, input });

@@ -56,6 +56,11 @@ holds! {
     checkpoints_hold_what_went_on_a_lane: LANE_BOTH_LOST;
     the_fence_counts_what_was_claimed_for_a_lane: LANE_FENCE;
     a_lane_waits_for_the_forecast_that_was_relied_on: LANE_FORECAST;
+    a_carried_reading_outlives_its_machine: CARRIED;
+    a_zombies_reading_is_gathered_or_refused: CARRIED_ZOMBIE;
+    a_sweep_frees_no_reading_that_is_unsaved: CARRIED_SWEPT;
+    a_holder_that_crashes_leaves_its_ring_to_its_daemon: CARRIED_ON;
+    a_zombies_ask_is_gathered_or_unanswered: ASKED;
 }
 
 caught! {
@@ -89,6 +94,11 @@ caught! {
     an_outlet_that_is_left_open_is_caught: LANE_FENCE.may_halt(), LeaveOutletOpen breaks NewGroundIsNew;
     a_fence_that_ignores_claims_is_caught: LANE_FENCE.may_halt(), IgnoreClaims breaks NewGroundIsNew;
     a_fence_that_counts_only_what_has_left_is_caught: LANE_FENCE.may_halt(), CountOnlyShipped breaks NewGroundIsNew;
+    recovering_without_a_gather_is_caught: CARRIED.may_halt(), GatherNothing breaks StreamsAgree;
+    freeing_a_reading_before_a_sweep_is_caught: CARRIED.may_halt(), FreeBeforeSweep breaks StreamsAgree;
+    counting_too_few_holders_is_caught: LARGE_CARRIED_BY_THREE.may_halt(), CountTooFewHolders breaks StreamsAgree;
+    logging_without_the_carried_receipts_is_caught: LARGE_CARRIED_AND_LOGGED.may_halt(), LogWithoutCarried breaks StreamsAgree;
+    answering_a_zombies_ask_after_a_gather_is_caught: ASKED.may_halt(), AnswerAfterSeal breaks StreamsAgree;
 }
 
 #[test]
