@@ -14,6 +14,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         state_mib: 16,
         link_mib_s: 100,
         cold_ms: 0,
+        readings: 0,
         seed: 0,
     }
 }
@@ -43,4 +44,10 @@ fn the_busiest_machine_does_no_more_in_a_larger_job() {
     assert!(large.protocol_bytes <= 1.2 * small.protocol_bytes, "{small}{large}");
     assert!(large.control_bytes <= 1.5 * small.control_bytes, "{small}{large}");
     assert!(large.peers <= 40 && large.ranks_replicated == small.ranks_replicated, "{large}");
+}
+
+#[test]
+fn a_halo_that_carries_its_readings_survives_the_loss_of_a_rack() {
+    let figures = survive(Trial { readings: 4, machines: 8, racks: 4, ..trial(4, &[Loss::Rack]) });
+    assert!(figures.calm.carried_bytes[0] > 16.0 && figures.repairs[0].load.gathers.bytes > 0, "{figures}");
 }

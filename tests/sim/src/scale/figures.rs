@@ -1,7 +1,7 @@
 //! What a large job cost, and how that is printed.
 
 use super::Loss;
-use crate::meter::Traffic;
+use crate::meter::{Flow, Traffic};
 use regrow_protocol::roster::Roster;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -41,6 +41,11 @@ pub struct Load {
     /// The data path's, for each payload that left the machine.
     pub protocol_bytes: f64,
     pub protocol_messages: f64,
+    /// For each payload on a lane between machines: over all machines, and on the one that sent the most.
+    pub carried_bytes: [f64; 2],
+    /// Sent in all.
+    pub gathers: Flow,
+    pub sweeps: Flow,
     /// A second, sent and received.
     pub control_bytes: f64,
     pub control_messages: f64,
@@ -59,7 +64,14 @@ impl Load {
         let per_second = |count| most(count) as f64 / lasted.as_secs_f64();
         let per_payload = |count| most(count) as f64 / most(|it| it.payloads).max(1) as f64;
         let replicas = roster.ranks.iter().flat_map(|rank| &rank.sets[..]).flat_map(|set| &set.members[..]);
+        let all = |count: fn(&Traffic) -> u64| machines.iter().map(count).sum::<u64>() as f64;
         Load {
+            carried_bytes: [
+                all(|it| it.lanes.bytes) / all(|it| it.lanes.messages).max(1.0),
+                per_payload(|it| it.lanes.bytes),
+            ],
+            gathers: Flow { messages: most(|it| it.gathers.messages), bytes: most(|it| it.gathers.bytes) },
+            sweeps: Flow { messages: most(|it| it.sweeps.messages), bytes: most(|it| it.sweeps.bytes) },
             protocol_bytes: per_payload(|it| it.protocol.bytes),
             protocol_messages: per_payload(|it| it.protocol.messages),
             control_bytes: per_second(|it| it.control_sent.bytes + it.control_received.bytes),
@@ -113,6 +125,10 @@ impl fmt::Display for Load {
             f,
             "    data path    {protocol_bytes:.1} bytes in {protocol_messages:.2} messages a payload"
         )?;
+        let Load { carried_bytes: [mean, most], gathers, sweeps, .. } = self;
+        writeln!(f, "    carried      {most:.0} bytes a payload, and {mean:.0} over all machines")?;
+        writeln!(f, "    gathers      {} bytes in {} messages", gathers.bytes, gathers.messages)?;
+        writeln!(f, "    sweeps       {} bytes in {} messages", sweeps.bytes, sweeps.messages)?;
         writeln!(f, "    control      {control_bytes:.0} bytes in {control_messages:.0} messages a second")?;
         writeln!(f, "    checkpoints  {sent} MiB sent, {received} MiB received")?;
         writeln!(f, "    peers        {peers}, with {connections} connections")?;

@@ -10,15 +10,20 @@ pub use figures::{Figures, Load, Repair};
 pub use loss::Loss;
 
 use crate::meter::{Meter, Traffic};
-use crate::workload::Workload;
-use crate::{Layout, Scenario, Sim};
+use crate::workload::{Op, Workload};
+use crate::{CarrySettings, LaneSettings, Layout, Scenario, Sim};
+use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::Limits;
 use regrow_protocol::roster::{End, Roster};
+use std::ops::Range;
 use std::time::Duration;
 
 const REPLICAS: usize = 3;
 const RANKS_PER_MACHINE: u32 = 8;
 const STEP: Duration = Duration::from_millis(500);
+/// Hundreds of these pass before a daemon saves their readings. The first open the lanes, and are learnt.
+const QUICK_STEP: Duration = Duration::from_micros(200);
+const METERED_STEPS: Range<u64> = 25..45;
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// How often the job is looked at, and so how exact its times are.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -51,6 +56,9 @@ pub struct Trial {
     /// The longest delay of a packet to a peer that has been sent nothing for 30 s
     #[arg(long, default_value_t = 0)]
     pub cold_ms: u64,
+    /// Read a clock this often in each step, and carry the receipts. The steps then take 200 us, and the calm lasts 20 of them
+    #[arg(long, default_value_t = 0)]
+    pub readings: usize,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -64,12 +72,8 @@ impl Trial {
         sim.take_traffic();
         let start =
             sim.wait_for(|sim| sim.daemons.iter().all(|daemon| daemon.machine.roster().version > 0))?;
-        // The first quarter is left out, as it is part of starting.
-        let calm = Duration::from_secs(self.calm_seconds);
-        sim.wait(calm / 4)?;
-        sim.take_traffic();
-        sim.wait(calm - calm / 4)?;
-        let calm = Load::new(&sim.take_traffic(), sim.roster(), calm - calm / 4);
+        let calm =
+            if self.readings > 0 { sim.meter_quick_steps()? } else { sim.meter_calm(self.calm_seconds)? };
 
         let repairs = self.lose.iter().map(|&loss| sim.suffer(loss)).collect::<Result<_, _>>()?;
         sim.nemesis.healed = Some(sim.env.now);
@@ -97,7 +101,13 @@ impl Trial {
         let busy = Duration::from_secs(self.calm_seconds) + 2 * CHECKPOINT_EVERY * self.lose.len() as u32;
         let steps = (busy.as_millis() / STEP.as_millis()) as u64;
         let (width, height) = (across as u32 * RANKS_PER_MACHINE, (self.machines / across) as u32);
-        let mut workload = Workload::halo(width, height, steps, STEP);
+        let mut workload = match self.readings {
+            0 => Workload::halo(width, height, steps, &[Op::Compute(STEP)]),
+            readings => {
+                let work = [vec![Op::Compute(QUICK_STEP)], vec![Op::Reading; readings]].concat();
+                Workload::halo(width, height, METERED_STEPS.end + 8, &work)
+            }
+        };
         workload.linger(0);
         Ok(Scenario {
             seed: self.seed,
@@ -106,6 +116,8 @@ impl Trial {
             racks: self.racks.max(1),
             layout: self.layout,
             real_control: true,
+            lanes: (self.readings > 0).then_some(LaneSettings::STEADY),
+            carrying: CarrySettings::roomy(Mode::Carry),
             // Real tails are long, and then each round is committed.
             limits: Limits { short_tails: 0, ..Limits::default() },
             checkpoint_every: CHECKPOINT_EVERY,
@@ -124,6 +136,31 @@ impl Trial {
 impl Sim {
     fn roster(&self) -> &Roster {
         self.ledger().expect("every member has a ledger").roster()
+    }
+
+    fn meter_calm(&mut self, seconds: u64) -> Result<Load, String> {
+        // The first quarter is left out, as it is part of starting.
+        let calm = Duration::from_secs(seconds);
+        self.wait(calm / 4)?;
+        self.take_traffic();
+        self.wait(calm - calm / 4)?;
+        Ok(Load::new(&self.take_traffic(), self.roster(), calm - calm / 4))
+    }
+
+    fn meter_quick_steps(&mut self) -> Result<Load, String> {
+        self.wait_for_step(METERED_STEPS.start)?;
+        let began = self.env.now;
+        self.take_traffic();
+        self.wait_for_step(METERED_STEPS.end)?;
+        Ok(Load::new(&self.take_traffic(), self.roster(), self.env.now - began))
+    }
+
+    fn wait_for_step(&mut self, step: u64) -> Result<(), String> {
+        let home = self.home(0).expect("the job has started");
+        while self.daemons[home].here.processes[&0].program.record.steps < step && self.env.now < PATIENCE {
+            self.wait(QUICK_STEP)?;
+        }
+        Ok(())
     }
 
     /// What the machines that are up have sent and received since this was last asked.

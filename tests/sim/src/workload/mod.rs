@@ -140,12 +140,12 @@ impl Workload {
         Workload::of((0..ranks).map(|rank| (0..steps).flat_map(|context| step(rank, context)).collect()))
     }
 
-    /// In each step, every rank computes, and then trades a message with its four neighbours on a torus.
-    pub fn halo(width: u32, height: u32, steps: u64, compute: Duration) -> Workload {
+    /// In each step, every rank does its work, and then trades a message with its four neighbours on a torus.
+    pub fn halo(width: u32, height: u32, steps: u64, work: &[Op]) -> Workload {
         let ops = |rank: Rank| {
             let at = |right, down| (rank / width + down) % height * width + (rank + right) % width;
             let neighbours = [at(1, 0), at(width - 1, 0), at(0, 1), at(0, height - 1)];
-            let mut step = vec![Op::Compute(compute)];
+            let mut step = work.to_vec();
             step.extend(
                 neighbours.map(|from| Op::Post(Pattern { source: Some(from), context: 0, tag: None })),
             );
