@@ -17,7 +17,9 @@ fn assert_caught(bug: Bug) {
         let outcome = Sim::new(Scenario { bug: Some(bug), ..Scenario::draw_with(seed, focus) }).run();
         outcome.violation.is_some_and(|violation| violation.promise == bug.breaks())
     };
-    assert!((0..20_000).any(is_caught), "{bug:?} never broke {:?}", bug.breaks());
+    let first = (0..20_000).find(|&seed| is_caught(seed));
+    println!("{bug:?} was caught at seed {first:?}");
+    assert!(first.is_some(), "{bug:?} never broke {:?}", bug.breaks());
 }
 
 macro_rules! caught {

@@ -122,7 +122,7 @@ fn loggers_as_zombies(bug: Option<Bug>) {
     job.lose_messages(|from, to, it| {
         from != to && matches!(it, Message::Receipts { .. } | Message::Carried { .. })
     });
-    job.run_for(SECOND / 10).lose_machines_of([0]).heal().finish().assert_same_as_failure_free();
+    await_news(&mut job, 7).lose_machines_of([0]).heal().finish().assert_same_as_failure_free();
 }
 
 #[test]

@@ -131,6 +131,7 @@ fn every_promise_holds_when_the_holders_of_carried_receipts_are_struck() {
         "full rings",
         "frames refused",
         "rings freed",
+        "detours",
         "claims that loggers had cleared",
         "zombies' asks answered",
         "asks refused",

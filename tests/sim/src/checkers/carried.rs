@@ -8,7 +8,7 @@
 use super::copies::Copies;
 use super::{Common, Fact, Route, Verdict, ensure, offset};
 use crate::workload::Entry;
-use regrow_protocol::machine::Stretch;
+use regrow_protocol::machine::{Stretch, Tail};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
@@ -28,7 +28,7 @@ pub struct Carried {
     lives: BTreeMap<IncarnationId, Life>,
     /// The past of all that daemons have let out.
     released: Past,
-    /// The least that any successor has inherited of each incarnation's receipts, and which one did.
+    /// How much of each incarnation's receipts its latest successor has inherited, and which that is.
     bequests: BTreeMap<IncarnationId, (u64, IncarnationId)>,
     pub tally: BTreeMap<&'static str, u64>,
 }
@@ -48,9 +48,7 @@ impl Carried {
     pub fn observe(&mut self, fact: &Fact, copies: &Copies, common: &Common) -> Verdict {
         match *fact {
             Fact::Started { incarnation_id, machine, tails, .. } => {
-                let tails = tails.iter().filter(|tail| tail.stream != Destination::Stderr);
-                let writes = tails.map(|tail| (tail.stream, vec![(tail.end, Past::default())])).collect();
-                return self.start(incarnation_id, machine, writes, copies, common);
+                return self.start(incarnation_id, machine, tails, copies, common);
             }
             Fact::Noted(by, Entry::Made(receipt)) => {
                 let life = self.of(by);
@@ -104,7 +102,8 @@ impl Carried {
 
     /// Whether all is safe that an incarnation's stream depends on, up to `end`.
     pub fn is_safe(&self, by: IncarnationId, to: Destination, end: u64, copies: &Copies) -> bool {
-        past_at(&self.lives[&by].writes[&to], end).iter().all(|(&origin, &end)| end <= copies.safe(origin))
+        let bound = |origin| copies.lasting(origin).max(self.released.get(&origin).copied().unwrap_or(0));
+        past_at(&self.lives[&by].writes[&to], end).iter().all(|(&origin, &end)| end <= bound(origin))
     }
 
     fn check_release(&mut self, fact: &Fact, copies: &Copies, common: &Common) -> Verdict {
@@ -138,19 +137,18 @@ impl Carried {
         &mut self,
         heir: IncarnationId,
         home: MachineId,
-        writes: BTreeMap<Destination, Pieces>,
+        tails: &[Tail],
         copies: &Copies,
         common: &Common,
     ) -> Verdict {
         let mut past = Past::default();
-        for (origin, end) in copies.inheritance(heir) {
+        for (origin, [end, most]) in copies.inheritance(heir) {
             if end > 0 {
                 merge(&mut past, &past_at(&self.lives[&origin].receipts, end), copies);
                 Rc::make_mut(&mut past).insert(origin, end);
             }
             if common.is_current(heir) {
-                let least = self.bequests.entry(origin).or_insert((end, heir));
-                *least = (end, heir).min(*least);
+                self.bequests.insert(origin, (most, heir));
             }
             if end > copies.safe(origin) {
                 *self.tally.entry("receipts inherited before they were safe").or_default() += 1;
@@ -159,7 +157,10 @@ impl Carried {
         if common.is_current(heir) && !common.is_beyond_limits {
             check_has(home, &without(heir.rank, &past), copies, || format!("{heir:?} inherited receipts"))?;
         }
-        let (stderr, receipts, pinned) = Default::default();
+        let mut writes =
+            BTreeMap::from_iter(tails.iter().map(|it| (it.stream, vec![(it.end, Past::default())])));
+        let stderr = writes.remove(&Destination::Stderr).unwrap_or_default();
+        let (receipts, pinned) = Default::default();
         self.lives.insert(heir, Life { home, past, writes, stderr_read: 0, stderr, receipts, pinned });
         if heir.incarnation == 0 {
             return Ok(());
@@ -171,10 +172,10 @@ impl Carried {
     }
 
     fn check_inherited(&self, past: &Past, common: &Common, who: impl Fn() -> String) -> Verdict {
-        for (origin, &(inherited, heir)) in self.bequests.iter().filter(|_| !common.is_beyond_limits) {
+        for (origin, &(inherited, heir)) in &self.bequests {
             let end = past.get(origin).copied().unwrap_or(0);
             ensure!(
-                end <= inherited,
+                end <= inherited || common.is_beyond_limits || !common.is_current(heir),
                 "{} depends on receipts of {origin:?} up to {end}, and {heir:?} inherited up to {inherited}",
                 who()
             );

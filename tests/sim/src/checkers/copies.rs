@@ -8,17 +8,18 @@ use crate::workload::Entry;
 use regrow_protocol::machine::Stretch;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{IncarnationId, MachineId, Rank};
+use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Default)]
 pub struct Copies {
-    lives: BTreeMap<IncarnationId, Life>,
+    lives: FxHashMap<IncarnationId, Life>,
     /// Each rank's log from the start of the job, as far as any checkpoint that has left it.
     checkpointed: BTreeMap<Rank, Vec<u8>>,
     racks: BTreeMap<MachineId, String>,
-    lost: BTreeSet<MachineId>,
     had_few_racks: bool,
+    had_enough_racks: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +36,7 @@ struct Life {
     is_saved_again: bool,
     /// The stretches that each other machine has been given, in order, and apart.
     held: BTreeMap<MachineId, Vec<Range<u64>>>,
+    saved: u64,
     safe: u64,
 }
 
@@ -44,10 +46,10 @@ impl Copies {
             Fact::Decided(roster) => {
                 for (&id, machine) in roster.machines.iter() {
                     self.racks.entry(id).or_insert_with(|| machine.rack.clone());
-                    self.lost.extend(machine.lost.then_some(id));
                 }
                 let living = roster.machines.values().filter(|machine| !machine.lost);
-                self.had_few_racks |= BTreeSet::from_iter(living.map(|machine| &machine.rack)).len() < 3;
+                let racks = BTreeSet::from_iter(living.map(|machine| &machine.rack)).len();
+                *(if racks < 3 { &mut self.had_few_racks } else { &mut self.had_enough_racks }) = true;
             }
             Fact::Started { incarnation_id, machine, at, receipts, .. } => {
                 // A bug that forges digests changes the length of a `Printed` receipt.
@@ -98,6 +100,16 @@ impl Copies {
         self.lives[&origin].safe
     }
 
+    /// How far no failure within the limits can lose them. In a job that gains or loses its third rack, what was rightly
+    /// taken to be safe within one rack may yet go with that rack.
+    pub fn lasting(&self, origin: IncarnationId) -> u64 {
+        if self.had_few_racks && self.had_enough_racks {
+            self.lives[&origin].saved
+        } else {
+            self.safe(origin)
+        }
+    }
+
     /// Whether the machine has all of these receipts up to `end` that are not safe.
     pub fn has(&self, machine: MachineId, origin: IncarnationId, end: u64) -> bool {
         self.lives[&origin].reach_of(machine) >= end
@@ -131,12 +143,14 @@ impl Copies {
         self.lives[&of].made_within(log_len)
     }
 
-    /// How much of what each earlier incarnation made this one has inherited.
-    pub fn inheritance(&self, heir: IncarnationId) -> Vec<(IncarnationId, u64)> {
+    /// How much of what each earlier incarnation made this one has inherited: at least, and at most. They differ if its log
+    /// ends with a miss that both the rank and its daemon recorded.
+    pub fn inheritance(&self, heir: IncarnationId) -> Vec<(IncarnationId, [u64; 2])> {
         let mut log = self.inherited_log(heir);
-        let earlier = self.lives.range(IncarnationId { incarnation: 0, ..heir }..heir);
+        let earlier = (0..heir.incarnation)
+            .filter_map(|incarnation| self.lives.get_key_value(&IncarnationId { incarnation, ..heir }));
         let share = |(&origin, life): (&IncarnationId, &Life)| {
-            (origin, life.share_of(log).inspect(|_| log = &log[..life.inherited]).unwrap_or(0))
+            (origin, life.share_of(log).inspect(|_| log = &log[..life.inherited]).unwrap_or_default())
         };
         earlier.rev().map(share).collect()
     }
@@ -151,8 +165,8 @@ impl Copies {
         };
         let is_first = !std::mem::replace(&mut life.is_saved_again, true);
         let inheritance = if is_first { self.inheritance(writer) } else { Vec::new() };
-        for (origin, end) in inheritance {
-            self.of(origin).safe = self.safe(origin).max(end);
+        for (origin, [_, end]) in inheritance {
+            self.raise_safe(origin, end, k);
         }
         // A batch may end within a receipt.
         let logged = &self.lives[&writer].logged;
@@ -162,6 +176,9 @@ impl Copies {
     }
 
     fn note_held(&mut self, origin: IncarnationId, machine: MachineId, new: Range<u64>, k: usize) {
+        if new.end <= self.safe(origin) {
+            return;
+        }
         let held = self.of(origin).held.entry(machine).or_default();
         let touching = held.extract_if(.., |old| old.start <= new.end && new.start <= old.end);
         let whole = touching.fold(new.clone(), |all, old| all.start.min(old.start)..all.end.max(old.end));
@@ -171,12 +188,12 @@ impl Copies {
 
     fn raise_safe(&mut self, origin: IncarnationId, saved: u64, k: usize) {
         let life = self.lives.entry(origin).or_default();
-        life.safe = life.safe.max(saved);
+        (life.saved, life.safe) = (life.saved.max(saved), life.safe.max(saved));
         loop {
+            life.held.retain(|_, held| held.last().is_some_and(|stretch| stretch.end > life.safe));
             let holders = Vec::from_iter(life.holders(life.safe + 1));
             let racks = BTreeSet::from_iter(holders.iter().map(|holder| self.racks.get(holder)));
-            let are_lost = holders.iter().all(|holder| self.lost.contains(holder));
-            if are_lost || holders.len() < k || racks.len() < k.min(2) && !self.had_few_racks {
+            if holders.len() < k || racks.len() < k.min(2) && !self.had_few_racks {
                 return;
             }
             life.safe = holders.iter().map(|&holder| life.reach_of(holder)).min().expect("there are k");
@@ -190,13 +207,14 @@ impl Copies {
 
 impl Life {
     /// Where the receipts that it made end in `log`, if that is the start of its daemon's log and then more of those.
-    fn share_of(&self, log: &[u8]) -> Option<u64> {
+    fn share_of(&self, log: &[u8]) -> Option<[u64; 2]> {
         let alike = log.iter().zip(&self.log).take_while(|(one, other)| one == other).count();
         let ends = Receipt::all(log.get(self.inherited..alike)?).map(|(_, end)| self.inherited + end);
-        Vec::from_iter([self.inherited].into_iter().chain(ends)).into_iter().rev().find_map(|cut| {
+        let shares = Vec::from_iter([self.inherited].into_iter().chain(ends).filter_map(|cut| {
             let (made, carried) = (self.made_within(cut), &log[cut..]);
             self.made[made as usize..].starts_with(carried).then_some(made + carried.len() as u64)
-        })
+        }));
+        Some([*shares.last()?, shares[0]])
     }
 
     fn made_within(&self, log_len: usize) -> u64 {

@@ -81,6 +81,8 @@ pub struct DaemonState {
     answering: Answering,
     /// The parts that have come of each parcel of carried receipts, by its digest and length.
     parcels: BTreeMap<(u32, u64), BTreeMap<u64, Vec<u8>>>,
+    /// The answers to its own gathers, each with its era.
+    gathered: Vec<(u64, Vec<u8>)>,
     /// What it first answered to a gather of each machine's, for [`Bug::KeepOldAnswers`] to repeat.
     first_answers: BTreeMap<MachineId, Vec<u8>>,
 }
@@ -114,6 +116,7 @@ impl Daemon {
                 overheard: Vec::new(),
                 answering: Answering::default(),
                 parcels: BTreeMap::new(),
+                gathered: Vec::new(),
                 first_answers: BTreeMap::new(),
             },
             description,
@@ -242,9 +245,9 @@ impl Daemon {
             }
             _ => {}
         }
-        let pooled = self.machine.pooled_bytes();
+        let pooled = if let Message::Carried { .. } = message { self.machine.pooled_bytes() } else { 0 };
         self.drive(env, |machine, now, world| machine.handle_message(from, message, body, now, world));
-        self.note_parcel(packet, self.machine.pooled_bytes() > pooled, env);
+        self.note_parcel(packet, pooled, env);
     }
 
     fn answer_and_forget(&mut self, Packet { from, message, body, .. }: &Packet, env: &mut Env) {

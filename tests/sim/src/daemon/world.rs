@@ -211,6 +211,7 @@ impl RankProcesses for DaemonIo<'_> {
         process.link.stderr_captured = manifest.map_or(ORIGIN, |manifest| manifest.unrepeated.end().position);
         let has_exited = manifest.is_some_and(|manifest| manifest.exit.is_some());
         let taken = (!has_exited).then_some(&process.link.taken);
+        self.note_gathered();
         self.env.observe(Fact::Started {
             incarnation_id,
             machine: self.here.id,

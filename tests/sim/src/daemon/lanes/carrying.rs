@@ -148,19 +148,27 @@ pub fn stretches<'a, E: std::fmt::Debug>(
 }
 
 impl Daemon {
-    /// Shows the checkers the carried receipts that a packet has completed, if the machine now holds those.
-    pub(in crate::daemon) fn note_parcel(&mut self, packet: &Packet, has_pool_grown: bool, env: &mut Env) {
-        let (part, is_kept, is_complete) = match packet.message {
-            Message::Carried { part, .. } => (part, has_pool_grown, true),
-            Message::Gathered { id, part } => (part, id.by == self.here.id, false),
-            _ => return,
-        };
+    /// Shows the checkers the carried receipts that a packet has completed, if the machine now holds more than `pooled`.
+    pub(in crate::daemon) fn note_parcel(&mut self, packet: &Packet, pooled: u64, env: &mut Env) {
+        if let Message::Detour { to, .. } = packet.message
+            && to == self.here.id
+        {
+            env.count("detours");
+            let (message, body) = Message::decode(&packet.body).expect("the protocol wrote it");
+            return self.note_parcel(&Packet { message, body: body.to_vec(), ..*packet }, pooled, env);
+        }
+        let (Message::Carried { part, .. } | Message::Gathered { part, .. }) = packet.message else { return };
         let parts = self.here.parcels.entry((part.digest, part.len)).or_default();
         parts.insert(part.at, packet.body.clone());
         let list = Vec::from_iter(parts.values().flatten().copied());
-        if list.len() as u64 == part.len && is_kept {
-            let stretches = &Vec::from_iter(Stretch::all(&list));
-            env.observe(Fact::Kept { machine: self.here.id, stretches, is_complete });
+        match packet.message {
+            _ if list.len() as u64 != part.len => {}
+            Message::Gathered { id, .. } if id.by == self.here.id => self.here.gathered.push((id.era, list)),
+            Message::Carried { .. } if self.machine.pooled_bytes() > pooled => {
+                let stretches = &Vec::from_iter(Stretch::all(&list));
+                env.observe(Fact::Kept { machine: self.here.id, stretches, is_complete: true });
+            }
+            _ => {}
         }
         if packet.body.len() as u64 == part.len {
             self.here.parcels.remove(&(part.digest, part.len));
@@ -169,6 +177,14 @@ impl Daemon {
 }
 
 impl DaemonIo<'_> {
+    /// The answers to a gather are held only once a rank starts from them. A new era would have voided them.
+    pub(in crate::daemon) fn note_gathered(&mut self) {
+        for (_, list) in self.here.gathered.drain(..).filter(|&(era, _)| era == self.here.roster.era) {
+            let stretches = &Vec::from_iter(Stretch::all(&list));
+            self.env.observe(Fact::Kept { machine: self.here.id, stretches, is_complete: false });
+        }
+    }
+
     fn ring_of(&mut self, rank: Rank) -> Option<&mut Ring> {
         Some(&mut hosted(self.here, rank).link.lanes.as_mut()?.carrying.ring)
     }
