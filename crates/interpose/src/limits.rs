@@ -80,6 +80,11 @@ pub fn lift_limits() -> Lifted {
     Lifted { is_outermost }
 }
 
+/// For work that opens nothing, and writes only the first bytes of a file. It seldom costs a system call.
+pub fn lift_if_tight() -> Option<Lifted> {
+    (FILE_SIZE.latest.load(SeqCst) < 4096).then(lift_limits)
+}
+
 impl Drop for Lifted {
     fn drop(&mut self) {
         if self.is_outermost && LIFTER.load(SeqCst) == thread() {

@@ -213,7 +213,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Answered(result);
     }
     files::stdin::before_call(call);
-    if !threads::is_rank() && (script::is_watched() || undoing::others::is_child()) {
+    if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
         files::lock_gaps::check_for_others(call);
     }
     let listed = files::semaphores::list_opening(call);

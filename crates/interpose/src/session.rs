@@ -120,12 +120,10 @@ impl Session<'_> {
         buffer: &mut [u8],
         find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
     ) -> T {
-        self.outside.files.has_learnt = true;
+        self.outside.files.note_news();
         match self.recorder.recall() {
             Recalled::Live => {
-                self.attach();
-                self.check_retraced_mappings();
-                self.publish_old_writes();
+                let _lifted = self.go_live();
                 let (answer, len) = find(self, buffer);
                 self.recorder.note(Some(question.encode(&answer, &buffer[..len])));
                 answer
@@ -133,6 +131,15 @@ impl Session<'_> {
             Recalled::Found(outcome) => question.decode(&outcome, buffer).unwrap_or_else(|| self.stray()),
             Recalled::Missed => self.stray(),
         }
+    }
+
+    /// Comes before a look outside that will have a new receipt. No predecessor can have got beyond that.
+    pub(crate) fn go_live(&mut self) -> crate::limits::Lifted {
+        let lifted = crate::lift_limits();
+        self.attach();
+        self.check_retraced_mappings();
+        self.publish_old_writes();
+        lifted
     }
 
     pub(crate) fn stray(&mut self) -> ! {

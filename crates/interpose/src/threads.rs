@@ -112,13 +112,20 @@ pub fn begin_exit() {
 
 /// `None` if the call has to go unrecorded.
 pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    enter_under_limits(patience, |session| {
+        // Those that may wait are the ones that use files.
+        let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
+        action(session)
+    })
+}
+
+/// The same for an `action` that lifts the program's limits itself, if it has to.
+pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && is_rank() {
         let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 1, tv_nsec: 0 });
     }
     let (mut action, mut result) = (Some(action), None);
     (ENTRANCE.get()?.enter)(patience, &mut |session| {
-        // Those that may wait are the ones that use files.
-        let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
         result = action.take().map(|action| action(session));
     });
     result

@@ -356,9 +356,12 @@ impl RankProcesses for DaemonIo<'_> {
         }
     }
 
-    fn note_durable(&mut self, rank: Rank) {
+    fn note_durable(&mut self, rank: Rank, covered_receipts: u64) {
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.board.note_checkpoint();
+            if rank_process.captured_receipts.take_if(|it| *it <= covered_receipts).is_some() {
+                rank_process.board.set_capture_durable(true);
+            }
         }
     }
 
@@ -382,6 +385,8 @@ impl Vaults for DaemonIo<'_> {
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
             rank_process.image_len = manifest.image_len;
+            rank_process.captured_receipts = Some(manifest.receipts);
+            rank_process.board.set_capture_durable(false);
             // Those were of an earlier capture. This checkpoint has no process to bring back.
             if manifest.exit.is_some() {
                 (rank_process.flaw, rank_process.rooted) = (None, None);

@@ -26,6 +26,7 @@ struct Layout {
     rank: u32,
     has_script: u32,
     has_checkpoint: u32,
+    is_capture_durable: u32,
     wanted_fence: u32,
     saved_fence: u32,
     is_fenced: u32,
@@ -275,6 +276,23 @@ impl<F: AsFd> Board<F> {
     /// The rank has a durable checkpoint, or was restored from one.
     pub fn note_checkpoint(&self) {
         self.set_word(at!(has_checkpoint), 1);
+    }
+
+    pub fn set_capture_durable(&self, is_durable: bool) {
+        self.set_word(at!(is_capture_durable), is_durable.into());
+    }
+
+    /// Whether no replay will need the receipts from before this process's latest capture. It says so once.
+    pub fn take_capture_durable(&self) -> bool {
+        self.take_flag(at!(is_capture_durable))
+    }
+
+    fn take_flag(&self, at: u64) -> bool {
+        let is_set = self.word(at) != 0;
+        if is_set {
+            self.set_word(at, 0);
+        }
+        is_set
     }
 
     /// The process that the daemon started, once the daemon has said.
@@ -605,11 +623,7 @@ impl<F: AsFd> Board<F> {
     }
 
     pub fn take_wish_for_lease(&self) -> bool {
-        let is_wanted = self.word(at!(wants_lease)) != 0;
-        if is_wanted {
-            self.set_word(at!(wants_lease), 0);
-        }
-        is_wanted
+        self.take_flag(at!(wants_lease))
     }
 
     /// The last of the rank's writes that is known to have reached this machine's kernel, and a digest of its run.

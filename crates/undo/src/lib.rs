@@ -81,6 +81,8 @@ pub struct Undo {
     goes_on_remotely: bool,
 }
 
+/// Where in the job directory ranks keep what they have read, for their own replay. Nothing needs it once a leg has ended.
+pub const READS: &str = "reads";
 const OLDEST: &str = "oldest";
 const NEWEST: &str = "newest";
 const HELD: &str = "held";

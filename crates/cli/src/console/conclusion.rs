@@ -71,6 +71,9 @@ impl Console {
                 console.job.write_exit_record(&exit_record)
             });
         }
+        if decided.is_some() && !self.job.is_replaced() && matches!(self.job.is_superseded(), Ok(false)) {
+            let _ = std::fs::remove_dir_all(self.job.path().join(regrow_undo::READS));
+        }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
             match self.job.is_superseded() {

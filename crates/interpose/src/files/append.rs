@@ -3,10 +3,10 @@
 //! Other ranks may append too, so where the bytes will land is not known. Each is announced with the size of the
 //! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims.
 
+use super::ask::Asked;
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
 use super::location::refresh;
-use super::read::Asked;
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, borrow};
@@ -31,6 +31,7 @@ struct Copy {
 
 impl Session<'_> {
     pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
+        let _lifted = crate::lift_limits();
         let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
         let Intent { before: (since, size), in_doubt } =
             self.announce(asked, |session| session.end_of_file(fd));

@@ -1,10 +1,10 @@
 //! A capture leaves files out, and replay works on placeholders. When it ends, real files take their places.
 
+use super::ask::Asked;
 use super::descriptors::replace_descriptor;
 use super::inventory::SHARE;
 use super::location::{THOROUGH, open_path, path_of, proc_path, reopen};
 use super::mapping::Mapping;
-use super::read::Asked;
 use super::table::{Found, Kind, State, examine, inode_of, version};
 use super::{Files, claims, own_disk};
 use crate::Session;
@@ -50,6 +50,10 @@ impl Session<'_> {
         }
         self.sync_for_checkpoint();
         self.renew_run();
+        self.release_kept_reads();
+        if !self.recorder.is_replaying_receipts() && !self.outside.files.run.is_in_doubt {
+            self.outside.files.windows = Default::default();
+        }
         self.note_scratch_attributes();
         self.note_versions_of_mappings();
         self.review_semaphores();
@@ -109,7 +113,8 @@ impl Session<'_> {
         files.claims.forget_machine();
         files.semaphores.identify_again();
         files.turns.note_restore();
-        (files.is_detached, files.run.is_in_doubt) = (true, files.run.since.is_some());
+        files.is_detached = true;
+        files.run.note_restore();
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             file.state = State::Detached;
             file.follow(file.captured_offset.unwrap_or(file.found.offset));
@@ -224,6 +229,7 @@ impl Session<'_> {
 
     /// The error is a reason, for the user.
     pub(super) fn reattach(&mut self, fd: RawFd, patience: Duration) -> Result<(), String> {
+        let _lifted = crate::lift_limits();
         self.outside.files.table[fd].inode = (0, 0);
         let file = &self.outside.files.table[fd];
         let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {

@@ -7,12 +7,12 @@
 //! A successor that has the first receipt and not the last looks in its predecessor's claims. Only a failure within
 //! the call leaves no result there. It then looks at the files, and at the claims of the other ranks.
 
+use super::ask::Asked;
 use super::claims::{Action, Claim, Rival, Stage, Tick, key};
 use super::location::{Location, proc_path, reopen};
 use super::names::Name;
 use super::paths::Place;
 use super::pinned::{LOOK_AGAIN, Pinned};
-use super::read::Asked;
 use super::table::State;
 use super::{show, sleep};
 use crate::Session;

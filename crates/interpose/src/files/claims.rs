@@ -123,14 +123,19 @@ pub struct Log {
     pub(super) is_remote: bool,
     /// Entries are in the order of their ticks.
     latest: Tick,
-    /// Whether each [`Kept`] file is at its descriptor. `None` while those are not this log's to use.
-    is_open: Option<[bool; 2]>,
+    /// Which file is at each of [`fd::CLAIMS`]. `None` while those are not this log's to use.
+    kept: Option<[Option<Kept>; 2]>,
+    /// Every rank's log has been seen from this machine, or else when to look again.
+    is_shared: bool,
+    next_look: Duration,
 }
 
 /// The files that every claim uses. On a file server, opening and closing one are round trips.
-#[derive(Clone, Copy)]
-enum Kept {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kept {
     Clock,
+    /// It takes the clock's descriptor, which is cheap to open where this is used.
+    Overwrites,
     Part,
 }
 
@@ -226,23 +231,28 @@ impl Log {
 
     /// From now on the clock and the rank's own part stay open, at [`fd::CLAIMS`].
     pub fn keep_files_open(&mut self) {
-        self.is_open = Some([false; 2]);
+        self.kept = Some([None; 2]);
     }
 
     /// Both have to be opened again.
     pub fn note_closed(&mut self) {
-        self.is_open = self.is_open.map(|_| [false; 2]);
+        self.kept = self.kept.map(|_| [None; 2]);
     }
 
     /// This process has just been restored, perhaps on another machine.
     pub fn forget_machine(&mut self) {
-        (self.is_open, self.is_remote) = (None, true);
+        (self.kept, self.is_remote, self.is_shared, self.next_look) = (None, true, false, Duration::ZERO);
     }
 
     /// A descriptor that has failed may be stale, so only the error of a new one counts. `action` may thus run twice.
-    fn with_file<T>(&mut self, kept: Kept, action: impl Fn(&Log, BorrowedFd) -> Result<T>) -> Result<T> {
-        let number = fd::CLAIMS[kept as usize];
-        if self.is_open.is_some_and(|is_open| is_open[kept as usize]) {
+    pub(super) fn with_file<T>(
+        &mut self,
+        kept: Kept,
+        action: impl Fn(&Log, BorrowedFd) -> Result<T>,
+    ) -> Result<T> {
+        let slot = usize::from(kept == Kept::Part);
+        let number = fd::CLAIMS[slot];
+        if self.kept.is_some_and(|open| open[slot] == Some(kept)) {
             match action(self, borrow(number)) {
                 Ok(result) => return Ok(result),
                 Err(_) => self.note_closed(),
@@ -250,12 +260,15 @@ impl Log {
         }
         let file = match kept {
             Kept::Clock => self.open(b"clock", OFlags::empty())?,
+            Kept::Overwrites => {
+                self.open(self.name_of_overwrites(self.incarnation).as_bytes(), OFlags::empty())?
+            }
             Kept::Part => self.open(self.own_part(self.part).as_bytes(), OFlags::APPEND)?,
         };
         let result = action(self, file.as_fd())?;
-        if let Some(is_open) = &mut self.is_open {
+        if let Some(open) = &mut self.kept {
             let args = [file.as_raw_fd(), number, libc::O_CLOEXEC, 0, 0, 0].map(|it| it as usize);
-            is_open[kept as usize] = Syscall { number: libc::SYS_dup3, args }.execute_for_regrow() >= 0;
+            open[slot] = (Syscall { number: libc::SYS_dup3, args }.execute_for_regrow() >= 0).then_some(kept);
         }
         Ok(result)
     }
@@ -664,6 +677,16 @@ impl Session<'_> {
         self.may_lack_logs() && self.in_job_directory(|log| log.lacks_a_rank())
     }
 
+    /// Whether all ranks are known to have the same job directory.
+    pub(super) fn is_job_directory_shared(&mut self) -> bool {
+        let (log, is_resumed) = (&mut self.outside.files.claims, self.outside.files.leg.is_resumed);
+        if !log.is_shared && clock() >= log.next_look {
+            log.is_shared = is_resumed || log.lacks_a_rank() == Ok(false);
+            log.next_look = clock() + QUIET;
+        }
+        log.is_shared
+    }
+
     pub(super) fn may_lack_logs(&self) -> bool {
         // An archive needs a shared one, and ranks that had finished before it do not start again.
         self.outside.files.own_disk.spans_hosts && !self.outside.files.leg.is_resumed
@@ -672,11 +695,15 @@ impl Session<'_> {
     /// A rank that has only a copy of the job directory may yet share a file.
     pub(super) fn require_logs_of_all(&mut self, is_shared: bool, doing: &str) {
         if is_shared && self.lacks_logs() {
-            self.recorder.halt(format!(
-                "it failed while {doing}, and cannot see what the other ranks have changed since. Keep the job \
-                 directory on a file system that every machine shares"
-            ));
+            self.halt_without_logs(doing);
         }
+    }
+
+    pub(super) fn halt_without_logs(&mut self, doing: &str) -> ! {
+        self.recorder.halt(format!(
+            "it failed while {doing}, and cannot see what the other ranks have changed since. Keep the job \
+             directory on a file system that every machine shares"
+        ))
     }
 
     pub(super) fn halt_for_rival(&mut self, doing: &str, rank: u32) -> ! {

@@ -1,6 +1,6 @@
 //! `sendfile`, `copy_file_range` and `splice`. What they copy must be recorded, so each becomes reads and writes.
 
-use super::read::{Asked, Filled};
+use super::ask::{Asked, Filled};
 use super::table::is_listed;
 use super::turns::{self, Ask};
 use crate::route::{Routed, route};

@@ -1,9 +1,9 @@
 //! Calls that take a descriptor: which are recorded, and which module deals with each.
 
-use super::read::{Asked, Filled};
+use super::ask::{Asked, Filled};
 use super::table::{State, is_listed};
 use super::turns::{self, Ask};
-use super::{MOST_RECORDED, copy, in_pieces, locks, refuse};
+use super::{copy, in_pieces, locks, refuse};
 use crate::Session;
 use crate::children::pipes::is_copied_to_logs;
 use crate::session::Question;
@@ -107,6 +107,9 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
         SYS_mmap => with_file(call.int(4), |session| session.map(call)),
+        SYS_lseek => {
+            Some(transfer(fd, |session| session.use_descriptor(call))?.unwrap_or_else(|error| error))
+        }
         _ => with_file(fd, |session| session.use_descriptor(call)),
     }
 }
@@ -128,20 +131,27 @@ pub fn bytes_written_by(call: Syscall) -> Vec<u8> {
 }
 
 fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {
-    in_pieces(buffer.len(), MOST_RECORDED, |done, len| {
-        with_file(fd, |session| session.read(fd, &mut buffer[done..][..len], at.map(|at| at + done as u64)))
-    })
+    let mut done = 0;
+    loop {
+        match transfer(fd, |session| session.read(fd, &mut buffer[done..], at.map(|at| at + done as u64))) {
+            Some(Ok((len, true))) => done += len as usize,
+            Some(Ok((len @ 0.., false))) => return Some(done as Returned + len),
+            failed if done == 0 => return failed.map(|it| it.map_or_else(|error| error, |(error, _)| error)),
+            _ => return Some(done as Returned),
+        }
+    }
 }
 
 fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returned> {
     let appends = (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0);
     let result = in_pieces(bytes.len(), MOST_WRITTEN, |done, len| {
-        with_file(fd, |session| {
+        let written = transfer(fd, |session| {
             // Another rank's append could land between two pieces.
             let has_flag = session.outside.files.table[fd].found.flags & O_APPEND != 0;
             let len = if appends.unwrap_or(has_flag) { bytes.len() - done } else { len };
             session.write(fd, &bytes[done..][..len], at.map(|at| at + done as u64), appends)
-        })
+        });
+        Some(written?.unwrap_or_else(|error| error))
     })?;
     if result > 0 && flags & (RWF_SYNC | RWF_DSYNC) != 0 {
         let synced = on_descriptor(Syscall { number: SYS_fsync, args: [fd as usize, 0, 0, 0, 0, 0] });
@@ -151,15 +161,25 @@ fn write(fd: RawFd, bytes: &[u8], at: Option<u64>, flags: i32) -> Option<Returne
 }
 
 pub(super) fn with_file(fd: RawFd, action: impl FnOnce(&mut Session) -> Returned) -> Option<Returned> {
-    turns::enter(Ask::Descriptor(fd), |session| {
+    let result = transfer(fd, |session| {
+        let _lifted = crate::lift_limits();
+        action(session)
+    });
+    Some(result?.unwrap_or_else(|error| error))
+}
+
+/// The same for the calls that a program makes for each block, where lifting its limits would cost as much as the call.
+fn transfer<T>(fd: RawFd, action: impl FnOnce(&mut Session) -> T) -> Option<Result<T, Returned>> {
+    turns::enter_under_limits(Ask::Descriptor(fd), |session| {
+        let _lifted = crate::limits::lift_if_tight();
         // Another thread may have closed it while this one waited.
         if !is_listed(fd) {
-            return failure(EBADF);
+            return Err(failure(EBADF));
         }
         if !threads::is_recorded_thread() {
             session.warn_of_thread(&session.outside.files.table[fd].name());
         }
-        action(session)
+        Ok(action(session))
     })
 }
 

@@ -3,7 +3,7 @@
 //! An offset in a directory does not outlast a resume, since the files that are put back get other places in it. A listing
 //! that went on from there would skip some files, or give them twice.
 
-use super::read::{Asked, Filled};
+use super::ask::{Asked, Filled};
 use crate::Session;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::{EINVAL, SEEK_CUR, SEEK_SET, SYS_lseek};

@@ -7,6 +7,7 @@
 //! The kernel may keep the lock of a replaced rank for good (`lock_holders`). A rank then *borrows* it: that lock keeps
 //! other processes out, and the records alone keep the ranks apart.
 
+use super::ask::{Asked, Filled};
 use super::claims::{Key, Log};
 use super::descriptors::with_file;
 use super::kernel_locks::{Pauses, give_back, is_taken, locks_shown_by, origin, request, set, waits};
@@ -14,7 +15,6 @@ use super::location::Location;
 use super::lock_gaps::History;
 use super::lock_holders::{self, Vigil};
 use super::lock_records::{Lock, Owner, Strength};
-use super::read::{Asked, Filled};
 use super::sleep;
 use super::table::{File, State};
 use crate::Session;

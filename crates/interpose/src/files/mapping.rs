@@ -586,6 +586,7 @@ impl Session<'_> {
                     self.recorder.note(Some(question.encode(&numbers, &pages.concat())));
                 }
             }
+            self.outside.files.windows.note_news();
         }
     }
 

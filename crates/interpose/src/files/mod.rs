@@ -7,7 +7,7 @@
 //!
 //! | A call that | Live | In replay |
 //! |---|---|---|
-//! | reads, or asks about a file | its answer is a receipt (`read`) | gets that answer |
+//! | reads, or asks about a file | its answer is a receipt (`read`, `ask`) | gets that answer |
 //! | opens | what it found is a receipt (`open`) | gets a placeholder |
 //! | writes | is synced before another rank can be told of it (`write`) | is dropped, if it had been synced |
 //! | makes any other change | is made exactly once (`change`, `names`, `append`) | is skipped |
@@ -17,6 +17,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod append;
+mod ask;
 mod attach;
 mod change;
 mod child_claims;
@@ -31,6 +32,7 @@ mod file_times;
 pub mod handlers;
 mod inputs;
 pub mod inventory;
+mod kept_reads;
 mod kernel_locks;
 mod late;
 mod leg;
@@ -45,10 +47,12 @@ mod mapped_pages;
 mod mapping;
 mod names;
 mod open;
+mod overwrites;
 mod own_disk;
 mod paths;
 pub mod pinned;
 mod read;
+mod read_ahead;
 mod scratch;
 mod script_locks;
 pub mod semaphores;
@@ -98,6 +102,8 @@ pub const MOST_RECORDED: usize = 128 << 10;
 pub struct Files {
     table: Table,
     run: write::Run,
+    windows: read_ahead::Windows,
+    kept_reads: kept_reads::KeptReads,
     /// Whether replay has left anything out that has to be seen to when it ends.
     is_detached: bool,
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
@@ -126,6 +132,8 @@ impl Files {
         Files {
             table: Table::default(),
             run: write::Run::default(),
+            windows: read_ahead::Windows::default(),
+            kept_reads: kept_reads::KeptReads::default(),
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
@@ -180,6 +188,12 @@ impl Files {
 
     pub fn has_working_directory(&self) -> bool {
         self.table.contains(libc::AT_FDCWD)
+    }
+
+    /// The rank is about to learn something from outside.
+    pub fn note_news(&mut self) {
+        self.has_learnt = true;
+        self.windows.note_news();
     }
 
     /// This process is the rank for good.

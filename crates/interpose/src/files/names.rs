@@ -1,11 +1,11 @@
 //! Calls that make, move or remove a name. Whether one was made shows in which file each name stands for.
 
+use super::ask::Asked;
 use super::change::{Intent, at};
 use super::claims::{Action, Claim, EVERYTHING, Rival, Tick, key};
 use super::file_times::FileTime;
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
-use super::read::Asked;
 use super::table::{Inode, State, examine, inode_of};
 use super::{join, moved, show};
 use crate::Session;

@@ -1,12 +1,13 @@
 //! Opening a file. Replay gets a placeholder with the same number, since by then the file may be gone.
 
+use super::ask::Asked;
 use super::change::{Edit, Intent, at};
 use super::claims::Action;
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
 use super::paths::Place;
-use super::read::Asked;
+use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
 use super::{join, parent, show};
 use crate::Session;
@@ -19,8 +20,6 @@ use rustix::io::{Errno, FdFlags};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, RawFd};
 
-/// A file that nobody may write is checked instead of recorded, if it is at least this large.
-const LARGE: u64 = 1 << 20;
 /// The kernel's limit on a chain of symbolic links.
 pub(super) const MOST_LINKS: usize = 40;
 

@@ -51,7 +51,7 @@ pub(super) type Root = (Vec<u8>, u32);
 pub struct OwnDisk {
     pub(super) spans_hosts: bool,
     /// The same, or other computers could yet join.
-    may_move: bool,
+    pub(super) may_move: bool,
     /// One of the files that a move would leave behind, as of the last capture or command.
     root: Option<Root>,
     /// Those that the rank has written since. Where the job directory is a copy, no list tells a successor of them.

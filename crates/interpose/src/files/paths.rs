@@ -2,7 +2,7 @@
 //!
 //! All are, whatever the file is called, except for reading the operating system and looking at devices.
 
-use super::read::{Asked, Filled};
+use super::ask::{Asked, Filled};
 use super::table::is_listed;
 use super::turns::{self, Ask};
 use super::{open, refuse, show};

@@ -1,207 +1,246 @@
-//! Calls that change nothing outside. What they find is a receipt, because the file may be another by
-//! the time of the replay: this rank or any other may have rewritten it.
+//! Reads. A file may hold other bytes by the time of a replay, so the receipt of a read says where to find these.
 
 use super::MOST_RECORDED;
+use super::kept_reads::Piece;
 use super::location::{THOROUGH, path_of, reopen};
+use super::read_ahead::AHEAD;
 use super::table::{Kind, State};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer, returned};
-use libc::*;
+use crate::syscall::{Returned, Syscall, borrow, returned};
+use libc::{ESTALE, O_DIRECT, SYS_read};
 use regrow_protocol::rank::Recalled;
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
+use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
-/// A question, and the open files that have to be there for it to be asked live.
-#[derive(Clone, Copy)]
-pub struct Asked {
-    pub question: Question,
-    pub fds: [Option<RawFd>; 2],
+/// What is read from a smaller file is always in the receipts.
+pub const LARGE: u64 = 1 << 20;
+/// The most that one read takes, if its receipt does not hold the bytes.
+const MOST_READ: usize = 4 << 20;
+
+/// Where replay finds the bytes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Source {
+    Receipt,
+    /// An earlier receipt has read them ahead.
+    Window,
+    /// They are these again and again, like zeroes and the fill values of netCDF.
+    Pattern([u8; 8]),
+    Kept(Piece),
+    /// The file is protected against writing, and they have this digest.
+    File(u32),
 }
 
-impl Asked {
-    pub fn plain(question: Question) -> Asked {
-        Asked { question, fds: [None; 2] }
-    }
-
-    pub fn of(question: Question, fd: RawFd) -> Asked {
-        Asked { question, fds: [Some(fd), None] }
-    }
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    result: Returned,
+    /// The rest of the buffer is left for another read.
+    is_cut: bool,
+    source: Source,
+    /// How many more bytes the source has, which follow in the file.
+    ahead: usize,
+    /// The file has nothing beyond those.
+    is_at_end: bool,
 }
 
-/// What a call writes in the program's memory.
-#[derive(Clone, Copy)]
-pub enum Filled {
-    /// At this argument, this many bytes, if it succeeds.
-    Whole(usize, usize),
-    /// At this argument, as many bytes as it returns. The next argument says how many fit.
-    Counted(usize),
+/// How many of the first bytes repeat those eight before them.
+fn repeating(bytes: &[u8]) -> usize {
+    const STEP: usize = 512;
+    let pairs = bytes.get(8..).unwrap_or_default().chunks(STEP).zip(bytes.chunks(STEP));
+    bytes.len().min(8 + STEP * pairs.take_while(|(later, earlier)| earlier.starts_with(later)).count())
+}
+
+/// `first`, and what follows it in the file up to `end`. Says whether the file ends before that.
+fn with_following(fd: RawFd, start: u64, first: &[u8], end: u64) -> (Vec<u8>, bool) {
+    let mut bytes = Vec::with_capacity((end - start) as usize);
+    bytes.extend_from_slice(first);
+    let read =
+        rustix::io::pread(borrow(fd), rustix::buffer::spare_capacity(&mut bytes), start + first.len() as u64);
+    let is_at_end = read.is_ok() && bytes.len() < bytes.capacity();
+    (bytes, is_at_end)
 }
 
 impl Session<'_> {
-    /// Records a call that fills `len` bytes at `argument`.
-    pub(crate) fn observe(&mut self, call: Syscall, argument: usize, len: usize) -> Returned {
-        self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Whole(argument, len))
-    }
-
-    /// Records a call that fills as many bytes at `argument` as it returns.
-    pub(crate) fn observe_counted(&mut self, call: Syscall, argument: usize) -> Returned {
-        self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Counted(argument))
-    }
-
-    pub(super) fn ask(&mut self, call: Syscall, asked: Asked, filled: Filled) -> Returned {
-        let (call, argument, room) = match filled {
-            Filled::Whole(argument, len) => (call, argument, len),
-            Filled::Counted(argument) => {
-                let room = (call.args[argument + 1] as u32 as usize).min(MOST_RECORDED);
-                (call.with(argument + 1, room), argument, room)
-            }
-        };
-        // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
-        let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
-        let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
-            session.require_all(asked);
-            session.refuse_if_missed(call);
-            let mut make = || {
-                if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
-                    let call = call.with(argument, answer.as_mut_ptr() as usize);
-                    return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
-                }
-                let result = call.execute();
-                // SAFETY: the kernel has just used this buffer.
-                let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
-                answer[..given.len()].copy_from_slice(given);
-                result
-            };
-            let result = match place {
-                Some(place) => session.look_for_program(|| call.path(place.argument), make),
-                None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
-                    session.look_for_program(|| b"an open file", make)
-                }
-                None => make(),
-            };
-            let len = match filled {
-                _ if result < 0 => 0,
-                Filled::Whole(..) => room,
-                Filled::Counted(_) => room.min(result as usize),
-            };
-            session.wait_out("read JOB/undo", |_| {
-                let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
-                crate::undoing::times::show(&board, call.number, &mut answer[..len])
-            });
-            session.disguise_inode(call.number, &mut answer[..len]);
-            ((result, len), len)
-        });
-        // SAFETY: the kernel would have filled this much of the buffer.
-        let given = unsafe { buffer(call.args[argument], len) };
-        given.copy_from_slice(&answer[..given.len()]);
-        result
-    }
-
-    fn disguise_inode(&mut self, number: i64, answer: &mut [u8]) {
-        let table = &self.outside.files.table;
-        // SAFETY: a successful call of each kind has filled `answer` with the structure that is read.
-        unsafe {
-            match number {
-                _ if answer.is_empty() => {}
-                SYS_stat | SYS_lstat | SYS_fstat | SYS_newfstatat => {
-                    let mut status = answer.as_ptr().cast::<stat>().read_unaligned();
-                    (status.st_dev, status.st_ino) = table.shown((status.st_dev, status.st_ino));
-                    answer.as_mut_ptr().cast::<stat>().write_unaligned(status);
-                }
-                SYS_statx => {
-                    let mut status = answer.as_ptr().cast::<statx>().read_unaligned();
-                    let (device, inode) =
-                        table.shown((makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino));
-                    (status.stx_dev_major, status.stx_dev_minor) = (major(device), minor(device));
-                    status.stx_ino = inode;
-                    answer.as_mut_ptr().cast::<statx>().write_unaligned(status);
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Comes before a call that uses the file's offset, which a signal handler or a child may have moved unseen.
-    /// Only a difference costs a receipt. Returns whether the kernel's offset is the real one, as it is when live.
-    pub(super) fn follow_offset(&mut self, fd: RawFd) -> bool {
-        let file = &self.outside.files.table[fd];
-        if file.state == State::Scratch || !matches!(file.found.kind, Kind::Regular | Kind::Input) {
-            return false;
-        }
-        let recalled = self.recorder.recall();
-        let file = &self.outside.files.table[fd];
-        let is_real = file.state == State::Attached && !self.outside.files.run.is_in_doubt;
-        let (known, question) = (file.found.offset, Question::about(SYS_lseek, fd as usize));
-        let offset = match recalled {
-            Recalled::Missed => return false,
-            Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
-            Recalled::Live => {
-                let offset = is_real.then(|| rustix::fs::tell(borrow(fd)).ok()).flatten().unwrap_or(known);
-                if file.is_known_at(offset) {
-                    self.recorder.pass();
-                    return is_real;
-                }
-                // Replay will not write again what moved it.
-                self.sync(fd);
-                self.recorder.note(Some(question.encode(&offset, &[])));
-                offset
-            }
-        };
-        self.outside.files.table[fd].follow(offset);
-        self.put_off_sync(fd);
-        // The next write then begins a run, and so waits until this receipt is safe.
-        self.settle();
-        is_real
-    }
-
-    pub(super) fn read(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
+    /// Says too whether it has left the rest of `buffer` for another call, so that a checkpoint can be taken first.
+    pub(super) fn read(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> (Returned, bool) {
         if at.is_none() {
             self.follow_offset(fd);
         }
+        let files = &self.outside.files;
+        let (start, inode) = (at.unwrap_or(files.table[fd].found.offset), files.table[fd].found.shown);
+        let is_foreseen = files.run.since.is_some()
+            && files.windows.foresees(files.table.description(fd), &(start..start + buffer.len() as u64));
         if self.is_private_scratch(fd) {
-            return self.read_despite_outage(fd, buffer, at);
+            return (self.read_despite_outage(fd, buffer, at), false);
         }
-        let file = &self.outside.files.table[fd];
-        let (is_input, start) = (file.found.kind == Kind::Input, at.unwrap_or(file.found.offset));
+        self.outside.files.has_learnt = true;
         let asked = [fd as u64, start, buffer.len() as u64].map(u64::to_le_bytes);
         let question = Question::new(SYS_read, asked.as_flattened());
-        let mut is_live = false;
-        let (result, digest) = self.remember_filling(question, buffer, |session, buffer| {
-            session.require(fd);
-            session.require_no_intruder_in(fd);
-            if session.outside.files.table[fd].found.at.host.is_some() {
-                session.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
+        let recalled = self.recorder.recall();
+        // In doubt the file cannot tell, since a predecessor may have gone on to write there.
+        let is_unseen = self.outside.files.run.is_in_doubt || matches!(recalled, Recalled::Missed);
+        let answer = match recalled {
+            Recalled::Found(outcome) => {
+                let answer = question.decode(&outcome, buffer).unwrap_or_else(|| self.stray());
+                self.replay_read(fd, buffer, start, &answer);
+                Some(answer)
             }
-            is_live = true;
-            let found = &session.outside.files.table[fd].found;
-            if found.flags & O_DIRECT != 0 && found.at.host.is_none() {
-                // The kernel is not given that flag, by which the program may mean to see other machines' writes.
-                let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
+            Recalled::Missed if !is_foreseen => self.stray(),
+            Recalled::Missed => None,
+            Recalled::Live if is_foreseen && (is_unseen || self.is_as_foreseen(fd, buffer, start, at)) => {
+                self.recorder.pass();
+                None
             }
-            let is_own_status = at.is_none() && start == 0 && found.at.path == b"/proc/self/stat";
-            let mut result = session.read_despite_outage(fd, buffer, at);
-            if is_own_status
-                && let Some(len) = crate::identity::disguise_status(buffer, result.max(0) as usize)
-            {
-                result = len as Returned;
+            Recalled::Live => {
+                let _lifted = self.go_live();
+                let answer = self.read_live(fd, buffer, start, at);
+                let recorded = if let Source::Receipt = answer.source { answer.result.max(0) } else { 0 };
+                self.recorder.note(Some(question.encode(&answer, &buffer[..recorded as usize])));
+                Some(answer)
             }
-            let len = result.max(0) as usize;
-            if is_input { ((result, crc32fast::hash(&buffer[..len])), 0) } else { ((result, 0), len) }
-        });
-        self.note_read_under_locks(fd);
-        let len = result.max(0) as usize;
-        if is_input && !is_live {
-            self.read_again(fd, &mut buffer[..len], start, digest);
-        }
+        };
+        let files = &mut self.outside.files;
+        let (result, is_cut) = if let Some(Answer { result, is_cut, ahead, is_at_end, .. }) = answer {
+            let end = if is_at_end { u64::MAX } else { start + result.max(0) as u64 + ahead as u64 };
+            files.windows.foresee(files.table.description(fd), end);
+            (result, is_cut)
+        } else {
+            let bytes = files.windows.of(inode).at(start, buffer.len());
+            if is_unseen {
+                buffer[..bytes.len()].copy_from_slice(bytes);
+            }
+            (bytes.len() as Returned, false)
+        };
+        let end = start + result.max(0) as u64;
+        files.windows.note_read(inode, start..end);
         if at.is_none() {
-            self.outside.files.table[fd].found.offset += len as u64;
+            files.table[fd].found.offset = end;
         }
-        result
+        self.note_read_under_locks(fd);
+        (result, is_cut)
+    }
+
+    fn is_as_foreseen(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> bool {
+        let (result, files) = (self.read_despite_outage(fd, buffer, at), &mut self.outside.files);
+        let foreseen = files.windows.of(files.table[fd].found.shown).at(start, buffer.len());
+        let is_same = result == foreseen.len() as Returned && buffer.starts_with(foreseen);
+        if !is_same && at.is_none() {
+            let _ = rustix::fs::seek(borrow(fd), SeekFrom::Current(-result.max(0)));
+        }
+        is_same
+    }
+
+    fn read_live(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> Answer {
+        self.require(fd);
+        self.require_no_intruder_in(fd);
+        if self.outside.files.table[fd].found.at.host.is_some() {
+            self.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
+        }
+        let file = &self.outside.files.table[fd];
+        let is_own_status = at.is_none() && start == 0 && file.found.at.path == b"/proc/self/stat";
+        let is_ordinary =
+            file.state != State::Scratch && matches!(file.found.kind, Kind::Regular | Kind::Input);
+        let has_store = is_ordinary
+            && file.found.version.0.max(start) >= LARGE
+            && (file.found.kind == Kind::Input || self.may_keep_reads());
+        let most = buffer.len().min(if has_store { MOST_READ } else { MOST_RECORDED });
+        let mut result = self.read_despite_outage(fd, &mut buffer[..most], at);
+        if is_own_status && let Some(len) = crate::identity::disguise_status(buffer, result.max(0) as usize) {
+            result = len as Returned;
+        }
+        let len = result.max(0) as usize;
+        let is_cut = len == most && most < buffer.len();
+        if is_ordinary
+            && result >= 0
+            && most > 0
+            && let Some((source, ahead, is_at_end)) =
+                self.source_of(fd, start, &buffer[..len], len < most, has_store)
+        {
+            return Answer { result, is_cut, source, ahead, is_at_end };
+        }
+        let excess = len.saturating_sub(MOST_RECORDED) as i64;
+        if excess > 0 && at.is_none() {
+            let _ = rustix::fs::seek(borrow(fd), SeekFrom::Current(-excess));
+        }
+        let is_cut = is_cut || excess > 0;
+        Answer { result: result - excess, is_cut, source: Source::Receipt, ahead: 0, is_at_end: false }
+    }
+
+    /// The last three fields of the [`Answer`] for the bytes that were `read`, unless those go in the receipt.
+    fn source_of(
+        &mut self,
+        fd: RawFd,
+        start: u64,
+        read: &[u8],
+        is_short: bool,
+        has_store: bool,
+    ) -> Option<(Source, usize, bool)> {
+        let files = &mut self.outside.files;
+        let (inode, is_input) = (files.table[fd].found.shown, files.table[fd].found.kind == Kind::Input);
+        let (window, end, is_in_run) =
+            (files.windows.of(inode), start + read.len() as u64, files.run.since.is_some());
+        if !read.is_empty() && window.at(start, read.len()) == read {
+            let next = window.at(end, if is_in_run { 2 * AHEAD.0 as usize } else { 0 });
+            let is_current =
+                !next.is_empty() && with_following(fd, end, &[], end + next.len() as u64).0 == next;
+            return Some((Source::Window, if is_current { next.len() } else { 0 }, false));
+        }
+        let is_pattern = is_in_run && repeating(read) == read.len() && (is_short || read.len() >= 512);
+        let wanted = match window.next_end(&(start..end)) {
+            _ if is_short => None,
+            wanted if is_pattern => wanted.or(Some(end + AHEAD.0)),
+            wanted => wanted.filter(|_| has_store && (is_in_run || !is_input)),
+        };
+        let (mut more, mut is_at_end) =
+            wanted.map_or((Vec::new(), is_short), |end| with_following(fd, start, read, end));
+        if is_pattern
+            && let len = repeating(&more).max(read.len())
+            && len < more.len()
+        {
+            more.truncate(len);
+            is_at_end = false;
+        }
+        let all = if more.is_empty() { read } else { &more };
+        let source = match () {
+            _ if is_pattern => Source::Pattern(std::array::from_fn(|at| all.get(at).copied().unwrap_or(0))),
+            _ if is_input => Source::File(crc32fast::hash(all)),
+            _ if has_store && all.len() as u64 >= AHEAD.0 / 2 => Source::Kept(self.keep_read(all)?),
+            _ => return None,
+        };
+        let ahead = all.len() - read.len();
+        self.outside.files.windows.of(inode).set(start, if ahead > 0 { more } else { Vec::new() });
+        Some((source, ahead, is_at_end))
+    }
+
+    fn replay_read(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, answer: &Answer) {
+        let (len, inode) = (answer.result.max(0) as usize, self.outside.files.table[fd].found.shown);
+        let _lifted = crate::lift_limits();
+        let bytes = match answer.source {
+            Source::Receipt => return,
+            Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
+            Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),
+            Source::File(digest) => self.read_again(fd, start, len + answer.ahead, digest),
+            Source::Kept(piece) => self.find_kept_read(piece).unwrap_or_else(|| {
+                let name = self.outside.files.table[fd].name();
+                self.recorder.halt(format!(
+                    "what it read from {name} was kept in JOB/reads, and has been damaged or deleted"
+                ))
+            }),
+        };
+        buffer[..len].copy_from_slice(bytes.get(..len).unwrap_or_else(|| self.stray()));
+        if !matches!(answer.source, Source::Window) {
+            self.outside.files.windows.of(inode).set(start, bytes);
+        }
     }
 
     /// The program would take a file server's error for an answer, and a scratch file's would not come again in replay.
     fn read_despite_outage(&mut self, fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Returned {
+        let found = &self.outside.files.table[fd].found;
+        if found.flags & O_DIRECT != 0 && found.at.host.is_none() {
+            // The kernel is not given that flag, by which the program may mean to see other machines' writes.
+            let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
+        }
         let mut read = || {
             returned(match at {
                 Some(at) => rustix::io::pread(borrow(fd), &mut *buffer, at),
@@ -231,11 +270,11 @@ impl Session<'_> {
         })
     }
 
-    fn read_again(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, digest: u32) {
+    fn read_again(&mut self, fd: RawFd, start: u64, len: usize, digest: u32) -> Vec<u8> {
+        let mut buffer = vec![0; len];
         let at = self.outside.files.table[fd].found.at.clone();
         let mut is_in = |file: OwnedFd| {
-            rustix::io::pread(file, &mut *buffer, start) == Ok(buffer.len())
-                && crc32fast::hash(buffer) == digest
+            rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && crc32fast::hash(&buffer) == digest
         };
         // The digest is the proof, so any file will do that has these bytes.
         if !rustix::fs::open(&at.path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
@@ -245,7 +284,8 @@ impl Session<'_> {
             let moved = at.find(THOROUGH).and_then(|file| reopen(file.as_raw_fd(), OFlags::RDONLY).ok());
             if let Some(path) = moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))
             {
-                return self.outside.files.table[fd].found.at.path = path;
+                self.outside.files.table[fd].found.at.path = path;
+                return buffer;
             }
             self.recorder.halt(format!(
                 "{} is not what it was when the rank read it. It was protected against writing, so its \
@@ -253,35 +293,21 @@ impl Session<'_> {
                 super::show(&at.path)
             ));
         }
+        buffer
     }
+}
 
-    /// Only a seek that depends on the file's contents needs a receipt. HDF5 seeks before every write.
-    pub(super) fn seek(&mut self, call: Syscall, asked: Asked) -> Returned {
-        let fd = call.int(0);
-        let is_relative = call.int(2) == SEEK_CUR && self.follow_offset(fd);
-        let file = &self.outside.files.table[fd];
-        let known = match call.int(2) {
-            _ if !matches!(file.found.kind, Kind::Regular | Kind::Input)
-                || file.found.flags & O_PATH != 0 =>
-            {
-                None
-            }
-            SEEK_SET => Some(call.args[1] as i64),
-            SEEK_CUR => (file.found.offset as i64).checked_add(call.args[1] as i64),
-            _ => None,
-        };
-        // Beyond this, some file systems refuse.
-        let result = match known.filter(|offset| (0..1 << 40).contains(offset)) {
-            Some(offset) => {
-                let absolute = call.with(1, offset as usize).with(2, SEEK_SET as usize);
-                (if is_relative { call } else { absolute }).execute();
-                offset
-            }
-            None => self.ask(call, asked, Filled::Whole(0, 0)),
-        };
-        if result >= 0 {
-            self.outside.files.table[fd].found.offset = result as u64;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_never_reaches_a_byte_that_breaks_it() {
+        let mut bytes = b"fillfill".repeat(300);
+        assert_eq!([0, 5, 2400].map(|len| repeating(&bytes[..len])), [0, 5, 2400]);
+        for at in (8..2400).rev() {
+            bytes[at] = 0;
+            assert!((at.saturating_sub(512)..=at).contains(&repeating(&bytes)));
         }
-        result
     }
 }

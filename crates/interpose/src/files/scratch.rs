@@ -4,12 +4,12 @@
 //! it, and replay makes it anew, from what it held when its name went. One that is shared stays an ordinary file,
 //! which a successor cannot find.
 
+use super::ask::Asked;
 use super::change::{Intent, at};
 use super::claims::{Action, Claim, Tick, key};
 use super::descriptors::replace_descriptor;
 use super::location::{Location, THOROUGH, proc_path, reopen};
 use super::names::{Effect, Name};
-use super::read::Asked;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, parent};
 use crate::Session;

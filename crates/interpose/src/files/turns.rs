@@ -164,6 +164,14 @@ impl Wait {
 
 /// [`threads::enter`] for a file call.
 pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    enter_under_limits(asked, |session| {
+        let _lifted = crate::lift_limits();
+        action(session)
+    })
+}
+
+/// Likewise [`threads::enter_under_limits`].
+pub fn enter_under_limits<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
     let enter = || enter_when(Patience::Endless, |session, wait| session.take_turn(asked, wait), action);
     if threads::is_recorded_thread() {
         return enter();
@@ -177,7 +185,14 @@ pub fn enter<T>(asked: Ask, action: impl FnOnce(&mut Session) -> T) -> Option<T>
 
 /// [`threads::enter`] for any other call that has a receipt.
 pub fn enter_for<T>(step: Step, patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    enter_when(patience, |session, wait| session.may_take(step, wait), action)
+    enter_when(
+        patience,
+        |session, wait| session.may_take(step, wait),
+        |session| {
+            let _lifted = (patience == Patience::Endless).then(crate::lift_limits);
+            action(session)
+        },
+    )
 }
 
 #[inline]
@@ -189,7 +204,7 @@ fn enter_when<T>(
     let (mut action, mut wait) = (Some(action), Wait::default());
     loop {
         let ended = ENDED.load(SeqCst);
-        match threads::enter(patience, |it| {
+        match threads::enter_under_limits(patience, |it| {
             action.take_if(|_| is_due(it, &mut wait)).map(|action| action(it))
         }) {
             Some(None) => wait.nap(),

@@ -9,11 +9,11 @@
 //! makes those that are not in the files, unless another rank has written there since the run began.
 //!
 //! The successor must also prove that its predecessor wrote nothing else. A write that continues at the end of a file
-//! is its own evidence: before it there was nothing. Any other is preceded by a receipt that holds its digest.
+//! is its own evidence: before it there was nothing. Any other is preceded by its digest, in a receipt or in `overwrites`.
 //!
 //! A file server's client may drop writes in an outage. So a live rank holds those too, until they are synced.
 
-use super::claims::{Action, Claim, Stage, Tick};
+use super::claims::{Action, Claim, Stage, Tick, key};
 use super::location::{refresh, reopen};
 use super::table::{Kind, State, is_listed};
 use crate::Session;
@@ -31,8 +31,13 @@ use std::time::Duration;
 
 /// Replay holds a run in memory, so a rank settles after this many bytes.
 const MOST_UNSETTLED: u64 = 64 << 20;
+/// More than a run has writes.
+const POSITIONS: u64 = 2 * MOST_UNSETTLED;
 /// A wide claim gives way to one on what was written, once it is this old or there are so many ranges.
 const MOST_UNPUBLISHED: (Duration, usize) = (Duration::from_millis(100), 4096);
+
+/// The position of a write, and the digest of its run up to there.
+pub type Progress = [u64; 2];
 
 #[derive(Default)]
 pub struct Run {
@@ -44,27 +49,50 @@ pub struct Run {
     claimed: Option<Duration>,
     len: u64,
     digest: crc32fast::Hasher,
-    /// Numbers the latest write among all of the rank's in this leg. Each run that writes anything advances the clock.
+    /// Numbers the latest write, from a multiple of [`POSITIONS`] that stands for the run.
     position: u64,
     /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
     /// With it goes the digest of the run so far.
-    pub made_here: [u64; 2],
+    pub made_here: Progress,
+    pub overwrites: super::overwrites::Overwrites,
 }
 
 impl Run {
-    fn progress(&self) -> [u64; 2] {
+    fn progress(&self) -> Progress {
         [self.position, self.digest.clone().finalize().into()]
     }
 
-    /// Of the latest write. Another run proves nothing, since machines with copies of the job directory have clocks of
-    /// their own, and a later position may then be an earlier write.
+    fn digest_with(&self, start: u64, bytes: &[u8]) -> crc32fast::Hasher {
+        let mut digest = self.digest.clone();
+        digest.update(&start.to_le_bytes());
+        digest.update(bytes);
+        digest
+    }
+
+    pub fn has(&self, position: u64) -> bool {
+        position / POSITIONS == self.id()
+    }
+
+    pub fn id(&self) -> u64 {
+        self.position / POSITIONS
+    }
+
+    /// Of the latest write.
     fn was_made_here(&self) -> bool {
-        (self.position..self.position + MOST_UNSETTLED).contains(&self.made_here[0])
+        self.has(self.made_here[0]) && self.position <= self.made_here[0]
+    }
+
+    fn trails_predecessor(&self) -> bool {
+        self.was_made_here() && self.position != self.made_here[0] || self.overwrites.has_other()
+    }
+
+    pub fn note_restore(&mut self) {
+        (self.is_in_doubt, self.overwrites.has_looked) = (self.since.is_some(), false);
     }
 
     /// The new leg's clock starts again.
     pub fn enter_leg(&mut self) {
-        (self.since, self.position) = (self.since.map(|_| 0), 0);
+        (self.since, self.overwrites.keeper) = (self.since.map(|_| 0), None);
     }
 }
 
@@ -76,6 +104,8 @@ pub struct Written {
     unpublished: Vec<Range<u64>>,
     /// What has been written without a digest in a receipt. It starts where the file ended at the latest such receipt.
     extension: Option<Range<u64>>,
+    /// Those digests go in the job directory, after the first.
+    has_keeper: bool,
     /// By their offsets, each with its position in the run. They do not overlap. Live, they are the writes to a file
     /// server that have not been synced.
     held_back: BTreeMap<u64, (u64, Vec<u8>)>,
@@ -209,10 +239,10 @@ impl Session<'_> {
             let files = &mut self.outside.files;
             (files.run.since, files.run.is_in_doubt) = (Some(intent.before), intent.in_doubt);
             files.last_live = intent.before;
-            files.run.position = (intent.before + 1) * 2 * MOST_UNSETTLED;
+            files.run.position = key(&(intent.before, self.recorder.position().0)) / POSITIONS * POSITIONS;
             files.is_detached |= intent.in_doubt;
         }
-        self.vouch_for_write(fd, start, bytes);
+        let digest = self.vouch_for_write(fd, start, bytes);
         let recalled = self.recorder.recall();
         // Such a write has a receipt, so a predecessor cannot have got beyond it.
         if self.outside.files.run.is_in_doubt
@@ -224,7 +254,8 @@ impl Session<'_> {
         let result = match recalled {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
-                self.await_lease_to_write(fd, start..start + bytes.len() as u64);
+                let Run { position, len, .. } = self.outside.files.run;
+                self.await_lease_in_run(fd, start..start + bytes.len() as u64, position % POSITIONS, len);
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
                 if result == bytes.len() as i64 {
@@ -249,6 +280,7 @@ impl Session<'_> {
         let Ok(len @ 1..) = usize::try_from(result) else { return result };
         let files = &mut self.outside.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
+        files.windows.note_write(inode, end);
         files.remade.note_write(file.found.at.id, start, &bytes[..len]);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
@@ -264,8 +296,8 @@ impl Session<'_> {
         if at.is_none() {
             file.found.offset = end;
         }
-        run.digest.update(&start.to_le_bytes());
-        run.digest.update(&bytes[..len]);
+        run.digest =
+            digest.filter(|_| len == bytes.len()).unwrap_or_else(|| run.digest_with(start, &bytes[..len]));
         run.len += len as u64;
         if !run.is_in_doubt && len == bytes.len() {
             Board(borrow(fd::BOARD)).set_writes_made(run.progress());
@@ -281,43 +313,55 @@ impl Session<'_> {
         result
     }
 
-    /// Makes or checks the receipt that precedes a write, unless that only extends the file.
-    fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
-        let extension = self.outside.files.table[fd].written.get_or_insert_default().extension.clone();
+    /// Gives or checks the digest that precedes a write, and returns it, unless that only extends the file.
+    fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) -> Option<crc32fast::Hasher> {
+        let files = &mut self.outside.files;
+        let written = files.table[fd].written.get_or_insert_default();
+        let (end, has_keeper) = (written.extension.as_ref().map(|it| it.end), written.has_keeper);
         // A successor needs a new receipt when another thread comes first, and must then know how far this one wrote.
-        let extends = !self.outside.files.turns.are_short()
-            && extension.as_ref().is_some_and(|extension| extension.end == start);
-        let (question, mut digest) =
-            (Question::about(libc::SYS_pwrite64, fd as usize), self.outside.files.run.digest.clone());
+        let known_end = end.filter(|_| !files.turns.are_short());
         let recalled = self.recorder.recall();
-        match recalled {
-            Recalled::Live if extends => return self.recorder.pass(),
-            Recalled::Missed if extends => return,
-            _ => {}
+        if known_end == Some(start) && !matches!(recalled, Recalled::Found(_)) {
+            matches!(recalled, Recalled::Live).then(|| self.recorder.pass());
+            return None;
         }
-        digest.update(&start.to_le_bytes());
-        digest.update(bytes);
-        let (digest, end) = (digest.finalize(), start + bytes.len() as u64);
-        let size = match recalled {
-            Recalled::Live => {
+        let hasher = files.run.digest_with(start, bytes);
+        let (question, digest) =
+            (Question::about(libc::SYS_pwrite64, fd as usize), hasher.clone().finalize());
+        let write = [files.run.position + 1, digest.into()];
+        let (size, keeper) = match (recalled, known_end) {
+            (Recalled::Live, Some(end)) if has_keeper => {
+                self.vouch_in_job_directory(fd, write);
+                self.recorder.pass();
+                (end, None)
+            }
+            (Recalled::Missed, Some(end)) if has_keeper => (end, None),
+            (Recalled::Missed, _) => self.halt_for_other_bytes(fd),
+            (Recalled::Live, _) => {
+                let _lifted = crate::lift_limits();
                 self.attach();
                 self.require(fd);
                 // A size that is too small can only make a successor halt, so the file server is asked once in a run.
                 let is_remote = self.outside.files.table[fd].found.at.host.is_none();
-                let size = extension
-                    .map_or_else(|| true_size_where(borrow(fd), is_remote).unwrap_or(0), |it| it.end);
-                self.recorder.note(Some(question.encode(&(digest, size), &[])));
-                size
+                let size = end.unwrap_or_else(|| true_size_where(borrow(fd), is_remote).unwrap_or(0));
+                let answer = (size, self.keeper_for(fd));
+                self.recorder.note(Some(question.encode(&(digest, answer), &[])));
+                answer
             }
-            Recalled::Found(outcome) => match question.decode::<(u32, u64)>(&outcome, &mut []) {
-                Some((recorded, size)) if recorded == digest => size,
+            (Recalled::Found(outcome), _) => match question.decode::<(u32, _)>(&outcome, &mut []) {
+                Some((recorded, answer)) if recorded == digest => answer,
                 Some(_) => self.halt_for_other_bytes(fd),
                 None => self.stray(),
             },
-            Recalled::Missed => self.halt_for_other_bytes(fd),
         };
-        self.outside.files.table[fd].written.get_or_insert_default().extension =
-            Some(size.max(end)..size.max(end));
+        let files = &mut self.outside.files;
+        let (written, overwrites) =
+            (files.table[fd].written.get_or_insert_default(), &mut files.run.overwrites);
+        let end = size.max(start + bytes.len() as u64);
+        written.extension = Some(end..end);
+        written.has_keeper |= keeper.is_some();
+        (overwrites.keeper, overwrites.latest) = (keeper.or(overwrites.keeper), write);
+        Some(hasher)
     }
 
     fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
@@ -351,6 +395,7 @@ impl Session<'_> {
     fn claim_for_writing(&mut self, fd: RawFd, range: Range<u64>) {
         self.require(fd);
         if self.outside.files.table[fd].written.as_ref().is_none_or(|it| it.claimed.is_empty()) {
+            let _lifted = crate::lift_limits();
             self.require_no_intruder_in(fd);
         }
         let claimed = &mut self.outside.files.table[fd].written.get_or_insert_default().claimed;
@@ -375,6 +420,7 @@ impl Session<'_> {
         self.recorder.await_lease();
         self.claim(Stage::Begun, claims, None);
         self.outside.files.run.claimed.get_or_insert_with(clock);
+        self.list_before_change(fd);
     }
 
     fn unpublished_claims(&self) -> Vec<Claim> {
@@ -389,6 +435,7 @@ impl Session<'_> {
     /// Ends the wide claim, if there is one. Timing may decide when, so this makes no receipt.
     pub(super) fn publish_writes(&mut self) {
         if self.outside.files.run.claimed.take().is_some() {
+            self.count_exactly();
             self.claim(Stage::Ended, self.unpublished_claims(), None);
             self.outside
                 .files
@@ -418,6 +465,13 @@ impl Session<'_> {
     /// A rank that only writes needs no new receipt, however far it gets. Once it has written more than its files hold,
     /// it is past its predecessor, and a capture makes those writes, so that a job that stops there has them.
     pub(super) fn end_doubt_if_ahead(&mut self) {
+        // The next leg will not have the notes of this one.
+        if self.outside.files.run.is_in_doubt
+            && !self.recorder.is_replaying_receipts()
+            && self.read_overwrites()
+        {
+            self.last_overwrite();
+        }
         if self.is_ahead_of_files() {
             // Until then, an earlier incarnation may still be writing.
             self.recorder.await_lease();
@@ -440,7 +494,7 @@ impl Session<'_> {
     fn is_ahead_of_files(&mut self) -> bool {
         let run = &self.outside.files.run;
         let Some(since) = run.since.filter(|_| run.is_in_doubt) else { return false };
-        if run.position < run.made_here[0] || self.recorder.is_replaying_receipts() {
+        if run.trails_predecessor() || self.recorder.is_replaying_receipts() {
             return false;
         }
         let mut is_ahead = false;
@@ -485,9 +539,9 @@ impl Session<'_> {
     pub(super) fn finish_writes(&mut self) {
         let run = &mut self.outside.files.run;
         let Some(since) = run.since.filter(|_| std::mem::take(&mut run.is_in_doubt)) else { return };
-        let is_short = (run.position + 1..run.position + MOST_UNSETTLED).contains(&run.made_here[0]);
+        self.last_overwrite();
         let written = self.written_files();
-        if let (true, [fd, ..]) = (is_short, &written[..]) {
+        if let (true, [fd, ..]) = (self.outside.files.run.trails_predecessor(), &written[..]) {
             self.halt_for_other_bytes(*fd);
         }
         written.iter().for_each(|&fd| self.require(fd));

@@ -100,6 +100,8 @@ pub struct RankProcess {
     pub was_flawed: bool,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
+    /// The receipts that that covers, until it is durable.
+    pub captured_receipts: Option<u64>,
     pub staging: Arc<LargeFile>,
     pub pinned: Option<Arc<Pinned>>,
     /// Why the latest capture could not be restored.
@@ -270,6 +272,7 @@ impl RankProcess {
             rooting: None,
             image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
             staging,
+            captured_receipts: None,
             pinned: checkpoint.map(Fetched::pin),
             flaw: None,
             open_files: Vec::new(),

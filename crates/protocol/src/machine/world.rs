@@ -197,7 +197,7 @@ pub trait RankProcesses {
     fn request_capture(&mut self, rank: Rank);
 
     /// A checkpoint of the rank has become durable, so it will never start from nothing again.
-    fn note_durable(&mut self, _rank: Rank) {}
+    fn note_durable(&mut self, _rank: Rank, _covered_receipts: u64) {}
 
     /// Ends a rank's lease. Says whether it is sure to change no file without another, which it is not in the middle
     /// of a call or while a child runs. If so, report `RankEvent::UsedOutside` if it reads one before it next captures.

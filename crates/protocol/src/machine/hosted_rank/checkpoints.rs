@@ -98,7 +98,7 @@ impl HostedRank {
         self.schedule.need = Pressure::None;
         self.receipt_replicator.trim(durable, cx.now);
         self.incoming.cover(durable, cx);
-        cx.world.note_durable(self.incarnation_id.rank);
+        cx.world.note_durable(self.incarnation_id.rank, durable.receipts());
     }
 
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
