@@ -129,7 +129,7 @@ impl Gauges {
                 }
                 Awaited::Choice => Cause::Messages,
                 Awaited::Poll => continue,
-                Awaited::Receipts | Awaited::Lease => Cause::Receipts,
+                Awaited::Receipts | Awaited::Lease | Awaited::Predecessor => Cause::Receipts,
                 Awaited::Page => Cause::Log,
                 Awaited::Capture => Cause::Checkpoints,
             };

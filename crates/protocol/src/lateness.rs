@@ -32,6 +32,8 @@ causes! {
         Lease "files",
         Page "log",
         Capture "checkpoints",
+        /// The end of its predecessor's lease, before its first change to a file.
+        Predecessor "predecessor",
     }
 }
 

@@ -27,7 +27,8 @@ impl RankEnd {
         while self.has_unsaved || crate::clock() + slack >= self.lease_end() {
             let permitted = self.header().from_daemon.effects_permitted.load(Acquire);
             self.tell(&Record::Effect);
-            self.wait_until(Awaited::Lease, |end| {
+            let is_first = permitted == 0 && self.setup.incarnation > 0;
+            self.wait_until(if is_first { Awaited::Predecessor } else { Awaited::Lease }, |end| {
                 end.header().from_daemon.effects_permitted.load(Acquire) != permitted
             });
             self.has_unsaved = false;

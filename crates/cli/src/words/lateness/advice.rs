@@ -48,6 +48,7 @@ impl Source {
             }
             Held(Reason::Start | Reason::Recovery) => ("sends held for a start or a recovery", ""),
             Waited(Awaited::Message | Awaited::Poll) => ("waits for messages", ""),
+            Waited(Awaited::Predecessor) => ("waits for a predecessor's lease", ""),
             Waited(Awaited::Choice) => (
                 "waits for a forecast choice",
                 "Put the requests that complete first at the front of those given to MPI_Waitany, or use MPI_Waitall",

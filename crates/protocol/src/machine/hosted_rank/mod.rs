@@ -147,7 +147,8 @@ impl HostedRank {
             unrepeated: manifest.map(|manifest| (*manifest.unrepeated).clone()).unwrap_or_default(),
             effect: None,
             helpers_effect: None,
-            sole_from: if incarnation_id.incarnation == 0 {
+            // A resume has waited out the leases of the last leg.
+            sole_from: if incarnation_id.incarnation <= cx.roster.first_incarnation() {
                 Time::ZERO
             } else {
                 cx.now + super::LEASE * 5 / 4
