@@ -7,6 +7,7 @@ use rustix::fs::{self, AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64;
 
 const ZFS: i64 = 0x2fc1_2fc1;
@@ -46,8 +47,29 @@ pub fn is_own_disk(system: i64) -> bool {
     OWN_DISKS.contains(&system)
 }
 
-/// The `f_type` of the file system that `file` is on. Asking is a round trip to its server.
+/// For each class of device numbers, the latest shared file system: its number, and below that its `f_type`.
+static SYSTEMS: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+
+/// This process has been restored, perhaps on a computer with other device numbers.
+pub fn forget_systems() {
+    SYSTEMS.iter().for_each(|it| it.store(0, Relaxed));
+}
+
+/// The `f_type` of the file system that `file` is on. To ask a shared one is a round trip to its server, so those are remembered.
 pub fn system_of(file: BorrowedFd) -> Result<i64> {
+    let device = crate::recording::glance(file).map_or(0, |(_, device, _)| device);
+    let slot = &SYSTEMS[device as usize % SYSTEMS.len()];
+    match slot.load(Relaxed) {
+        known if device != 0 && known >> 32 == device => Ok((known as u32).into()),
+        _ => ask_system(file).inspect(|system| {
+            if SHARED_WITH_HANDLES.contains(system) && device >> 32 == 0 {
+                slot.store(device << 32 | *system as u64, Relaxed);
+            }
+        }),
+    }
+}
+
+fn ask_system(file: BorrowedFd) -> Result<i64> {
     let system = fs::fstatfs(file).or_else(|errno| {
         // GlusterFS follows a symbolic link, and calls it stale if it leads nowhere on the server.
         fs::readlinkat(file, c"", Vec::new()).map_err(|_| errno)?;

@@ -10,7 +10,7 @@ use super::location::refresh;
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, borrow};
-use regrow_undo::identity::true_size_where;
+use regrow_undo::identity::{system_of, true_size_where};
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::io::Result;
 use std::collections::BTreeMap;
@@ -33,8 +33,9 @@ impl Session<'_> {
     pub(super) fn append(&mut self, fd: RawFd, bytes: &[u8], moves_offset: bool) -> Returned {
         let _lifted = crate::lift_limits();
         let asked = Asked::of(Question::new(libc::SYS_write, bytes), fd);
+        let whole = [Claim::whole(self.key_of(fd), Action::Write)];
         let Intent { before: (since, size), in_doubt } =
-            self.announce(asked, |session| session.end_of_file(fd));
+            self.announce(asked, |session| session.end_of_file(fd), |_| whole.to_vec());
         let found = &self.outside.files.table[fd].found;
         let action =
             |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
@@ -59,10 +60,11 @@ impl Session<'_> {
                 (result, end) = (result + written, reached);
             }
             session.sync(fd);
-            // A file server's client does not learn where its bytes landed, so then only their bounds are claimed.
-            let range = match session.outside.files.table[fd].found.at.host {
-                Some(_) => end.saturating_sub(result.max(0) as u64)..end,
-                None => size..session.end_of_file(fd),
+            // An NFS client chooses the place itself. Others may not learn where their bytes landed, and claim only the bounds.
+            let knows_place = session.outside.files.table[fd].found.at.host.is_some() || system_of(borrow(fd)) == Ok(libc::NFS_SUPER_MAGIC);
+            let range = match knows_place {
+                true => end.saturating_sub(result.max(0) as u64)..end,
+                false => size..session.end_of_file(fd),
             };
             let landed = &bytes[..result.max(0) as usize];
             let action = if landed.len() == bytes.len() { claim.action } else { action(landed) };

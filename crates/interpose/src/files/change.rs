@@ -138,15 +138,17 @@ impl Session<'_> {
         Intent { before, in_doubt }
     }
 
-    /// The same for a change that will be claimed, with the time.
+    /// The same for a change that will be claimed, with the time. `claims` says what it concerns.
     pub(super) fn announce<T: Serialize + DeserializeOwned>(
         &mut self,
         asked: Asked,
-        look: impl FnOnce(&mut Self) -> T,
+        look: impl Fn(&mut Self) -> T,
+        claims: impl Fn(&T) -> Vec<Claim>,
     ) -> Intent<(Tick, T)> {
         let intent = self.intend(asked.question, |session| {
             session.require_all(asked);
-            (session.read_tick(), look(session))
+            let (since, found) = (session.read_tick(), look(session));
+            session.tick_as_guest(&claims(&found)).map_or((since, found), |since| (since, look(session)))
         });
         self.outside.files.last_live = intent.before.0;
         let log = &mut self.outside.files.claims;
@@ -206,8 +208,9 @@ impl Session<'_> {
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
         self.require_no_intruder(|| overwritten_by(call));
+        let is_on_server = |name: &Name| !name.directory.path.is_empty() && name.directory.host.is_none();
         // This may take long, so others are not made to wait for it.
-        self.await_lease_for(call);
+        self.await_lease_for(call, names.iter().any(is_on_server));
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
         self.claim(Stage::Begun, claims.to_vec(), None);
         let pinned = names.first().and_then(|_| Pinned::of(call));
@@ -225,11 +228,13 @@ impl Session<'_> {
 
     /// A change to a file's length, its contents or its attributes, other than by writing.
     pub(super) fn edit(&mut self, call: Syscall, place: Option<Place>, asked: Asked) -> Returned {
-        let Intent { before: (since, edit), in_doubt } = self.announce(asked, |session| {
+        let look = |session: &mut Self| {
             session.refuse_if_missed(call);
             session.look_at(call, place)
-        });
-        let claims = Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
+        };
+        let claims_of = |edit: &Option<Edit>| Vec::from_iter(edit.as_ref().map(|edit| edit.claim.clone()));
+        let Intent { before: (since, edit), in_doubt } = self.announce(asked, look, claims_of);
+        let claims = claims_of(&edit);
         let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
         let mut is_replayed = true;
         let result = self.once(asked, in_doubt, &claims, |session| {

@@ -1,23 +1,19 @@
 //! What each rank has changed, and is changing, in logs that all of them can read. Only a successor that is in doubt does.
 //!
 //! ```text
-//! claims/clock     its length is the time
 //! claims/7.2.0     rank 7, incarnation 2, part 0: entries, each between two zero bytes
 //! claims/2147500000.0.0    the same for all the ranks' children on one computer
 //! claims/open/     the claims of children that have not ended yet (`child_claims`)
 //! ```
-//!
-//! Calendars cannot order two changes that are one message apart. The length of a file can, since writing never
-//! shortens it. A rank reads that time when it announces a change, and advances it when it has made one. So a change
-//! that was finished before another was announced has an earlier time, and one that was finished afterwards has not.
 
+use super::file_times::{SKEW, calendar};
+pub use super::ticks::Tick;
 use super::{join, sleep};
 use crate::Session;
 use crate::syscall::{Syscall, borrow};
 use regrow_shm::{clock, fd};
 pub use regrow_undo::frames::{frame, frames};
-use regrow_undo::identity::true_size_where;
-use rustix::fs::{Dir, FallocateFlags, Mode, OFlags};
+use rustix::fs::{Dir, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -37,8 +33,6 @@ pub const CHILDREN: u32 = 1 << 31;
 pub type Key = u64;
 /// Stands for every key, in the claim of a child that cannot be watched.
 pub const EVERYTHING: Key = 0;
-/// A reading of `claims/clock`.
-pub type Tick = u64;
 
 pub fn key(what: &impl Serialize) -> Key {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(what).expect("a Vec has room"))
@@ -94,6 +88,8 @@ pub enum Stage {
 pub struct Entry {
     pub stage: Stage,
     tick: Tick,
+    /// By the calendar.
+    time: Duration,
     pub claims: Vec<Claim>,
     /// Which change it was, and its encoded result, which prove to a successor that it was made.
     pub outcome: Option<(Key, Vec<u8>)>,
@@ -121,8 +117,7 @@ pub struct Log {
     part_began: Duration,
     /// Whether the directory is on a file server, which has only what is synced.
     pub(super) is_remote: bool,
-    /// Entries are in the order of their ticks.
-    latest: Tick,
+    pub(super) ticks: super::ticks::Ticks,
     /// Which file is at each of [`fd::CLAIMS`]. `None` while those are not this log's to use.
     kept: Option<[Option<Kept>; 2]>,
     /// Every rank's log has been seen from this machine, or else when to look again.
@@ -149,7 +144,7 @@ impl Log {
 
     /// Lets others see that this rank has started, and shares the directory with them.
     pub fn begin(&mut self, incarnation: u32) -> Result<()> {
-        (self.incarnation, self.part, self.part_began, self.latest) = (incarnation, 0, clock(), 0);
+        (self.incarnation, self.part, self.part_began, self.ticks.latest) = (incarnation, 0, clock(), None);
         self.is_remote = true;
         let file = self.open(self.own_part(0).as_bytes(), OFlags::APPEND)?;
         self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
@@ -273,29 +268,16 @@ impl Log {
         Ok(result)
     }
 
-    pub(super) fn tick(&mut self, advances: bool) -> Result<Tick> {
-        self.latest = self.with_file(Kept::Clock, |log, file| {
-            let tick = true_size_where(file, log.is_remote)?;
-            if advances {
-                rustix::fs::seek(file, rustix::fs::SeekFrom::Start(tick))?;
-                log.write(file, &[0])?;
-                if tick % FULL.0 == FULL.0 - 1 {
-                    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                    let _ = rustix::fs::fallocate(file, hole, 0, tick);
-                }
-            }
-            Ok(tick)
-        })?;
-        Ok(self.latest)
-    }
-
-    fn append(&mut self, entry: &mut Entry) -> Result<()> {
-        let is_news = entry.stage == Stage::Ended && !entry.claims.is_empty();
-        entry.tick = if is_news || self.latest == 0 { self.tick(is_news)? } else { self.latest };
+    /// Entries are in the order of their ticks.
+    fn append(&mut self, stage: Stage, claims: &[Claim], outcome: Option<(Key, Vec<u8>)>) -> Result<()> {
+        let is_news = stage == Stage::Ended && !claims.is_empty();
+        let tick = if is_news { self.tick_after(claims) } else { self.latest_tick() }?;
+        let entry = frame(&Entry { stage, tick, time: calendar(), claims: claims.to_vec(), outcome });
         let len = self.with_file(Kept::Part, |log, file| {
-            log.write(file, &frame(entry))?;
+            log.write(file, &entry)?;
             rustix::fs::tell(file)
         })?;
+        self.ticks.note_logged(entry.len());
         if len >= FULL.0 && clock() >= self.part_began + FULL.1 {
             self.note_closed();
             let _ = self
@@ -356,7 +338,7 @@ impl Log {
     pub fn end_claims(&mut self, holder: &str) -> Result<()> {
         let claims = self.claims_of(holder)?;
         self.begin(0)?;
-        self.append(&mut Entry { stage: Stage::Ended, tick: 0, claims, outcome: None })?;
+        self.append(Stage::Ended, &claims, None)?;
         rustix::fs::unlink(self.path(format!("open/{holder}").as_bytes()))
     }
 
@@ -447,21 +429,61 @@ impl Log {
         let removes = |entry: &Entry| {
             entry.overlapping(&what, 0).any(|it| it.is_exact() && it.action == Action::RemoveName)
         };
-        for (rank, parts) in self.parts()?.into_iter().filter(|it| it.0 != self.rank) {
-            if self.entries_left(rank, &parts, 0)?.0.iter().any(removes) {
-                return Ok(true);
+        Ok(self.has_entry(|rank| rank != self.rank, 0, removes)? == Some(true))
+    }
+
+    /// Owners leave the clock alone, so within one tick only the calendar shows that a change is too early to explain another.
+    fn had_ended(&self, entry: &Entry, tick: Tick, time: Duration) -> bool {
+        let skew = if self.is_remote { SKEW } else { Duration::ZERO };
+        entry.stage == Stage::Ended && entry.tick <= tick && entry.time + skew < time
+    }
+
+    /// Whether another rank or a child may have made or removed a name in the directory of `name`, since that tick and time.
+    pub(super) fn has_changed_names(&self, name: Claim, since: Tick, time: Duration) -> Result<bool> {
+        let (any, is_of_name) = ([Claim { key: EVERYTHING, ..name }], |it: &Claim| {
+            matches!(it.action, Action::MakeName | Action::RemoveName)
+        });
+        let changes = |entry: &Entry| {
+            !self.had_ended(entry, since, time) && entry.overlapping(&any, since).any(is_of_name)
+        };
+        Ok(self.open_rivals(&any)?.iter().any(is_of_name)
+            || self.has_entry(|rank| rank != self.rank, since, changes)? == Some(true))
+    }
+
+    /// Whether one of these `ranks` has an entry that `is_wanted`, as its latest or from `since` on. `None` if that may have been dropped.
+    fn has_entry(
+        &self,
+        ranks: impl Fn(u32) -> bool,
+        since: Tick,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<bool>> {
+        let mut has_all = true;
+        for (rank, parts) in self.parts()?.into_iter().filter(|it| ranks(it.0)) {
+            let (entries, is_all) = self.entries_left(rank, &parts, since)?;
+            if entries.iter().any(&is_wanted) {
+                return Ok(Some(true));
             }
+            has_all &= is_all;
         }
-        Ok(false)
+        Ok(has_all.then_some(false))
     }
 
     /// Whether a watched process may have changed `what`, at the tick that `since` gives for its rank or later.
-    pub(super) fn may_have_claimed(&self, what: &[Claim], since: impl Fn(u32) -> Tick) -> Result<bool> {
+    /// That was read at `time`.
+    pub(super) fn may_have_claimed(
+        &self,
+        what: &[Claim],
+        time: Duration,
+        since: impl Fn(u32) -> Tick,
+    ) -> Result<bool> {
         if self.is_claimed_for_good(what[0].key)? || self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);
         }
         for (rank, parts) in self.parts()? {
-            let touches = |entry: &Entry| entry.overlapping(what, since(rank)).any(Claim::is_exact);
+            let touches = |entry: &Entry| {
+                !self.had_ended(entry, since(rank), time)
+                    && entry.overlapping(what, since(rank)).any(Claim::is_exact)
+            };
             if self.entries(rank, &parts, since(rank))?.is_none_or(|entries| entries.iter().any(touches)) {
                 return Ok(true);
             }
@@ -470,16 +492,9 @@ impl Log {
     }
 
     pub(super) fn is_claimed(&self, what: &[Claim], since: Tick) -> Result<bool> {
-        if self.open_rivals(what)?.iter().any(Claim::is_exact) {
-            return Ok(true);
-        }
-        for (rank, parts) in self.parts()? {
-            let entries = self.entries_left(rank, &parts, since)?.0;
-            if entries.iter().any(|entry| entry.overlapping(what, since).any(Claim::is_exact)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let touches = |entry: &Entry| entry.overlapping(what, since).any(Claim::is_exact);
+        Ok(self.open_rivals(what)?.iter().any(Claim::is_exact)
+            || self.has_entry(|_| true, since, touches)? == Some(true))
     }
 }
 
@@ -501,14 +516,9 @@ impl Session<'_> {
         self.persist("use the job directory", action)
     }
 
-    pub(super) fn read_tick(&mut self) -> Tick {
-        self.in_job_directory(|log| log.tick(false))
-    }
-
     /// The change must have been announced in a receipt that is saved, so that a successor will end it.
     pub(super) fn claim(&mut self, stage: Stage, claims: Vec<Claim>, outcome: Option<(Key, Vec<u8>)>) {
-        let mut entry = Entry { stage, tick: 0, claims, outcome };
-        self.in_job_directory(|log| log.append(&mut entry));
+        self.in_job_directory(|log| log.append(stage, &claims, outcome.clone()));
     }
 
     /// The result of the latest change that was announced, if an earlier incarnation lived to write that down.
@@ -522,15 +532,17 @@ impl Session<'_> {
         (change == self.outside.files.claims.change).then_some(outcome)
     }
 
-    /// Whether an earlier incarnation of this rank may have changed `what` at `since` or later. One that was in doubt
+    /// Whether an earlier incarnation of this rank may have changed `what` in this run, from `since` on. One that was in doubt
     /// itself has not said how far its predecessor's claims went.
     pub(super) fn may_have_changed(&mut self, what: &Claim, since: Tick) -> bool {
         let own = self.in_job_directory(|log| {
             log.parts()?.get(&log.rank).map_or(Ok(None), |parts| log.entries(log.rank, parts, since))
         });
+        let run = self.outside.files.run.id();
         let touches = |entry: &Entry| {
             entry.stage == Stage::Doubted
-                || entry.overlapping(std::slice::from_ref(what), since).next().is_some()
+                || entry.outcome.as_ref().is_none_or(|it| it.0 == run)
+                    && entry.overlapping(std::slice::from_ref(what), since).next().is_some()
         };
         own.is_none_or(|entries| entries.is_empty() || entries.iter().any(touches))
     }
@@ -545,16 +557,9 @@ impl Session<'_> {
         let (all, is_all) =
             ([Claim::whole(EVERYTHING, Action::Write)], |claim: &Claim| claim.key == EVERYTHING);
         self.in_job_directory(|log| {
-            if log.open_rivals(&all)?.iter().any(is_all) {
-                return Ok(true);
-            }
-            for (rank, parts) in log.parts()?.split_off(&CHILDREN) {
-                let entries = log.entries(rank, &parts, since)?.unwrap_or_default();
-                if entries.iter().any(|entry| entry.overlapping(&all, since).any(is_all)) {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
+            let has_run = |entry: &Entry| entry.overlapping(&all, since).any(is_all);
+            Ok(log.open_rivals(&all)?.iter().any(is_all)
+                || log.has_entry(|rank| rank >= CHILDREN, since, has_run)? == Some(true))
         })
     }
 
@@ -563,15 +568,7 @@ impl Session<'_> {
         let touches =
             |entry: &Entry| entry.stage == Stage::Ended && entry.overlapping(what, since).next().is_some();
         self.in_job_directory(|log| {
-            if !log.open_rivals(what)?.is_empty() {
-                return Ok(false);
-            }
-            for (rank, parts) in log.parts()? {
-                if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
+            Ok(log.open_rivals(what)?.is_empty() && log.has_entry(|_| true, since, touches)? == Some(false))
         })
     }
 
@@ -584,15 +581,8 @@ impl Session<'_> {
                     return Ok(false);
                 }
             }
-            if !log.open_rivals(what)?.is_empty() {
-                return Ok(false);
-            }
-            for (rank, parts) in log.parts()?.into_iter().filter(|it| it.0 != log.rank) {
-                if log.entries(rank, &parts, since)?.is_none_or(|entries| entries.iter().any(touches)) {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
+            Ok(log.open_rivals(what)?.is_empty()
+                && log.has_entry(|rank| rank != log.rank, since, touches)? == Some(false))
         })
     }
 
@@ -728,7 +718,7 @@ mod tests {
 
     fn add(log: &mut Log, stage: Stage, key: Key) {
         let claims = vec![Claim::whole(key, Action::Write)];
-        log.append(&mut Entry { stage, tick: 0, claims, outcome: None }).unwrap();
+        log.append(stage, &claims, None).unwrap();
     }
 
     fn keys_since(log: &Log, since: Tick) -> Option<Vec<Key>> {
@@ -743,7 +733,7 @@ mod tests {
         let mut log = log(&home, 0);
         add(&mut log, Stage::Ended, 1);
         add(&mut log, Stage::Begun, 2);
-        let since = log.tick(false).unwrap();
+        let since = log.tick().unwrap();
         assert_eq!(keys_since(&log, since), Some(vec![2]));
         (3..2000).for_each(|key| add(&mut log, Stage::Ended, key));
         assert_eq!(keys_since(&log, since), Some((3..2000).rev().collect()));
@@ -778,7 +768,7 @@ mod tests {
         replace(other());
         log.forget_machine();
         add(&mut log, Stage::Ended, 5);
-        assert_eq!((keys_since(&log, 0), log.tick(false)), (Some(vec![5, 4, 3, 2, 1]), Ok(5)));
+        assert_eq!((keys_since(&log, 0), log.tick()), (Some(vec![5, 4, 3, 2, 1]), Ok(5)));
     }
 
     #[test]

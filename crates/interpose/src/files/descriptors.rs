@@ -213,7 +213,7 @@ impl Session<'_> {
             SYS_fremovexattr => call.path(1).to_vec(),
             _ => Vec::new(),
         };
-        let asked = Asked::of(Question::new(call.number, &[&fd.to_le_bytes()[..], &change].concat()), fd);
+        let asked = Asked::of(Question::new(call.number | i64::from(fd) << 10, &change), fd);
         match (call.number, call.int(1)) {
             (SYS_close, _) => {
                 self.close(fd);

@@ -6,7 +6,13 @@ use std::time::Duration;
 
 /// More than the longest step in which the kernel moves the times of files.
 const JIFFY: Duration = Duration::from_millis(12);
+/// How far the calendar of another computer, or of a file server, may be off.
+pub const SKEW: Duration = Duration::from_secs(2);
 const SECOND: Duration = Duration::from_secs(1);
+
+pub fn calendar() -> Duration {
+    clock_gettime(ClockId::Realtime).try_into().unwrap_or_default()
+}
 
 /// One of a file's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -274,7 +274,7 @@ impl Session<'_> {
         for mut doubted in std::mem::take(&mut self.outside.files.remade.doubted) {
             let pieces = Vec::from_iter(doubted.pieces.iter().filter(|it| it.old != it.new));
             if !pieces.is_empty() {
-                let now = self.read_tick();
+                let now = self.new_tick();
                 let Some(file) = self.open_to_compare(&mut doubted.at) else { continue };
                 let has_come_back = pieces.iter().any(|piece| piece.has_come_back(&file));
                 // NFS would write back the whole of a page that it has read.
@@ -397,7 +397,7 @@ impl Session<'_> {
             let (first, end) = (start.max(range.start), range.end.min(start + bytes.len() as u64));
             (first, bytes[(first - start) as usize..(end - start) as usize].to_vec())
         }));
-        let (now, mut concerned) = (self.read_tick(), vec![late.clone()]);
+        let (now, mut concerned) = (self.new_tick(), vec![late.clone()]);
         if !lost.is_empty() {
             concerned.push(Claim::whole(key(&(at.id, TIMES)), Action::Write));
             // The records of a later archive may have kept the wrong bytes.

@@ -156,6 +156,7 @@ impl Session<'_> {
         let files = &mut self.outside.files;
         files.own_disk.enter_leg(spans_hosts, board.has_real_address());
         files.run.enter_leg();
+        files.claims.ticks.enter_leg();
         files.kept_reads = Default::default();
         files.table.files().flat_map(|file| &mut file.listing).for_each(|it| it.is_from_archive = true);
         files.table.files().flat_map(|file| &mut file.written).for_each(|written| written.enter_leg());

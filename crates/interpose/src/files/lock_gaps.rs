@@ -7,6 +7,7 @@
 
 use super::change::{TIMES, at, overwritten_by};
 use super::claims::{Action, Claim, Key, Log, Tick, key};
+use super::file_times::{SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, examine, inode_of, time_of, version, version_of};
 use super::{flags_of, show};
@@ -22,14 +23,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
-/// How far a file server's calendar may be ahead.
-const SKEW: Duration = Duration::from_secs(2);
 /// A locked file of up to this size is known by its contents, while its time proves nothing.
 const MOST_HASHED: u64 = 1 << 20;
-
-fn calendar() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::Realtime).try_into().unwrap_or_default()
-}
 
 /// A moment at which the rank had its lock.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -109,11 +104,13 @@ impl Moment {
         if let Some((directory, tick)) = &self.earlier_leg {
             let mut earlier = Log::default();
             earlier.directory = directory.clone();
-            if earlier.may_have_claimed(&changes, |_| *tick)? {
+            if earlier.may_have_claimed(&changes, self.time, |_| *tick)? {
                 return Ok(true);
             }
         }
-        log.may_have_claimed(&changes, |rank| if rank == log.rank { self.tick.max(own) } else { self.tick })
+        log.may_have_claimed(&changes, self.time, |rank| {
+            if rank == log.rank { self.tick.max(own) } else { self.tick }
+        })
     }
 }
 
@@ -254,6 +251,8 @@ impl Session<'_> {
 
     /// The locks of `fd` have been taken again.
     pub(super) fn end_gap(&mut self, fd: RawFd) {
+        // Its own changes from now on are told from its predecessors' by their ticks.
+        self.new_tick();
         let file = &self.outside.files.table[fd];
         let Some(seen) = file.locks.history.seen.clone() else { return };
         let gap = Gap { locked: file.found.at.clone(), start: seen.moment, end: calendar() };

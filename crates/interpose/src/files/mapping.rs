@@ -297,7 +297,7 @@ impl Session<'_> {
             let is_protected = examine(borrow(fd), b"").is_ok_and(|status| status.stx_mode & 0o222 == 0);
             let Found { kind, at, .. } = session.outside.files.table[fd].found.clone();
             let goes_by_time = (is_protected || !is_small_and_read_only) && !is_for_storing(call);
-            let since = session.read_tick();
+            let since = session.new_tick();
             let seen = match goes_by_time && kind == Kind::Regular {
                 true => session.sync_stores(borrow(fd), &at.path),
                 false => version(borrow(fd)),
@@ -792,7 +792,7 @@ impl Session<'_> {
         if self.outside.files.mappings.is_empty() {
             return;
         }
-        let now = self.read_tick();
+        let now = self.new_tick();
         let mut mappings = std::mem::take(&mut self.outside.files.mappings);
         for mapping in mappings.values_mut().filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
             mapping.pages.iter_mut().for_each(Pages::forget);

@@ -60,6 +60,7 @@ pub mod stdin;
 mod sync;
 mod table;
 pub mod threshold;
+mod ticks;
 pub mod trail;
 pub mod turns;
 mod write;

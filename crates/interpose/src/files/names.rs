@@ -2,8 +2,8 @@
 
 use super::ask::Asked;
 use super::change::{Intent, at};
-use super::claims::{Action, Claim, EVERYTHING, Rival, Tick, key};
-use super::file_times::FileTime;
+use super::claims::{Action, Claim, Rival, Tick, key};
+use super::file_times::{FileTime, calendar};
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::table::{Inode, State, examine, inode_of};
@@ -24,6 +24,7 @@ pub struct Name {
     pub directory: Location,
     /// When a name in it had last been changed, unless a further change might leave that time as it is.
     modified: Option<(i64, u32)>,
+    looked_at: std::time::Duration,
     last: Vec<u8>,
     /// What it stands for, and what the program is told that that is.
     pub file: Option<(FileId, Inode)>,
@@ -46,6 +47,7 @@ impl Name {
         };
         Ok(Name {
             directory: Location::of(opened.as_fd())?,
+            looked_at: calendar(),
             modified: modified(opened.as_fd())?
                 .filter(|&(whole, part)| FileTime::new(whole, part).is_proof()),
             last: last.to_vec(),
@@ -110,13 +112,15 @@ impl Session<'_> {
         places: [Place; N],
         asked: Asked,
     ) -> Intent<(Tick, Vec<Name>)> {
-        let intent = self.announce(asked, |session| {
+        let look = |session: &mut Self| {
             session.refuse_if_missed(call);
             places
                 .iter()
                 .map(|place| session.look_up(place.directory, call.path(place.argument)))
                 .collect::<Vec<_>>()
-        });
+        };
+        let intent =
+            self.announce(asked, look, |names| names.iter().map(|it| it.claim(Action::MakeName)).collect());
         intent.before.1.iter().for_each(|name| self.note_changed(&name.path()));
         intent
     }
@@ -235,20 +239,20 @@ impl Session<'_> {
             let now = now.map(|(id, _)| id);
             let is_undone = now == name.id()
                 && now.is_none() == (effect == Effect::Make)
-                && session.may_be_undone(name, directory.as_fd(), since, &doing);
+                && session.may_be_undone(name, directory.as_fd(), since);
             (judge(effect, name.id(), now, &rivals).filter(|_| !is_undone), rivals)
         })
     }
 
     /// The name is as it was. Whether the change may have been made all the same, and undone by a process that claims
     /// nothing, such as a server that takes requests from the directory.
-    fn may_be_undone(&mut self, name: &Name, directory: BorrowedFd, since: Tick, doing: &str) -> bool {
-        let any_name = Claim { key: EVERYTHING, ..name.claim(Action::Write) };
-        let is_of_name = |rival: &Rival| matches!(rival.claim.action, Action::MakeName | Action::RemoveName);
+    fn may_be_undone(&mut self, name: &Name, directory: BorrowedFd, since: Tick) -> bool {
         self.outside.files.claims.was_begun
             && !self.outside.files.claims.was_never_called()
             && self.persist("look at a directory", |_| modified(directory)) != name.modified
-            && !self.rivals(&[any_name], since, name.directory.host.is_none(), doing).iter().any(is_of_name)
+            && !self.in_job_directory(|log| {
+                log.has_changed_names(name.claim(Action::Write), since, name.looked_at)
+            })
     }
 }
 

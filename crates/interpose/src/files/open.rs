@@ -2,7 +2,7 @@
 
 use super::ask::Asked;
 use super::change::{Edit, Intent, at};
-use super::claims::Action;
+use super::claims::{Action, Claim};
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
@@ -111,6 +111,16 @@ enum Target {
     Emptied(Edit),
 }
 
+impl Target {
+    fn claims(&self) -> Vec<Claim> {
+        match self {
+            Target::Nothing => Vec::new(),
+            Target::New(name, _) => vec![name.claim(Action::MakeName)],
+            Target::Emptied(edit) => vec![edit.claim.clone()],
+        }
+    }
+}
+
 /// The call's result, and what it opened unless that is a pipe or a device.
 type Opened = (Returned, Option<Found>);
 
@@ -213,16 +223,13 @@ impl Session<'_> {
         inode: &mut Option<Inode>,
     ) -> Option<Opened> {
         let flags = call.int(2);
-        let Intent { before: (since, target), in_doubt } = self.announce(asked, |session| {
+        let look = |session: &mut Self| {
             session.refuse_if_missed(call);
             session.target_of(call, place)
-        });
-        let (made_with, claims) = match &target {
-            Target::Nothing => (flags, Vec::new()),
-            Target::New(name, _) => (flags | O_EXCL, vec![name.claim(Action::MakeName)]),
-            Target::Emptied(edit) => (flags, vec![edit.claim.clone()]),
         };
-        let is_new = matches!(target, Target::New(..));
+        let Intent { before: (since, target), in_doubt } = self.announce(asked, look, Target::claims);
+        let (claims, is_new) = (target.claims(), matches!(target, Target::New(..)));
+        let made_with = if is_new { flags | O_EXCL } else { flags };
         let is_directory = || {
             examine(at(place.directory), call.path(1))
                 .is_ok_and(|it| mode_t::from(it.stx_mode) & S_IFMT == S_IFDIR)
@@ -263,6 +270,7 @@ impl Session<'_> {
         if let (Target::New(name, _), Some(found)) = (&target, &opened.1) {
             self.note_changed(&name.path());
             self.outside.files.note_created(found.shown);
+            self.outside.files.claims.ticks.note_created(found.at.key(), since);
         }
         let overtaken = failure(if is_new { EEXIST } else { ENOENT });
         (opened.0 != overtaken || flags & (O_CREAT | O_EXCL) != O_CREAT).then_some(opened)

@@ -23,6 +23,7 @@ static HOST: AtomicU32 = AtomicU32::new(0);
 /// This process has just been restored.
 pub fn forget_host() {
     HOST.store(0, Relaxed);
+    regrow_undo::identity::forget_systems();
 }
 
 pub fn this_host() -> u32 {

@@ -99,6 +99,8 @@ impl Run {
 /// What a run has done to one file.
 #[derive(Default)]
 pub struct Written {
+    /// Other ranks' earlier changes to the file are before this, or before the run.
+    since: Tick,
     /// Contains all of `unpublished`.
     claimed: Range<u64>,
     unpublished: Vec<Range<u64>>,
@@ -171,7 +173,7 @@ impl Written {
 
     /// The claims of the last leg are not read in this one.
     pub(super) fn enter_leg(&mut self) {
-        self.is_unexplained |= self.has_company;
+        (self.since, self.is_unexplained) = (0, self.is_unexplained || self.has_company);
     }
 
     fn note(&mut self, range: Range<u64>) {
@@ -329,22 +331,23 @@ impl Session<'_> {
         let (question, digest) =
             (Question::about(libc::SYS_pwrite64, fd as usize), hasher.clone().finalize());
         let write = [files.run.position + 1, digest.into()];
-        let (size, keeper) = match (recalled, known_end) {
+        let (since, size, keeper) = match (recalled, known_end) {
             (Recalled::Live, Some(end)) if has_keeper => {
                 self.vouch_in_job_directory(fd, write);
                 self.recorder.pass();
-                (end, None)
+                (0, end, None)
             }
-            (Recalled::Missed, Some(end)) if has_keeper => (end, None),
+            (Recalled::Missed, Some(end)) if has_keeper => (0, end, None),
             (Recalled::Missed, _) => self.halt_for_other_bytes(fd),
             (Recalled::Live, _) => {
                 let _lifted = crate::lift_limits();
                 self.attach();
                 self.require(fd);
+                let since = if end.is_none() { self.tick_for_file(fd) } else { 0 };
                 // A size that is too small can only make a successor halt, so the file server is asked once in a run.
                 let is_remote = self.outside.files.table[fd].found.at.host.is_none();
                 let size = end.unwrap_or_else(|| true_size_where(borrow(fd), is_remote).unwrap_or(0));
-                let answer = (size, self.keeper_for(fd));
+                let answer = (since, size, self.keeper_for(fd));
                 self.recorder.note(Some(question.encode(&(digest, answer), &[])));
                 answer
             }
@@ -359,9 +362,24 @@ impl Session<'_> {
             (files.table[fd].written.get_or_insert_default(), &mut files.run.overwrites);
         let end = size.max(start + bytes.len() as u64);
         written.extension = Some(end..end);
-        written.has_keeper |= keeper.is_some();
+        (written.since, written.has_keeper) = (written.since.max(since), has_keeper || keeper.is_some());
         (overwrites.keeper, overwrites.latest) = (keeper.or(overwrites.keeper), write);
         Some(hasher)
+    }
+
+    /// Live, before the run's first write to `fd`: its [`Written::since`].
+    fn tick_for_file(&mut self, fd: RawFd) -> Tick {
+        let files = &self.outside.files;
+        // Nothing can have ordered another rank's change before this one.
+        if files.unannounced.contains(&files.table[fd].found.shown) && self.locked_files().is_empty() {
+            return 0;
+        }
+        self.tick_as_guest(&[Claim::whole(self.key_of(fd), Action::Write)]).unwrap_or(0)
+    }
+
+    fn since_for(&self, fd: RawFd) -> Tick {
+        let files = &self.outside.files;
+        files.run.since.max(files.table[fd].written.as_ref().map(|it| it.since)).unwrap_or(0)
     }
 
     fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
@@ -436,7 +454,11 @@ impl Session<'_> {
     pub(super) fn publish_writes(&mut self) {
         if self.outside.files.run.claimed.take().is_some() {
             self.count_exactly();
-            self.claim(Stage::Ended, self.unpublished_claims(), None);
+            self.claim(
+                Stage::Ended,
+                self.unpublished_claims(),
+                Some((self.outside.files.run.id(), Vec::new())),
+            );
             self.outside
                 .files
                 .table
@@ -479,14 +501,16 @@ impl Session<'_> {
                 self.attach();
             }
         }
-        let Some(since) = self.outside.files.run.since.filter(|_| self.outside.files.run.is_in_doubt) else {
+        if !self.outside.files.run.is_in_doubt {
             return;
-        };
+        }
         for fd in self.written_files() {
             let (key, written) = (self.key_of(fd), self.outside.files.table[fd].written.as_ref());
             let Some(start) = written.and_then(|it| Some(it.extension.as_ref()?.start)) else { continue };
-            let is_alone =
-                self.is_left_alone(&[Claim { key, range: start..u64::MAX, action: Action::Write }], since);
+            let is_alone = self.is_left_alone(
+                &[Claim { key, range: start..u64::MAX, action: Action::Write }],
+                self.since_for(fd),
+            );
             self.outside.files.table[fd].written.get_or_insert_default().has_company = !is_alone;
         }
     }
@@ -515,7 +539,7 @@ impl Session<'_> {
             let surplus = written.and_then(|it| it.surplus(file.as_ref(), size));
             if let Some(claim) = surplus.map(|range| Claim { key, range, action: Action::Write })
                 && self.may_have_changed(&claim, since)
-                && self.is_left_alone(&[claim], since)
+                && self.is_left_alone(&[claim], self.since_for(fd))
             {
                 return false;
             }
@@ -556,7 +580,7 @@ impl Session<'_> {
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
         let spans =
             Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
-        written.iter().for_each(|&fd| self.doubt_writes(fd, since));
+        written.iter().for_each(|&fd| self.doubt_writes(fd, self.since_for(fd)));
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
             let file = &self.outside.files.table[*fd];
@@ -567,7 +591,9 @@ impl Session<'_> {
                 action: Action::Write,
             };
             let claims: Vec<_> = missing.iter().map(claim).collect();
-            if let [rival, ..] = &self.rivals(&claims, since, file.found.at.host.is_none(), &doing)[..] {
+            if let [rival, ..] =
+                &self.rivals(&claims, self.since_for(*fd), file.found.at.host.is_none(), &doing)[..]
+            {
                 self.halt_for_rival(&doing, rival.rank);
             }
             let range = claims[0].range.start..claims[claims.len() - 1].range.end;
@@ -577,7 +603,7 @@ impl Session<'_> {
         for (fd, claim) in surplus {
             let file = &self.outside.files.table[fd];
             let (is_shared, doing) = (file.found.at.host.is_none(), format!("writing {}", file.name()));
-            if self.rivals(&[claim], since, is_shared, &doing).is_empty() {
+            if self.rivals(&[claim], self.since_for(fd), is_shared, &doing).is_empty() {
                 self.halt_for_other_bytes(fd);
             }
         }
@@ -591,7 +617,7 @@ impl Session<'_> {
         for ((fd, missing), span) in missing.iter().zip(spans) {
             span.filter(|_| !missing.is_empty())
                 .into_iter()
-                .for_each(|span| self.watch_remade(*fd, span, since));
+                .for_each(|span| self.watch_remade(*fd, span, self.since_for(*fd)));
         }
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
@@ -678,7 +704,7 @@ impl Session<'_> {
                 .map(|(&start, (position, bytes))| (*position, start..start + bytes.len() as u64)),
         );
         writes.sort_by_key(|&(position, _)| position);
-        let (key, name, since) = (file.found.at.key(), file.name(), files.run.since.unwrap_or(0));
+        let (key, name, since) = (file.found.at.key(), file.name(), self.since_for(fd));
         let appends = (file.found.flags & libc::O_APPEND != 0).then_some(false);
         let claims = Vec::from_iter(writes.iter().map(|(_, range)| Claim {
             key,

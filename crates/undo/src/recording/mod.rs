@@ -15,7 +15,7 @@ pub(crate) mod shares;
 
 pub(crate) use contents::{cut_short, is_hidden};
 pub use looking::At;
-pub(crate) use looking::{Seen, found, look, refresh, through};
+pub(crate) use looking::{Seen, found, glance, look, refresh, through};
 pub use names::Move;
 pub use shares::Length;
 

@@ -50,7 +50,9 @@ impl Source {
     /// What a failure costs is told elsewhere, and waits for messages are the program's own.
     fn all() -> impl Iterator<Item = Source> {
         let held = Reason::ALL.into_iter().filter(|it| !matches!(it, Reason::Start | Reason::Recovery));
-        let waited = Awaited::ALL.into_iter().filter(|it| !matches!(it, Awaited::Message | Awaited::Poll | Awaited::Predecessor));
+        let waited = Awaited::ALL
+            .into_iter()
+            .filter(|it| !matches!(it, Awaited::Message | Awaited::Poll | Awaited::Predecessor));
         held.map(Source::Held).chain(waited.map(Source::Waited))
     }
 
