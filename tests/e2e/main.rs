@@ -4,6 +4,7 @@ mod absent;
 mod archives;
 mod batch;
 mod binding;
+mod blocks;
 mod builds;
 mod busy_scripts;
 mod child_pipes;
