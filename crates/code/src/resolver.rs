@@ -2,7 +2,6 @@
 
 use crate::aliases::{LIBRARY, is_mpi};
 use crate::form::{Interpreter, interpreter};
-use crate::store::Mark;
 use crate::{Form, Name, Store};
 use regrow_undo::outage::may_pass;
 use rustix::fs::Access;
@@ -105,9 +104,22 @@ impl Resolver {
         if let Some(stand_in) = self.stand_in(asker, path) {
             return self.store.known(path, form).map_or_else(|| examine(stand_in, true), Ok);
         }
-        if let Some(name) = self.store.pinned(path, form)? {
+        // A loader tries many paths that have led nowhere since the job began, and each would cost requests to a file server.
+        let has_stayed_absent = || {
+            path.ancestors()
+                .find_map(|it| fs::symlink_metadata(it).ok())
+                .is_some_and(|it| it.is_dir() && !self.is_new(&it))
+        };
+        if asker.is_starting
+            && present.is_none()
+            && has_stayed_absent()
+            && self.store.was_lately_unknown(path, form)
+        {
+            self.store.mark_absent(path);
+            return Ok(Found::Absent);
+        } else if let Some(name) = self.store.pinned(path, form)? {
             return Ok(Found::Kept(name));
-        } else if present.is_none() && self.store.is_marked(path, Mark::Directory)? {
+        } else if present.is_none() && self.store.was_directory(path)? {
             return Ok(Found::Directory);
         } else if asker.is_repeating && present.is_some() && self.was_only_absent(path)? {
             return Ok(Found::Absent);
@@ -119,15 +131,15 @@ impl Resolver {
             Found::Kept(name) if asker.is_starting || !is_new => {
                 return Ok(self.store.pin(path, form, name).map_or(found, Found::Kept));
             }
-            Found::Directory if asker.is_starting => drop(self.store.mark(path, Mark::Directory)),
-            Found::Absent if asker.is_starting => drop(self.store.mark(path, Mark::Absent)),
+            Found::Directory if asker.is_starting => drop(self.store.mark_directory(path)),
+            Found::Absent if asker.is_starting => self.store.mark_absent(path),
             _ => {}
         }
         Ok(found)
     }
 
     fn was_only_absent(&self, path: &Path) -> io::Result<bool> {
-        Ok(self.store.is_marked(path, Mark::Absent)? && !self.store.is_marked(path, Mark::Directory)?)
+        Ok(self.store.was_absent(path)? && !self.store.was_directory(path)?)
     }
 
     /// A restart does not wait for a job directory that is out of reach, unless the file has changed since the job began.

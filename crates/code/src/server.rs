@@ -20,7 +20,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Room for the server's path, and a zero after it.
 pub(crate) const ADDRESS_LEN: usize = 28;
@@ -28,6 +28,9 @@ pub(crate) const LONGEST_MESSAGE: usize = 4 * libc::PATH_MAX as usize;
 
 /// The first and the longest pause between readings of the pins. Nearly all are made as the job starts.
 const LEARN_EVERY: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
+
+/// Absent paths are written down once there has been no question for this long, or at the latest after this.
+const WRITE_AFTER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -56,6 +59,14 @@ pub fn serve(resolver: Resolver) -> io::Result<OwnedFd> {
             pause = (2 * pause).min(LEARN_EVERY.1);
         }
     })?;
+    let (writer, (answered, answers)) = (resolver.clone(), std::sync::mpsc::sync_channel(1));
+    thread::Builder::new().name("code-absent".into()).spawn(move || {
+        while answers.recv().is_ok() {
+            let began = Instant::now();
+            while answers.recv_timeout(WRITE_AFTER.0).is_ok() && began.elapsed() < WRITE_AFTER.1 {}
+            let _ = writer.store.write_absent();
+        }
+    })?;
     thread::Builder::new().name("code".into()).spawn(move || {
         loop {
             let Ok(connection) = rustix::net::accept_with(&listener, SocketFlags::CLOEXEC) else {
@@ -65,8 +76,9 @@ pub fn serve(resolver: Resolver) -> io::Result<OwnedFd> {
             let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
             if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid()) {
                 let (resolver, pid) = (resolver.clone(), peer.pid.as_raw_nonzero().get() as u32);
-                let connection = Arc::new(connection);
-                let answer = move || converse(&resolver, &connection, pid);
+                let (connection, answered) = (Arc::new(connection), answered.clone());
+                let answer =
+                    move || converse(&resolver, &connection, pid).inspect(|()| _ = answered.try_send(()));
                 // With no thread to spare, it is better to keep others waiting than to give no answer.
                 if thread::Builder::new().spawn(answer.clone()).is_err() {
                     let _ = answer();

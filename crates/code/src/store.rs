@@ -4,7 +4,7 @@
 //! DIGEST.FORM/ORIGINAL/PATH    a kept file
 //! pins/KEY.FORM                the name of the kept file that a path stands for
 //! pins/KEY.directory           empty: the path was a directory
-//! pins/KEY.absent              empty: there was nothing at the path
+//! absent/DIGEST                the keys of paths at which there was nothing
 //! ```
 //!
 //! A key is the digest of a path. Nothing that is sound is ever replaced, so the first machine to pin a path
@@ -13,7 +13,7 @@
 use crate::probe::Probe;
 use crate::{Form, Found, Name};
 use rustix::fs::StatVfsMountFlags;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
@@ -25,18 +25,16 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 const PINS: &str = "pins";
+const ABSENT: &str = "absent";
+const DIRECTORY: &str = "directory";
 const CLAIM: &str = ".claim";
 
 /// A machine waits for another's copy for this long, and for as long as copying takes at this many bytes a
 /// second. Then it makes its own, since the other may have failed.
 const PATIENCE: (Duration, u64) = (Duration::from_secs(2), 20 << 20);
 
-/// What a path was, other than a file.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Mark {
-    Directory,
-    Absent,
-}
+/// For how long a listing of the pins stands in for asking about each.
+const FRESH: Duration = Duration::from_secs(1);
 
 /// Inode, size and time of change.
 type Version = (u64, u64, i64, i64);
@@ -51,6 +49,15 @@ pub struct Store {
     sound: Mutex<HashMap<Name, Version>>,
     /// The pins that are known to exist, each with its contents.
     pins: Mutex<HashMap<PathBuf, Vec<u8>>>,
+    listed: Mutex<Option<Instant>>,
+    absent: Mutex<Absent>,
+}
+
+/// The keys of the paths at which this machine has found nothing. A loader tries many, so they are written down together.
+#[derive(Default)]
+struct Absent {
+    all: BTreeSet<u128>,
+    unwritten: BTreeSet<u128>,
 }
 
 impl Store {
@@ -63,6 +70,8 @@ impl Store {
             probe: Mutex::default(),
             sound: Mutex::default(),
             pins: Mutex::default(),
+            listed: Mutex::default(),
+            absent: Mutex::default(),
         }
     }
 
@@ -187,11 +196,19 @@ impl Store {
         Ok(())
     }
 
+    /// Whether `path` was neither pinned nor a directory, a moment ago.
+    pub(crate) fn was_lately_unknown(&self, path: &Path, form: Form) -> bool {
+        let (now, listed) = (Instant::now(), *lock(&self.listed));
+        let is_fresh = listed.is_some_and(|at| now < at + FRESH)
+            || self.learn_pins().map(|()| *lock(&self.listed) = Some(now)).is_ok();
+        is_fresh && self.known(path, form).is_none()
+    }
+
     /// What `path` is known to be, from memory alone.
     pub(crate) fn known(&self, path: &Path, form: Form) -> Option<Found> {
         let pins = lock(&self.pins);
         let name = pins.get(&self.pin_path(path, form.word())).and_then(|text| Name::in_path(text));
-        let is_directory = pins.contains_key(&self.pin_path(path, Mark::Directory.word()));
+        let is_directory = pins.contains_key(&self.pin_path(path, DIRECTORY));
         name.map(Found::Kept).or(is_directory.then_some(Found::Directory))
     }
 
@@ -207,27 +224,63 @@ impl Store {
         let text = name.relative_path().into_os_string();
         self.publish(&self.pin_path(path, form.word()), |mut draft| draft.write_all(text.as_bytes()))?;
         // The loader gives up on a directory that it cannot find, and this one may be deleted.
-        path.parent().map_or(Ok(()), |parent| self.mark(parent, Mark::Directory))?;
+        path.parent().map_or(Ok(()), |parent| self.mark_directory(parent))?;
         self.pinned(path, form)?.ok_or_else(|| ErrorKind::NotFound.into())
     }
 
-    pub(crate) fn is_marked(&self, path: &Path, mark: Mark) -> io::Result<bool> {
-        Ok(self.read_pin(&self.pin_path(path, mark.word()))?.is_some())
+    pub(crate) fn was_directory(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.read_pin(&self.pin_path(path, DIRECTORY))?.is_some())
     }
 
-    /// Marks are many, and are not synced. A rank that loads other code for want of one finds that out.
-    pub(crate) fn mark(&self, path: &Path, mark: Mark) -> io::Result<()> {
-        if !self.is_marked(path, mark)? {
-            let pin = self.pin_path(path, mark.word());
+    /// This mark and the next may be lost. A rank that loads other code for want of one finds that out.
+    pub(crate) fn mark_directory(&self, path: &Path) -> io::Result<()> {
+        if !self.was_directory(path)? {
+            let pin = self.pin_path(path, DIRECTORY);
             self.directory_for(&pin)?;
-            File::create(pin)?;
+            File::create(&pin)?;
+            lock(&self.pins).insert(pin, Vec::new());
         }
         Ok(())
     }
 
+    pub(crate) fn mark_absent(&self, path: &Path) {
+        let mut absent = lock(&self.absent);
+        if absent.all.insert(key_of(path)) {
+            absent.unwritten.insert(key_of(path));
+        }
+    }
+
+    /// Machines that have tried the same paths make one file between them.
+    pub(crate) fn write_absent(&self) -> io::Result<()> {
+        let keys = std::mem::take(&mut lock(&self.absent).unwritten);
+        let bytes = Vec::from_iter(keys.iter().flat_map(|key| key.to_le_bytes()));
+        let path = self.path.join(format!("{ABSENT}/{:032x}", xxh3_128(&bytes)));
+        if keys.is_empty() || path.exists() {
+            Ok(())
+        } else {
+            self.publish(&path, |mut draft| draft.write_all(&bytes))
+        }
+    }
+
+    pub(crate) fn was_absent(&self, path: &Path) -> io::Result<bool> {
+        let mut was_absent = lock(&self.absent).all.contains(&key_of(path));
+        let lists = match fs::read_dir(self.path.join(ABSENT)) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Ok(was_absent);
+            }
+            lists => lists?,
+        };
+        for list in lists {
+            let list = list?;
+            if !was_absent && !list.file_name().as_bytes().starts_with(b".") {
+                was_absent = fs::read(list.path())?.as_chunks().0.contains(&key_of(path).to_le_bytes());
+            }
+        }
+        Ok(was_absent)
+    }
+
     fn pin_path(&self, path: &Path, kind: &str) -> PathBuf {
-        let key = xxh3_128(path.components().collect::<PathBuf>().as_os_str().as_bytes());
-        self.path.join(PINS).join(format!("{key:032x}.{kind}"))
+        self.path.join(PINS).join(format!("{:032x}.{kind}", key_of(path)))
     }
 
     fn read_pin(&self, pin: &Path) -> io::Result<Option<Vec<u8>>> {
@@ -243,7 +296,7 @@ impl Store {
     /// Makes the directories down to `path`. A straggler must not bring back a job directory that has been removed.
     fn directory_for<'a>(&self, path: &'a Path) -> io::Result<&'a Path> {
         let directories = Vec::from_iter(self.directories_above(path));
-        for directory in directories.iter().rev() {
+        for directory in directories.iter().rev().filter(|it| !it.is_dir()) {
             match DirBuilder::new().mode(0o700).create(directory) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 _ => {}
@@ -274,13 +327,8 @@ impl Store {
     }
 }
 
-impl Mark {
-    fn word(self) -> &'static str {
-        match self {
-            Mark::Directory => "directory",
-            Mark::Absent => "absent",
-        }
-    }
+fn key_of(path: &Path) -> u128 {
+    xxh3_128(path.components().collect::<PathBuf>().as_os_str().as_bytes())
 }
 
 /// Whether programs may be run from a directory at `path`, which need not exist yet.
@@ -291,7 +339,8 @@ pub fn allows_programs(path: &Path) -> bool {
 
 /// Returns the digest of what it copied.
 fn copy(mut from: impl Read, mut to: impl Write) -> io::Result<u128> {
-    let (mut digest, mut chunk) = (Xxh3Default::new(), vec![0; 1 << 16]);
+    // A file server is asked for little more at once than is read at once.
+    let (mut digest, mut chunk) = (Xxh3Default::new(), vec![0; 2 << 20]);
     while let len @ 1.. = from.read(&mut chunk)? {
         digest.update(&chunk[..len]);
         to.write_all(&chunk[..len])?;
