@@ -24,6 +24,7 @@
 //!   archives/          what `regrow resume` goes on from. For these the directory must be shared
 //!   was-archived       there has been one
 //!   undo/ set-aside/   the program's files as they were at each archive, and what a resume has moved away
+//!   reads/             what ranks have read of large files since their checkpoints
 //!   tallies/           the names of the records that undo/ must have
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
 //!   resume.lock        held by the `regrow resume` that is at work

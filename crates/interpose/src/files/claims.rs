@@ -432,20 +432,15 @@ impl Log {
         Ok(self.has_entry(|rank| rank != self.rank, 0, removes)? == Some(true))
     }
 
-    /// Owners leave the clock alone, so within one tick only the calendar shows that a change is too early to explain another.
-    fn had_ended(&self, entry: &Entry, tick: Tick, time: Duration) -> bool {
-        let skew = if self.is_remote { SKEW } else { Duration::ZERO };
-        entry.stage == Stage::Ended && entry.tick <= tick && entry.time + skew < time
-    }
-
     /// Whether another rank or a child may have made or removed a name in the directory of `name`, since that tick and time.
     pub(super) fn has_changed_names(&self, name: Claim, since: Tick, time: Duration) -> Result<bool> {
         let (any, is_of_name) = ([Claim { key: EVERYTHING, ..name }], |it: &Claim| {
             matches!(it.action, Action::MakeName | Action::RemoveName)
         });
-        let changes = |entry: &Entry| {
-            !self.had_ended(entry, since, time) && entry.overlapping(&any, since).any(is_of_name)
-        };
+        // Owners leave the clock alone, so within one tick only the calendar shows that a change was too early.
+        let skew = if self.is_remote { SKEW } else { Duration::ZERO };
+        let had_ended = |it: &Entry| it.stage == Stage::Ended && it.tick <= since && it.time + skew < time;
+        let changes = |entry: &Entry| !had_ended(entry) && entry.overlapping(&any, since).any(is_of_name);
         Ok(self.open_rivals(&any)?.iter().any(is_of_name)
             || self.has_entry(|rank| rank != self.rank, since, changes)? == Some(true))
     }
@@ -469,21 +464,12 @@ impl Log {
     }
 
     /// Whether a watched process may have changed `what`, at the tick that `since` gives for its rank or later.
-    /// That was read at `time`.
-    pub(super) fn may_have_claimed(
-        &self,
-        what: &[Claim],
-        time: Duration,
-        since: impl Fn(u32) -> Tick,
-    ) -> Result<bool> {
+    pub(super) fn may_have_claimed(&self, what: &[Claim], since: impl Fn(u32) -> Tick) -> Result<bool> {
         if self.is_claimed_for_good(what[0].key)? || self.open_rivals(what)?.iter().any(Claim::is_exact) {
             return Ok(true);
         }
         for (rank, parts) in self.parts()? {
-            let touches = |entry: &Entry| {
-                !self.had_ended(entry, since(rank), time)
-                    && entry.overlapping(what, since(rank)).any(Claim::is_exact)
-            };
+            let touches = |entry: &Entry| entry.overlapping(what, since(rank)).any(Claim::is_exact);
             if self.entries(rank, &parts, since(rank))?.is_none_or(|entries| entries.iter().any(touches)) {
                 return Ok(true);
             }

@@ -104,13 +104,11 @@ impl Moment {
         if let Some((directory, tick)) = &self.earlier_leg {
             let mut earlier = Log::default();
             earlier.directory = directory.clone();
-            if earlier.may_have_claimed(&changes, self.time, |_| *tick)? {
+            if earlier.may_have_claimed(&changes, |_| *tick)? {
                 return Ok(true);
             }
         }
-        log.may_have_claimed(&changes, self.time, |rank| {
-            if rank == log.rank { self.tick.max(own) } else { self.tick }
-        })
+        log.may_have_claimed(&changes, |rank| if rank == log.rank { self.tick.max(own) } else { self.tick })
     }
 }
 
@@ -241,7 +239,7 @@ impl Session<'_> {
     /// Live, while the rank has its lock on `fd`.
     pub(super) fn see(&mut self, fd: RawFd) -> Option<Seen> {
         let (moment, version) =
-            (Moment { tick: self.read_tick(), time: calendar(), earlier_leg: None }, version(borrow(fd))?);
+            (Moment { tick: self.new_tick(), time: calendar(), earlier_leg: None }, version(borrow(fd))?);
         let is_proof = version.0 == 0 || time_of(version).is_proof();
         let digest = (!is_proof).then(|| digest(fd, version.0)).flatten();
         self.renew_locks(fd);

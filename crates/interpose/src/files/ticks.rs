@@ -74,7 +74,11 @@ impl Ticks {
 
 impl Log {
     pub(super) fn tick(&mut self) -> Result<Tick> {
-        let tick = self.with_file(Kept::Clock, |log, file| true_size_where(file, log.is_remote))?;
+        let tick = self.with_file(Kept::Clock, |log, file| {
+            // A reading from a descriptor that cannot advance the clock must not be carried over to one that can.
+            rustix::io::write(file, &[])?;
+            true_size_where(file, log.is_remote)
+        })?;
         Ok(self.ticks.set(tick))
     }
 
