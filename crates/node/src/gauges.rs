@@ -164,10 +164,10 @@ mod tests {
         let mut read = |deliveries, reading, is_recovering, ms| {
             gauges.read(&status(deliveries, 0), &reading, is_recovering, MS(ms), &mut totals)
         };
-        read(500, reading(true, [10, 0, 0, 0, 0, 0, 0], 0), false, 25);
-        read(510, reading(true, [15, 7, 0, 0, 1, 2, 3], 4), false, 50);
-        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3], 4), true, 75);
-        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3], 4), true, 100);
+        read(500, reading(true, [10, 0, 0, 0, 0, 0, 0, 0], 0), false, 25);
+        read(510, reading(true, [15, 7, 0, 0, 1, 2, 3, 0], 4), false, 50);
+        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3, 0], 4), true, 75);
+        read(511, reading(false, [9999, 7, 0, 0, 1, 2, 3, 0], 4), true, 100);
         assert_eq!(Cause::ALL.map(|cause| totals.waits.of(cause) / 1000), [11, 5, 2, 3, 25]);
         assert_eq!((totals.waits.running_us, totals.deliveries), (75_000, 11));
         assert_eq!((gauges.lateness.age_us, gauges.lateness.running_us), (100_000, 75_000));
