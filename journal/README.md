@@ -78,6 +78,7 @@ The [bugs](#bugs) follow the decisions.
 | [Other builds](other-builds.md) | empty libraries take MPICH's other sonames, and Fortran modules are built at first use |
 | [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
+| [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
 | [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls, and past the cache on NFS |
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |

@@ -1,0 +1,52 @@
+# Paying once for a run of writes
+
+## The problem
+
+Under `bench/files`, classic netCDF took 18 times MPICH's time, direct-access units 26, interleaved rows in a shared file 35, and large inputs 11 to 41 (one run each, on three busy cores).
+`strace` showed a round trip to the loggers before nearly every write, for two reasons. The write followed a read, whose bytes were a receipt. Or it did not extend its file, and so needed its digest saved first.
+Around each write were also 20 system calls of Regrow's own.
+
+## Reads
+
+Only the chosen options were built. The others were weighed by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Hold writes back, and answer reads from them | the last write stays unmade while the program computes, and a full disk cannot be reported |
+| Predict a read from the run's own writes | a model that gathers each variable ends the run between netCDF's fill and its data |
+| Forecast that a block equals the last | a successor cannot tell whether that held, once its predecessor has written there |
+| **Record a window of up to 2 MiB, and give no receipt to a read that finds what it holds** | chosen. Fill values and the end of a file take a few bytes |
+| Keep only a digest of any large file, as of a write-protected one | a job would halt that now survives the rewriting of its input |
+| Copy a file when the job is about to change it | misses outsiders, and needs hooks in children and scripts |
+| **Keep large reads in the job directory, under their digests** | chosen. Ranks that read the same share one copy, and hard links count its users |
+
+The first read of a piece now costs a write. Reads of under 64 KiB that jump about still go to the loggers.
+
+## Writes
+
+The digest of an overwrite needs to last only as long as the write does. On a computer's own disk it now goes in a file beside the claims, unsynced. On a file server it still goes to the loggers,
+since a sync would cost more. Those report large blocks, so netCDF makes few such writes there.
+
+Once a job has an archive, each write that lengthened a file renamed a mark. After 32 writes a run now counts a quarter ahead, up to 1 MiB, and corrects that as it ends: under 60 renames for 1,000 writes.
+Reads, writes and seeks no longer lift the program's limits, and the inventory of own disks is consulted once for each claim.
+
+## The shared clock
+
+Every change advanced `claims/clock`, with a sync. Safety needs only the two readings. The advance keeps a change that was finished earlier from passing for a rival.
+
+| Option | Verdict |
+|---|---|
+| Calendars, with logical clocks on messages | a race within the skew would give a wrong file |
+| A daemon that hands out ticks | every change would wait for a failed machine |
+| A clock for each file | locks, mappings and unwatched children compare changes to different files |
+| No claims while a rank has a file to itself | whoever reads claims would first have to recall them from a rank that may be computing |
+| Leave the ending claim unsynced | it saves one request, but another rank's recovery may wait 30 s for the cache |
+| **The first rank to change a thing owns it, and only others advance the clock, before and after** | chosen |
+
+So a run in a shared file costs one more synced write than before. Taking a lock, mapping a file, a checkpoint with either, and the first change to a file that the rank did not make also advance the clock.
+
+One use of ticks needs the opposite: a change to a directory by the job excuses its new time. Within a tick that now goes by calendars, with 2 s allowed on a file server.
+
+A flushed line cannot come to three this way: its bytes, the file's length, two claims and two readings are six. The order would have to come from somewhere other than the file server.
+
+At the start, the loader's search cost a dozen requests for each path that it tried in vain. Those are now written down together. What is left is mostly the reading of kept programs and libraries, and the lookups of their long paths.
