@@ -372,7 +372,7 @@ impl ReceiptReplicator {
         let (ring_safe, ring_end) = (self.ring.safe(), self.ring.end());
         let start = std::mem::replace(&mut logger.ring_sent, ring_end).max(ring_safe);
         if start < ring_end && logger.machine != cx.config.me {
-            for (part, body) in parcel::parts(&self.ring.unsafe_from(start, cx), cx.config.limits.parcel) {
+            for (part, body) in parcel::parts(self.ring.unsafe_from(start, cx), cx.config.limits.parcel) {
                 let message =
                     Message::Carried { writer: self.writer, safe: ring_safe, start, end: ring_end, part };
                 cx.world.send(Peer::Machine(logger.machine), &message, body);

@@ -19,6 +19,8 @@ pub struct Ring {
     legacy: Vec<u8>,
     /// The positions that the legacy takes up.
     offset: u64,
+    /// The list that a logger has needed since the last look, and its range. The others mostly need the same.
+    listed: (Range<u64>, Vec<u8>),
     ends: Ends,
     /// What the rank is to be told, and what it has been.
     assurance: Assurance,
@@ -29,14 +31,15 @@ impl Ring {
     pub fn new(owner: IncarnationId, legacy: Vec<u8>, pool: &mut Pool) -> Ring {
         let offset = u64::from(!legacy.is_empty());
         pool.keep(owner, offset, legacy.clone());
-        let (state, ends, assurance) = Default::default();
-        Ring { owner, state, legacy, offset, ends, assurance, assured: None }
+        let (state, listed, ends, assurance) = Default::default();
+        Ring { owner, state, legacy, offset, listed, ends, assurance, assured: None }
     }
 
     /// Call after the rank's events, which may depend on all that it had taken by then.
     pub fn look(&mut self, cx: &mut Context<impl World>) {
         let RingState { safe, end, shared } = cx.world.ring(self.owner.rank);
         let end = end.max(self.state.end);
+        self.listed = Default::default();
         self.state = RingState { safe: safe.clamp(self.state.safe, end), end, shared };
     }
 
@@ -65,10 +68,14 @@ impl Ring {
     }
 
     /// A list of what is unsafe from `start` on.
-    pub fn unsafe_from(&self, start: u64, cx: &mut Context<impl World>) -> Vec<u8> {
-        let range = start.saturating_sub(self.offset).max(self.state.safe)..self.state.end;
-        let list = self.read(range, |_| true, cx);
-        if start < self.offset { [&self.legacy[..], &list].concat() } else { list }
+    pub fn unsafe_from(&mut self, start: u64, cx: &mut Context<impl World>) -> &[u8] {
+        if self.listed.0 != (start..self.end()) {
+            let range = start.saturating_sub(self.offset).max(self.state.safe)..self.state.end;
+            let list = self.read(range, |_| true, cx);
+            let list = if start < self.offset { [&self.legacy[..], &list].concat() } else { list };
+            self.listed = (start..self.end(), list);
+        }
+        &self.listed.1
     }
 
     /// Shuts out the replaced incarnations, and pools all that a gather may need. That is everything if the owner is one
@@ -90,7 +97,7 @@ impl Ring {
                 Pool::SAFE,
                 self.read(self.assurance.freed..self.state.safe, is_needed, cx),
             );
-            pool.keep(self.owner, self.end(), self.unsafe_from(self.offset, cx));
+            pool.keep(self.owner, self.end(), self.read(self.state.safe..self.state.end, |_| true, cx));
         }
     }
 

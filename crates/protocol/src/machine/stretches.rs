@@ -39,6 +39,12 @@ impl Stretches {
             return;
         }
         let origin = new.origin;
+        // Those of one ring come in order.
+        if let Some((&(of, start), last)) = self.0.range_mut(..=(origin, u64::MAX)).next_back()
+            && (of, start + last.len() as u64) == (origin, new.start)
+        {
+            return last.extend_from_slice(new.receipts);
+        }
         let start = self.reaching(origin, new.start).map_or(new.start, |before| before.start);
         let later = (origin, start + 1)..=(origin, new.end());
         let last = self.0.extract_if(later, |_, _| true).last();
