@@ -1,15 +1,10 @@
 //! Lets the protocol reach the rings in which the ranks keep carried receipts, and the asks that they answer.
 
 use crate::daemon_state::DaemonIo;
-use regrow_protocol::carry::Entry;
 use regrow_protocol::machine::{Assurance, RingState, Rings, Stretch};
 use regrow_protocol::roster::Roster;
 use regrow_protocol::{IncarnationId, Rank};
 use std::ops::Range;
-
-fn stretch(entry: Entry) -> Stretch {
-    Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes }
-}
 
 impl Rings for DaemonIo<'_> {
     fn ring(&mut self, rank: Rank) -> RingState {
@@ -18,7 +13,7 @@ impl Rings for DaemonIo<'_> {
 
     fn read_ring(&mut self, rank: Rank, range: Range<u64>, mut each: impl FnMut(Stretch)) {
         let Some(process) = self.rank_process(rank) else { return };
-        process.link.ring.read(range, |entry| each(stretch(entry)));
+        process.link.ring.read(range, |entry| each(entry.into()));
     }
 
     fn seal_ring(&mut self, rank: Rank, roster: &Roster) {
@@ -43,6 +38,6 @@ impl Rings for DaemonIo<'_> {
 
     fn seal_logged(&mut self, roster: &Roster, mut each: impl FnMut(IncarnationId, Stretch)) {
         self.state.answering.review(|asker| !roster.has_replaced(asker), &mut self.state.rank_processes);
-        self.state.answering.entries().for_each(|(asker, entry)| each(asker, stretch(entry)));
+        self.state.answering.entries().for_each(|(asker, entry)| each(asker, entry.into()));
     }
 }

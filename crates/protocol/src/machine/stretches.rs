@@ -1,16 +1,22 @@
 //! Carried receipts as daemons keep and exchange them: stretches of bytes, with no holders.
 
 use crate::IncarnationId;
-use serde::{Deserialize, Serialize};
+use crate::carry::Entry;
 use std::collections::BTreeMap;
 
-/// Some of the receipts that one incarnation made itself, which are counted in bytes from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Some of the receipts that one incarnation made itself, which are counted in bytes from 0. Unlike an [`Entry`], it says
+/// nothing of what is safe, and may begin within a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stretch<'a> {
     pub origin: IncarnationId,
     pub start: u64,
-    #[serde(with = "serde_bytes")]
     pub receipts: &'a [u8],
+}
+
+impl<'a> From<Entry<'a>> for Stretch<'a> {
+    fn from(entry: Entry<'a>) -> Stretch<'a> {
+        Stretch { origin: entry.origin, start: entry.at, receipts: entry.bytes }
+    }
 }
 
 impl Stretch<'_> {
@@ -19,13 +25,12 @@ impl Stretch<'_> {
     }
 
     pub fn encode(&self, list: &mut Vec<u8>) {
-        postcard::to_io(self, list).expect("a Vec accepts every write");
+        Entry { origin: self.origin, safe: 0, at: self.start, bytes: self.receipts }.encode(list);
     }
 
     /// Those in `list`, up to the first that is malformed.
     pub fn all(list: &[u8]) -> impl Iterator<Item = Stretch<'_>> {
-        let decode = |list| postcard::take_from_bytes::<Stretch>(list).ok();
-        std::iter::successors(decode(list), move |&(_, rest)| decode(rest)).map(|(stretch, _)| stretch)
+        Entry::all(list).flatten().map(Stretch::from)
     }
 }
 
