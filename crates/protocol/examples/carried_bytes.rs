@@ -16,8 +16,8 @@ const SIDE: u32 = 64;
 const RANKS: u32 = SIDE * SIDE;
 const RANKS_ON_A_MACHINE: u32 = 8;
 const LANE_HEADER: usize = 16;
-const WARM_STEPS: u32 = 20;
-const STEPS: u32 = 40;
+const WARM_STEPS: u32 = 12;
+const STEPS: u32 = 16;
 /// The receipts that each rank has made before, which is an hour's worth. Greater positions take more bytes.
 const EARLIER: u64 = 250 << 20;
 

@@ -99,6 +99,14 @@ fn a_holder_of_earlier_receipts_does_not_count_for_later_ones() {
 }
 
 #[test]
+fn the_news_that_a_receipt_is_safe_goes_back_the_way_that_it_came_and_then_stops() {
+    let [mut origin, mut first, mut second] = [0, 1, 2].map(|rank| Member::new(rank, rank as u16, rank));
+    let mark = second.take(&first.take(&origin.observe(1).send()).send()).send();
+    assert!(!origin.take(&first.take(&mark).send()).has_unsafe());
+    assert_eq!(first.take(&origin.send()).send(), []);
+}
+
+#[test]
 fn a_stream_gets_each_receipt_once_and_nothing_without_an_observation() {
     let mut origin = Member::new(0, 0, 0);
     origin.carrier.note_report(&Report::Receipt(MISS));

@@ -26,7 +26,9 @@ pub enum Due {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Growth {
     slot: Slot,
-    range: Range<u64>,
+    start: u64,
+    /// Zero if only its safe mark is news.
+    end: u64,
     /// Where its record begins in the ring.
     record: u64,
 }
@@ -44,6 +46,7 @@ struct Scratch {
     /// Where the rank's own receipts that were staged end.
     own_end: u64,
     staged: Vec<Staged>,
+    marks: Vec<Slot>,
 }
 
 /// An entry with news, whose bytes are behind the end of its row.
@@ -67,6 +70,8 @@ pub struct Carrier {
     forgotten: u64,
     /// Each growth before this cursor is safe.
     safe_in_ring: u64,
+    /// No stream has a greater cursor.
+    framed: u64,
     ring_end: u64,
     shared: u64,
     told: Safe,
@@ -85,6 +90,7 @@ impl Carrier {
             growths: VecDeque::new(),
             forgotten: 0,
             safe_in_ring: 0,
+            framed: 0,
             ring_end: 0,
             shared: 0,
             told: Safe::default(),
@@ -182,7 +188,7 @@ impl Carrier {
         while self.due.pop_front_if(|due| due.1 <= saved).is_some() {}
         let unsafe_ones = self.growths.range((self.safe_in_ring - self.forgotten) as usize..);
         for growth in unsafe_ones.take_while(|it| it.record < self.told.kept) {
-            self.table[growth.slot].note_safe(growth.range.end);
+            self.table[growth.slot].note_safe(growth.end);
         }
         self.forget_safe();
     }
@@ -240,6 +246,7 @@ impl Carrier {
         if span.is_empty() {
             return Some(&[]);
         }
+        self.framed = span.end;
         let fits = match &self.scratch.framed {
             Some((framed, fits)) if *framed == span => *fits,
             _ => self.make_frame(cursor).is_some(),
@@ -260,7 +267,7 @@ impl Carrier {
                 continue;
             }
             let row = &self.table[growth.slot];
-            let (entry, holders) = row.entry(growth.range.start..row.end)?;
+            let (entry, holders) = row.entry(growth.start..row.end)?;
             if entry.bytes.len() as u64 > self.settings.bounds.frame {
                 return None;
             }
@@ -279,7 +286,7 @@ impl Carrier {
     pub fn note_logged(&mut self, cursor: u64) {
         for index in self.safe_in_ring..cursor {
             let growth = &self.growths[(index - self.forgotten) as usize];
-            self.table[growth.slot].note_safe(growth.range.end);
+            self.table[growth.slot].note_safe(growth.end);
         }
         self.forget_safe();
     }
@@ -290,19 +297,22 @@ impl Carrier {
     /// it does, call [`keep`](Self::keep) and go on with that stream.
     #[inline]
     pub fn stage(&mut self, frame: &[u8]) -> Result<&[u8], Malformed> {
-        let Scratch { news, staged, .. } = &mut self.scratch;
+        let Scratch { news, staged, marks, .. } = &mut self.scratch;
         news.clear();
         staged.clear();
+        marks.clear();
         let (sender, mut list) = frame::split(frame)?;
         while !list.is_empty() {
             let (entry, holders) = Entry::split_off(&mut list).ok_or(Malformed)?;
             let Some(slot) = self.table.slot_of(entry.origin) else { continue };
             let row = &mut self.table[slot];
             if entry.end() <= row.safe {
+                marks.extend((!entry.bytes.is_empty()).then_some(slot));
                 continue;
             } else if entry.at > row.end.max(entry.safe) || slot == OWN && entry.end() > row.filled() {
                 return Err(Malformed);
             }
+            let was_unsafe = row.safe < row.end;
             row.note_safe(entry.safe);
             if entry.end() > row.end && slot != OWN {
                 let bytes = &entry.bytes[(row.end - entry.at) as usize..];
@@ -314,11 +324,16 @@ impl Carrier {
                     holders: end - size_of_val(holders.machines)..end,
                     is_spread: holders.is_spread,
                 });
+                continue;
             } else if (row.safe + 1..=row.end).contains(&entry.end()) {
                 row.count(entry.end(), sender, holders, &self.settings);
             }
+            marks.extend((was_unsafe && row.safe == row.end).then_some(slot));
         }
-        if staged.is_empty() {
+        while let Some(slot) = self.scratch.marks.pop() {
+            self.announce(slot);
+        }
+        if self.scratch.staged.is_empty() {
             self.forget_safe();
         }
         Ok(&self.scratch.news)
@@ -346,20 +361,34 @@ impl Carrier {
         first.map_or(self.ring_end, |growth| growth.record)
     }
 
+    /// Has the row's safe mark sent to every stream, since a neighbour takes more to be unsafe. One entry that it never
+    /// heard of again would make its daemon read all that follows that in its ring, and send it to the loggers.
+    #[inline]
+    fn announce(&mut self, slot: Slot) {
+        if self.table[slot].changed <= self.framed {
+            self.push(Growth { slot, start: self.table[slot].end, end: 0, record: self.ring_end });
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, growth: Growth) {
+        self.table[growth.slot].changed = self.cursor() + 1;
+        self.growths.push_back(growth);
+    }
+
     #[inline]
     fn grow(&mut self, slot: Slot, end: u64, record: u64) -> bool {
-        let range = self.table[slot].end..end;
-        let is_more = !range.is_empty();
-        if is_more {
+        let start = self.table[slot].end;
+        if start < end {
             self.table[slot].extend_to(end);
-            self.growths.push_back(Growth { slot, range, record });
+            self.push(Growth { slot, start, end, record });
         }
-        is_more
+        start < end
     }
 
     #[inline]
     fn forget_safe(&mut self) {
-        let is_safe = |growth: &Growth| growth.range.end <= self.table[growth.slot].safe;
+        let is_safe = |growth: &Growth| growth.end <= self.table[growth.slot].safe;
         while self.growths.get((self.safe_in_ring - self.forgotten) as usize).is_some_and(is_safe) {
             self.safe_in_ring += 1;
         }

@@ -20,6 +20,8 @@ pub struct Row {
     /// The position of the first of `bytes`, which may go on beyond `end`.
     pub start: u64,
     pub bytes: Vec<u8>,
+    /// The cursor that follows its latest growth.
+    pub changed: u64,
     /// Up to k-2 other machines that have all from `safe` to `end`. With this one and the next, that is enough.
     others: Vec<[u8; 2]>,
     /// Whether a machine in another rack has that much.
@@ -82,7 +84,16 @@ impl IndexMut<Slot> for Table {
 
 impl Row {
     fn new(origin: IncarnationId) -> Row {
-        Row { origin, safe: 0, end: 0, start: 0, bytes: Vec::new(), others: Vec::new(), is_spread: false }
+        Row {
+            origin,
+            safe: 0,
+            end: 0,
+            start: 0,
+            changed: 0,
+            bytes: Vec::new(),
+            others: Vec::new(),
+            is_spread: false,
+        }
     }
 
     /// Where its bytes end.
