@@ -110,6 +110,10 @@ static void relay(void) {
     /* Output waits for all receipts, so the next deliveries' forecasts are saved once this has been seen. */
     print_history();
     while (rank == 3 && access("go", F_OK)) usleep(10000);
+    /* The send after a look at a file is held, and may then go through the daemons. The one to rank 0 must not. */
+    for (int time = 0; time < 2 && rank >= 2; time++)
+        MPI_Sendrecv(NULL, 0, MPI_BYTE, 5 - rank, PEERS, NULL, 0, MPI_BYTE, 5 - rank, PEERS, MPI_COMM_WORLD,
+                     MPI_STATUS_IGNORE);
     relay_once();
     if (rank == 2) say("relayed");
 }
