@@ -1,6 +1,6 @@
 //! How long `Waitany` and `Waitsome` wait for the outcome that was forecast, once they could have another.
 //!
-//! A correction holds the next send while its receipt is saved, so that time is the unit. The engine says how many of those
+//! The unit is what a correction costs, whether it holds the next send or is carried. The engine says how many of those
 //! the program has earned. But waiting also puts off the program's work on the requests that are complete, and where that
 //! work is long, the wait is no longer than one correction.
 

@@ -478,10 +478,10 @@ impl Runtime {
 
     fn hold_out(&mut self) {
         let Some(daemon) = self.link.daemon() else { return self.engine.stop_holding_out() };
-        let Range { start, end } = self.hold_out.span(daemon.cost_of_hold(), self.engine.patience());
+        let Range { start, end } = self.hold_out.span(daemon.cost_of_correction(), self.engine.patience());
         if !daemon.hold_out(end, self.checkpointer.not_before) {
             // The rest of the wait was earned by a program that has been waiting for all its requests anyway.
-            daemon.note_held_out_in_vain(daemon.cost_of_hold().min(end - start));
+            daemon.note_held_out_in_vain(daemon.cost_of_correction().min(end - start));
             self.engine.stop_holding_out();
         }
     }

@@ -29,6 +29,8 @@ use std::time::Duration;
 
 /// What a hold is taken to cost until the daemon has timed one.
 const FIRST_HOLD: Duration = Duration::from_micros(50);
+/// A correction that is carried holds nothing, but it lengthens the frames of a dozen ranks.
+const CARRIED_CORRECTION: Duration = Duration::from_micros(20);
 
 /// Ends the sleep of this process's rank, from another of its threads.
 pub fn wake_self() {
@@ -54,6 +56,8 @@ pub struct RankEnd {
     unhurried: u32,
     gate: Gate,
     carrying: Carrying,
+    /// Whether the latest send that followed an observation was spared a hold.
+    has_carried: bool,
     spin: Spin,
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
@@ -116,6 +120,7 @@ impl RankEnd {
             unhurried: 0,
             gate: Gate::new(setup.incarnation),
             carrying,
+            has_carried: false,
             spin: Spin::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
@@ -152,8 +157,11 @@ impl RankEnd {
         &self.setup
     }
 
-    /// What it usually costs that a receipt holds a send. Nothing does so with protection off.
-    pub fn cost_of_hold(&self) -> Duration {
+    /// What it usually costs that a choice needs a receipt. None does with protection off.
+    pub fn cost_of_correction(&self) -> Duration {
+        if self.has_carried {
+            return CARRIED_CORRECTION;
+        }
         let cost = Duration::from_micros(self.header().from_daemon.cost_of_hold.load(Relaxed).into());
         if self.setup.protected { cost.max(FIRST_HOLD) } else { Duration::ZERO }
     }
