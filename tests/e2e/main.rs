@@ -40,6 +40,7 @@ mod limits;
 mod linking;
 mod lock_gaps;
 mod locks;
+mod looking_after;
 mod loose_ends;
 mod models;
 mod monitors;

@@ -152,6 +152,10 @@ impl Job {
         self.workspace.read("console.out")
     }
 
+    pub fn stderr(&self) -> String {
+        self.workspace.read("console.err")
+    }
+
     /// Waits for a status in which every rank runs.
     pub fn status(&mut self) -> Status {
         self.wait_until("every rank to run", |_| true)

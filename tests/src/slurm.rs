@@ -32,7 +32,7 @@ impl Slurm {
     pub fn prepare(&self, ranks: usize) -> Job {
         let job = Job::new(self.user.home(), &format!("-n {ranks}"));
         self.user.copy(&repository().join("examples/coast"));
-        self.shell(&job, "cp ~/coast/{*.f90,Makefile,*.sbatch} .");
+        self.shell(&job, "cp ~/coast/{*.f90,Makefile,*.sbatch,ask-for-node} .");
         job
     }
 

@@ -22,8 +22,8 @@ mod words;
 use args::{Command, help};
 use commands::compiler::{self, Language};
 use commands::{
-    attach, doctor, drain, events, init, join, kill, mpiexec, node, report, resume, run, slurm_task, status,
-    stop, targets, top,
+    archive, attach, doctor, drain, events, init, join, kill, mpiexec, node, report, resume, run, slurm_task,
+    status, stop, targets, top,
 };
 use launch::Manner;
 use std::env;
@@ -58,6 +58,7 @@ fn dispatch() -> Result<i32> {
             Command::Join { job } => join::join(&job),
             Command::Slurm(task) => slurm_task::perform(&task),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),
+            Command::Archive { job } => archive::archive(&job),
             Command::Stop { job } => stop::stop(&job),
             Command::Resume(options) => resume::resume(&options),
             Command::Status(question) => status::status(&question),

@@ -28,6 +28,7 @@ pub struct Config {
     pub protected: bool,
     /// Whether ranks may hand each other receipts that are not saved.
     pub carries: bool,
+    pub keep_archives: u32,
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,
     /// How long after the latest founder's arrival the job starts without the others, if it can.
@@ -53,6 +54,7 @@ impl Config {
             contacts: Vec::new(),
             protected: true,
             carries: false,
+            keep_archives: crate::LEAST_ARCHIVES_KEPT,
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(17),
             failure_timeout: Duration::from_secs(3),

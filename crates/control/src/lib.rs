@@ -32,5 +32,5 @@ pub use config::{Config, Founder, deal_ranks};
 pub use control::Control;
 pub use event::{Event, What, explain_stop};
 pub use message::{MAX_DATAGRAM, Output};
-pub use rules::{Berth, Command, Ledger, MOST_FAULTS, Past, STOPPED, Silence};
+pub use rules::{Berth, Command, LEAST_ARCHIVES_KEPT, Ledger, MOST_FAULTS, Past, STOPPED, Silence};
 pub use view::{JobState, Standing, View};

@@ -56,6 +56,10 @@ pub struct Description {
     /// `None` if the daemons are to choose. See [`crate::tuning`].
     pub checkpoint_every: Option<Duration>,
     pub archive_every: Option<Duration>,
+    pub keep_archives: u32,
+    pub on_event: Option<EventHook>,
+    /// Whether the console restarts a rank early in the run.
+    pub rehearses: bool,
     /// The most bytes of sender log that one rank keeps in memory. `None` likewise.
     pub log_memory: Option<u64>,
     /// The most bytes of sender log that one rank spills to its machine's store.
@@ -96,6 +100,13 @@ pub struct Program {
     /// What it has beyond [`Description::environment`], or in place of that.
     pub variables: BTreeMap<String, String>,
     pub binding: Option<Binding>,
+}
+
+/// A shell command that the console runs for each event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventHook {
+    pub command: String,
+    pub cwd: PathBuf,
 }
 
 impl Description {
@@ -151,6 +162,7 @@ impl Description {
             ("store", self.store.is_absolute()),
             ("checkpoint_every", self.checkpoint_every.is_none_or(is_time)),
             ("archive_every", self.archive_every.is_none_or(is_time)),
+            ("keep_archives", self.keep_archives >= regrow_control::LEAST_ARCHIVES_KEPT),
             ("log_memory", self.log_memory.is_none_or(|bytes| (1 << 20..=MOST_LOG_MEMORY).contains(&bytes))),
             ("log_spill", self.log_spill <= 1 << 52),
             ("wait_for_machines", is_time(self.wait_for_machines)),
@@ -190,6 +202,7 @@ impl Description {
             first_life,
             protected: self.protection,
             carries: self.carries(),
+            keep_archives: self.keep_archives,
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,
             past: self.resumed.as_ref().map(|resumed| resumed.past.clone()),

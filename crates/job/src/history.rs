@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 
 const HISTORY: &str = "history.jsonl";
+const HOOKED: &str = "hooked";
 const SIGN_OF_LIFE: &str = "sign-of-life";
 
 impl JobDir {
@@ -27,19 +28,34 @@ impl JobDir {
         OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(&lines)
     }
 
+    /// The number of the last event that was handed to the command of `--on-event`, or that came before this leg.
+    pub fn last_hooked_event(&self) -> u64 {
+        let noted = fs::read_to_string(self.leg_path().join(HOOKED)).ok().and_then(|it| it.parse().ok());
+        noted.or_else(|| Some(self.description().resumed.as_ref()?.past.events.last()?.number)).unwrap_or(0)
+    }
+
+    pub fn note_hooked_event(&self, number: u64) -> io::Result<()> {
+        self.overwrite(HOOKED, &number.to_string())
+    }
+
     /// Shows machines that are cut off that the job is still running. Each `sign` must differ from those before it.
     pub fn give_sign_of_life(&self, sign: &str) -> io::Result<()> {
+        self.overwrite(SIGN_OF_LIFE, sign)
+    }
+
+    /// The file is never empty in between.
+    fn overwrite(&self, name: &str, text: &str) -> io::Result<()> {
         if self.is_replaced() {
             return Ok(());
         }
-        let path = self.leg_path().join(SIGN_OF_LIFE);
+        let path = self.leg_path().join(name);
         OpenOptions::new()
             .write(true)
             .create(true)
             .truncate(false)
             .mode(0o600)
             .open(path)?
-            .write_all(sign.as_bytes())
+            .write_all(text.as_bytes())
     }
 
     pub fn sign_of_life(&self) -> Option<Vec<u8>> {

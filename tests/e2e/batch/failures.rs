@@ -94,3 +94,11 @@ fn the_job_outlives_a_crashed_node_that_slurm_takes_away_as_it_comes_back() {
         assert_eq!(slurm.field(1, "JobState"), "COMPLETED");
     }
 }
+
+#[test]
+fn the_examples_hook_gets_a_new_node_from_slurm_for_one_that_is_lost() {
+    let (slurm, mut job) = example(7, "ON_EVENT=./ask-for-node");
+    slurm.kill("n2");
+    job.wait_until("the new spare", |status| status.is_up("n7") && status.ranks[1].incarnation > 0);
+    assert_eq!(incarnations(&finish(&slurm, job).status), [0, 1, 0, 0]);
+}

@@ -42,10 +42,12 @@ const EXAMPLES: &[(&str, &[Example])] = &[
     ]),
     ("join", &[("In the batch script of a second allocation", "regrow join tide")]),
     ("attach", &[("Follow the output. Ctrl-C leaves the job running", "regrow attach tide")]),
+    ("archive", &[("Before work on the power supply", "regrow archive tide")]),
     ("stop", &[("Before the queue's time limit", "regrow stop tide")]),
     ("resume", &[
         ("On the same machines, or in this Slurm allocation", "regrow resume tide"),
         ("On others", "regrow resume tide --hosts other-hosts.txt"),
+        ("From an older archive", "regrow resume tide --archive 12"),
         ("Only ask whether that can be done", "regrow resume tide --check"),
     ]),
     ("status", &[("For a person", "regrow status tide"), ("For a script", "regrow status tide --json")]),

@@ -9,10 +9,13 @@ mod values;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
+use regrow_control::LEAST_ARCHIVES_KEPT;
 use regrow_protocol::carry::Mode;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use values::{duration, size, variable};
+
+const KEPT_ARCHIVES: std::ops::RangeInclusive<i64> = LEAST_ARCHIVES_KEPT as i64..=1000;
 
 /// Runs an MPI program so that it survives the loss of machines.
 #[derive(Debug, Parser)]
@@ -39,6 +42,8 @@ pub enum Command {
         #[arg(long)]
         tag_output: bool,
     },
+    /// Write an archive now, and let the job go on
+    Archive { job: PathBuf },
     /// Write an archive and end the job. Exits with 75, as the job does, or with 2 if the job goes on
     Stop { job: PathBuf },
     /// Go on from a job's newest archive, on the same machines or on others
@@ -86,6 +91,7 @@ impl Command {
         match self {
             Command::Join { job }
             | Command::Attach { job, .. }
+            | Command::Archive { job }
             | Command::Stop { job }
             | Command::Status(Question { job, .. })
             | Command::Events(Question { job, .. })
@@ -201,6 +207,9 @@ pub struct ResumeOptions {
     /// Only say whether that can be done, and exit with: 0 yes; 1 there is no archive; 3 the job has finished; 2 no
     #[arg(long)]
     pub check: bool,
+    /// Go on from the archive with this number. Newer ones are deleted [default: the newest that is whole]
+    #[arg(long, value_name = "N")]
+    pub archive: Option<u64>,
     /// Only get ready, as `init` does. Then start each `regrow node`, and attach
     #[arg(long, conflicts_with = "check")]
     pub no_start: bool,
@@ -222,6 +231,12 @@ pub struct ResumeOptions {
     /// Write an archive this often [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub archive_every: Option<Duration>,
+    /// How many archives to keep [default: as before]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(KEPT_ARCHIVES))]
+    pub keep_archives: Option<u32>,
+    /// A shell command to run for each event, or "" for none [default: as before]
+    #[arg(long, value_name = "COMMAND")]
+    pub on_event: Option<String>,
     /// The longest time between a rank's checkpoints [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub checkpoint_every: Option<Duration>,
@@ -267,6 +282,17 @@ pub struct JobOptions {
     /// Write an archive to the job directory this often, for `regrow resume` to go on from [default: only at `regrow stop`]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub archive_every: Option<Duration>,
+    /// How many archives to keep
+    #[arg(long, value_name = "N", default_value_t = LEAST_ARCHIVES_KEPT, value_parser = value_parser!(u32).range(KEPT_ARCHIVES))]
+    pub keep_archives: u32,
+    /// A shell command that the console runs for each event, with the event's JSON on stdin and $REGROW_JOB set
+    #[arg(long, value_name = "COMMAND")]
+    pub on_event: Option<String>,
+    // Off by default, since it halts a job that cannot be replayed and might have finished with no failure. Turn it on
+    // for the first long run of a model. See journal/looking-after.md.
+    /// Restart rank 0 just after the start and after three minutes, to show whether the program can be replayed
+    #[arg(long)]
+    pub rehearse: bool,
     /// The most sender log that one rank keeps in memory [default: chosen from the machine's free memory, up to 4GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub log_memory: Option<u64>,

@@ -39,7 +39,7 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
             }
         }
         while !have_left(&liaison.view, &machines, told)? {
-            liaison.follow()?;
+            liaison.follow(None)?;
         }
     }
 

@@ -1,5 +1,6 @@
 //! One module for each subcommand of `regrow`, and for the other names that it answers to.
 
+pub mod archive;
 pub mod attach;
 pub mod compiler;
 pub mod doctor;

@@ -1,13 +1,17 @@
-//! Writes down the job's events as they come, and sums them up at the end.
+//! Writes down the job's events as they come, hands them to the hook, and sums them up at the end.
 //!
 //! The job does not depend on this. What cannot be written is tried again with the next event.
 
+use super::hook::Hook;
+use super::rehearsal;
 use crate::words::timeline::{Present, Timeline};
 use crate::words::units::now_ms;
 use regrow_control::{Event, View, What};
 use regrow_job::JobDir;
 use regrow_protocol::roster::End;
 use std::time::Duration;
+
+const FRESH_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub struct EventWriter {
@@ -16,11 +20,19 @@ pub struct EventWriter {
     tried: u64,
     /// It has seen the job run, and so knows when it ended.
     is_witness: bool,
+    hook: Option<Hook>,
 }
 
 impl EventWriter {
     pub fn follow(&mut self, job: &JobDir, view: &View) {
-        self.is_witness |= view.has_quorum && view.roster.end.is_none();
+        if !self.is_witness && view.has_quorum && view.roster.end.is_none() {
+            (self.is_witness, self.hook) = (true, Hook::start(job));
+            let is_rehearsed = view.events.iter().any(|event| matches!(event.what, What::Rehearsal { .. }));
+            if job.description().rehearses && !is_rehearsed {
+                rehearsal::start(job.clone());
+            }
+        }
+        self.hook.iter_mut().for_each(|hook| hook.follow(&view.events));
         let Some(last) = view.events.last().filter(|last| last.number > self.tried) else { return };
         self.tried = last.number;
         let new = &view.events[view.events.partition_point(|event| event.number <= self.kept)..];
@@ -47,6 +59,12 @@ impl EventWriter {
         let view = View { events: events.into(), ..view.clone() };
         if self.is_witness {
             self.follow(job, &view);
+        }
+        // A job may be over before its console has seen it run.
+        let is_fresh = view.events.last().is_some_and(|last| now_ms() < last.unix_ms + FRESH_MS);
+        if let Some(mut hook) = self.hook.take().or_else(|| is_fresh.then(|| Hook::start(job))?) {
+            hook.follow(&view.events);
+            hook.finish();
         }
         Timeline::of(&job.history(&view.events), Present::Ended(end))
     }

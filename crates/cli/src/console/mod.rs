@@ -3,7 +3,7 @@
 //! ```text
 //! daemons --> streams --> journal (on disk) --> lines --> stdout, stderr
 //!    |        \-- one console at a time --/ \-- every console --/
-//!    +------> verdict, event formatter, annals
+//!    +------> verdict, event formatter, event writer
 //! ```
 //!
 //! The job does not depend on it. Output that is not synced in the journal stays in its sender's log.
@@ -15,10 +15,12 @@ mod conclusion;
 mod contacts;
 mod event_formatter;
 mod event_writer;
+mod hook;
 mod journal;
 mod lines;
 mod lock;
 mod printer;
+mod rehearsal;
 mod sources;
 mod streams;
 mod verdict;

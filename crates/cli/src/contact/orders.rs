@@ -63,9 +63,9 @@ impl Liaison {
     }
 
     /// Waits a moment for news. It gives up when the job would.
-    pub fn follow(&mut self) -> Result<()> {
+    pub fn follow(&mut self, proposal: Option<Proposal>) -> Result<()> {
         let description = self.job.description();
-        self.work(None, description.wait_for_machines + description.failure_timeout * FAILURE_TIMEOUTS)
+        self.work(proposal, description.wait_for_machines + description.failure_timeout * FAILURE_TIMEOUTS)
     }
 
     fn work(&mut self, proposal: Option<Proposal>, patience: Duration) -> Result<()> {

@@ -64,6 +64,9 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
             "an archive is made of checkpoints, and --protection off takes none. Leave out one of the two."
         ));
     }
+    if options.rehearse && !options.protection {
+        return Err(refusal!("a job with --protection off survives no rehearsal. Leave out one of the two."));
+    }
     options.log_memory.map_or(Ok(()), |bytes| check_log_memory(bytes, ranks))?;
     let installation = Installation::find()?;
     installation.check_library()?;
@@ -98,6 +101,9 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         has_own_store: options.store.is_none(),
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,
+        keep_archives: options.keep_archives,
+        on_event: event_hook(options.on_event.as_deref().unwrap_or_default())?,
+        rehearses: options.rehearse,
         log_memory: options.log_memory,
         log_spill: options.log_spill.unwrap_or(4 * options.log_memory.unwrap_or(FIRST_LOG_BUDGET)),
         wait_for_machines: options.wait_for_machines,
@@ -144,6 +150,13 @@ fn describe_program(
         cwd,
         variables,
     })
+}
+
+pub fn event_hook(command: &str) -> Result<Option<regrow_job::EventHook>> {
+    if command.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(regrow_job::EventHook { command: command.into(), cwd: absolute(Path::new("."))? }))
 }
 
 fn trusted(programs: &[String]) -> Result<Vec<String>> {

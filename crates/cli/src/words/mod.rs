@@ -1,5 +1,6 @@
 //! Regrow's own lines. They go to stderr, because stdout belongs to the program.
 
+pub mod event_json;
 pub mod lateness;
 pub mod story;
 pub mod timeline;

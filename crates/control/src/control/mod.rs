@@ -85,10 +85,14 @@ impl Control {
             next_tick: now + pace::tick(&config),
             tick: 0,
             standing: Standing::Joining,
-            history: History::new(config.past.iter().fold(
-                Ledger::new(config.k, config.protected).carrying(config.carries),
-                Ledger::going_on_from,
-            )),
+            history: History::new(
+                config.past.iter().fold(
+                    Ledger::new(config.k, config.protected)
+                        .carrying(config.carries)
+                        .keeping_archives(config.keep_archives),
+                    Ledger::going_on_from,
+                ),
+            ),
             contact: Contact::default(),
             founding: Some(Founding::new(&config)),
             consensus: None,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 /// The exit code of a job that was stopped.
 pub const STOPPED: i32 = 75;
 /// The newest may be found damaged when it is needed.
-const ARCHIVES_KEPT: usize = 2;
+pub const LEAST_ARCHIVES_KEPT: u32 = 2;
 
 /// What a resumed job knows of its earlier legs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,10 @@ pub struct Past {
 }
 
 impl Ledger {
+    pub fn keeping_archives(self, keep_archives: u32) -> Ledger {
+        Ledger { keep_archives, ..self }
+    }
+
     /// Call before the start.
     pub fn going_on_from(mut self, past: &Past) -> Ledger {
         let origin = past.kept.last().expect("a resumed job has an archive");
@@ -137,10 +141,10 @@ impl Ledger {
     }
 
     fn keep(&mut self, number: u64, bytes: u64) {
-        let archives = &mut self.revise().archives;
+        let (most, archives) = (self.keep_archives as usize, &mut self.revise().archives);
         let archived = Archived { number, unix_ms: archives.cut_unix_ms, bytes };
         archives.kept.push(archived);
-        archives.kept.drain(..archives.kept.len().saturating_sub(ARCHIVES_KEPT));
+        archives.kept.drain(..archives.kept.len().saturating_sub(most));
         archives.failures = 0;
         let is_last = archives.attempt.take_if(|attempt| !attempt.is_last).is_none();
         self.record(What::Archived(archived));

@@ -30,7 +30,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use sweeps::Sweeps;
 
-pub use archives::{Past, STOPPED};
+pub use archives::{LEAST_ARCHIVES_KEPT, Past, STOPPED};
 pub use crashes::MOST_FAULTS;
 pub(crate) use links::REVIEW_EVERY;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};
@@ -96,6 +96,7 @@ impl Silence {
 pub struct Ledger {
     k: usize,
     protected: bool,
+    keep_archives: u32,
     /// The first machine of the start. It tells this job from a second start of the same job directory.
     lineage: Option<MachineId>,
     roster: Arc<Roster>,
@@ -137,6 +138,7 @@ impl Ledger {
         Ledger {
             k,
             protected,
+            keep_archives: LEAST_ARCHIVES_KEPT,
             lineage: None,
             roster: Arc::default(),
             partners: BTreeMap::new(),

@@ -59,13 +59,10 @@ impl Archivist {
         let (tasks, queue) = mpsc::channel();
         let worker = desk.clone();
         blocking::spawn("archivist", move |blocking| worker.work(queue, blocking))?;
-        let Desk { job, member, .. } = &*desk;
-        if job.description().archive_every.is_some() || job.origin().is_some() {
-            let (job, member) = (job.clone(), member.clone());
-            blocking::spawn("archive-scrub", move |_blocking| {
-                Scrubber { job: &job, member: &member, me, _blocking }.run()
-            })?;
-        }
+        let (job, member) = (desk.job.clone(), desk.member.clone());
+        blocking::spawn("archive-scrub", move |_blocking| {
+            Scrubber { job: &job, member: &member, me, _blocking }.run()
+        })?;
         Ok(Archivist { desk, tasks, awaited: BTreeMap::new(), synced_for: 0 })
     }
 

@@ -93,13 +93,7 @@ impl Archiving {
         let archives = &cx.roster.archives;
         let is_due = archives.is_stopping
             || cx.config.archive_every.is_some() && (cx.now >= self.due || archives.is_overdue);
-        if is_due
-            && self.attempt.is_none()
-            && self.asked <= archives.begun
-            && is_root(cx)
-            && cx.roster.preparing().is_empty()
-            && cx.roster.ranks.distinct().all(|rank| !rank.recovering)
-        {
+        if is_due && self.asked <= archives.begun && is_root(cx) && cx.roster.may_begin_archive() {
             self.asked = archives.begun + 1;
             cx.world.propose(Proposal::Archive(Step::Begin { number: self.asked }));
         }

@@ -97,6 +97,15 @@ pub enum Step {
     },
 }
 
+impl super::Roster {
+    /// Whether an archive that began now would not be given up at once.
+    pub fn may_begin_archive(&self) -> bool {
+        self.archives.attempt.is_none()
+            && self.preparing().is_empty()
+            && self.ranks.distinct().all(|rank| !rank.recovering)
+    }
+}
+
 impl Archives {
     /// Whether what ranks have done after their captures for this archive must still be held.
     pub fn holds_back(&self, number: u64) -> bool {

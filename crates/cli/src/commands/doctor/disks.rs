@@ -12,8 +12,6 @@ use std::time::Instant;
 
 /// Enough to time a disk roughly.
 const TRIAL: usize = 8 << 20;
-/// Two are kept, while a third is written.
-const ARCHIVES: u64 = 3;
 /// For the job's output and the daemons' logs.
 const LEAST_ROOM: u64 = 16 << 20;
 
@@ -54,7 +52,8 @@ pub fn mark_job_directory(
         findings.fatal(Topic::Files, text);
     }
     let (free, archive) = (free(directory), u64::from(job.ranks) * state.bytes);
-    let needed = LEAST_ROOM + archive * if job.archive_every.is_some() { ARCHIVES } else { 0 };
+    let needed =
+        LEAST_ROOM + archive * if job.archive_every.is_some() { u64::from(job.keep_archives) + 1 } else { 0 };
     let lacking = |what, bytes| {
         let (free, bytes) = (ByteSize(free), ByteSize(bytes));
         format!(

@@ -1,5 +1,6 @@
-//! Which archive to go on from: the newest that is whole, if it can run here. Nothing here changes any of the program's files.
+//! Which archive to go on from: the one that was named, or else the newest that is whole, if it can run here. Nothing here changes any of the program's files.
 
+use crate::words::way_on::when;
 use crate::words::{Result, refusal, say};
 use regrow_job::{Archive, Index, JobDir, Label};
 use regrow_protocol::roster::Archived;
@@ -15,8 +16,8 @@ pub struct Choice {
     pub archive: Archive,
     pub index: Index,
     pub labels: Vec<Label>,
-    /// The one before it, in case it turns out to be damaged after all.
-    pub fallback: Option<(Archive, Index)>,
+    /// Those before it, newest first.
+    pub older: Vec<(Archive, Index)>,
     /// Of any archive that has been begun.
     pub greatest_number: u64,
 }
@@ -24,7 +25,7 @@ pub struct Choice {
 /// `None` if the job has no archive at all. `confirmed` are those that its machines last knew of.
 ///
 /// What is passed over is lost for good, so an error that may pass is a reason to refuse.
-pub fn choose(job: &JobDir, confirmed: &[Archived]) -> Result<Option<Choice>> {
+pub fn choose(job: &JobDir, confirmed: &[Archived], wanted: Option<u64>) -> Result<Option<Choice>> {
     let unlisted = |cause| {
         refusal!(
             "cannot read the archives in {}: {cause}. Nothing was changed. Repair that, and resume again.",
@@ -42,14 +43,31 @@ pub fn choose(job: &JobDir, confirmed: &[Archived]) -> Result<Option<Choice>> {
     }
     let has_any =
         job.origin().is_some() || !archives.is_empty() || !confirmed.is_empty() || job.was_archived();
-    let mut archives = archives.into_iter();
+    if let Some(wanted) =
+        wanted.filter(|&it| has_any && archives.iter().all(|archive| archive.name.number != it))
+    {
+        let describe =
+            |it: &Archive| Some(format!("{} of {}", it.name.number, when(&it.index().ok()?.archived)));
+        let kept = Vec::from_iter(archives.iter().rev().filter_map(describe));
+        let kept = if kept.is_empty() { "none that is whole".into() } else { kept.join(", ") };
+        return Err(refusal!("the job has no archive {wanted}. It has {kept}. Nothing was changed."));
+    }
+    let mut archives =
+        archives.into_iter().filter(|archive| wanted.is_none_or(|it| archive.name.number <= it));
     while let Some(archive) = archives.next() {
         match unless_damaged(&archive, examine(&archive))? {
             Ok((index, labels)) => {
                 let whole =
                     |older| Ok(unless_damaged(&older, older.index())?.ok().map(|index| (older, index)));
-                let fallback = archives.map(whole).find_map(Result::transpose).transpose()?;
-                return Ok(Some(Choice { archive, index, labels, fallback, greatest_number }));
+                let older = archives.map(whole).filter_map(Result::transpose).collect::<Result<_>>()?;
+                return Ok(Some(Choice { archive, index, labels, older, greatest_number }));
+            }
+            Err(finding) if wanted.is_some() => {
+                let path = archive.path();
+                return Err(refusal!(
+                    "the archive {} is damaged: {finding}. Nothing was changed. Choose another.",
+                    path.display()
+                ));
             }
             Err(finding) => {
                 say(format_args!(

@@ -45,7 +45,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     build::become_regrow_of(&options.job)?;
     let on_doubt = if options.accept_wrong_files { OnDoubt::GoOn } else { OnDoubt::Refuse };
     if options.check {
-        return check(&options.job, on_doubt);
+        return check(&options.job, options.archive, on_doubt);
     }
     let path = options.job.display();
     let lock = JobDir::open_own(&options.job)?.lock_for_resuming()?;
@@ -55,14 +55,14 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     // Another may have begun a leg before the lock was had.
     let last = JobDir::open_own(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
-    let mut choice = judge(&last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
+    let mut choice = judge(&last, &survey, options.archive)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     refuse_copy_beside_original(&last)?;
     let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
     let files =
         Files::check(&last, &choice, &description.hosts, has_run_on(&last, &survey, &choice), on_doubt)?;
     // An earlier archive could be reached only through records of the originals.
-    choice.fallback.take_if(|_| files.are_copies());
+    choice.older.truncate(if files.are_copies() { 0 } else { description.keep_archives as usize - 1 });
     inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
         binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
@@ -86,7 +86,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
 }
 
-fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
+fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
     let job = match JobDir::open_own(path) {
         Err(regrow_job::Error::NotAJob(path)) if JobDir::is_unused(&path)? => {
             say(format_args!("no job has been started in {} yet", path.display()));
@@ -101,7 +101,7 @@ fn check(path: &Path, on_doubt: OnDoubt) -> Result<i32> {
         job => job?,
     };
     let survey = Survey::take_among_other_jobs(&job)?;
-    match judge(&job, &survey)? {
+    match judge(&job, &survey, wanted)? {
         Ok(choice) => {
             refuse_copy_beside_original(&job)?;
             check_input(&job, on_doubt)?;
@@ -144,7 +144,7 @@ fn check_input(job: &JobDir, on_doubt: OnDoubt) -> Result<InputCheck> {
     Ok(InputCheck::Waived)
 }
 
-fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, Nothing>> {
+fn judge(job: &JobDir, survey: &Survey, wanted: Option<u64>) -> Result<std::result::Result<Choice, Nothing>> {
     let path = job.path().display();
     match &survey.end {
         None if !survey.answered.is_empty() => Err(refusal!(
@@ -152,7 +152,7 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
         )),
         Some(end) if end.code == 0 => {
             // A handler of a signal may have ended it half way.
-            let choice = if survey.view.roster.has_ended_early() { choice::choose(job, &[])? } else { None };
+            let choice = if survey.view.roster.has_ended_early() { choice::choose(job, &[], wanted)? } else { None };
             Ok(choice.ok_or_else(|| {
                 Nothing(
                     FINISHED,
@@ -165,7 +165,7 @@ fn judge(job: &JobDir, survey: &Survey) -> Result<std::result::Result<Choice, No
             "cannot tell whether the job in {path} has finished: the farewells/ or views/ in {} are damaged or cannot be read. Nothing was changed. Repair that, or delete its farewells/ if you know that the job has not finished.",
             job.leg_path().display()
         )),
-        _ => Ok(choice::choose(job, &survey.view.roster.archives.kept)?.ok_or_else(|| {
+        _ => Ok(choice::choose(job, &survey.view.roster.archives.kept, wanted)?.ok_or_else(|| {
             Nothing(
                 NO_ARCHIVE,
                 format!(
@@ -224,6 +224,9 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         store,
         has_own_store: old.has_own_store && options.store.is_none(),
         archive_every: options.archive_every.or(old.archive_every),
+        keep_archives: options.keep_archives.unwrap_or(old.keep_archives),
+        on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
+        rehearses: false,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
         home: describe::home_of(last.path()),
@@ -264,8 +267,8 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
             last.path().display()
         )
     })?;
-    let fallback = choice.fallback.iter().map(|(archive, index)| (archive.name, index.archived));
-    let (archives, kept) = fallback.chain([(choice.archive.name, choice.index.archived)]).unzip();
+    let older = choice.older.iter().rev().map(|(archive, index)| (archive.name, index.archived));
+    let (archives, kept) = older.chain([(choice.archive.name, choice.index.archived)]).unzip();
     let begun = choice.greatest_number.max(survey.view.roster.archives.begun);
     // The last leg may never have run, and what it did not inherit has been deleted.
     let begun = begun.max(last.description().resumed.as_ref().map_or(0, |resumed| resumed.past.begun));
