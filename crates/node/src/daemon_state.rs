@@ -487,6 +487,13 @@ impl Consensus for DaemonIo<'_> {
             finish.is_absentee = rank_process.is_some_and(|it| it.is_absentee());
             finish.has_left_work = rank_process.is_some_and(|it| it.has_left_work());
         }
+        if let Proposal::Halt { incarnation_id, reason } = &mut proposal
+            && reason.contains(regrow_protocol::halt::DIVERGED)
+            && let Some(rank_process) =
+                self.state.rank_processes.get(&incarnation_id.rank).filter(|it| it.is_running())
+        {
+            *reason += &crate::divergence::likely_causes(rank_process.pid());
+        }
         tracing::debug!("proposes {proposal:?}");
         let DaemonState { rank_processes, job, member, .. } = &*self.state;
         match proposal {
