@@ -17,6 +17,7 @@ mod confined;
 mod copied_jobs;
 mod coupled;
 mod cut_short;
+mod deadlocks;
 mod debugging;
 mod descriptors;
 mod doctor;

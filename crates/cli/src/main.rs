@@ -23,7 +23,7 @@ use args::{Command, help};
 use commands::compiler::{self, Language};
 use commands::{
     archive, attach, doctor, drain, events, init, join, kill, mpiexec, node, report, resume, run, slurm_task,
-    status, stop, targets, top,
+    status, stop, targets, top, waits,
 };
 use launch::Manner;
 use std::env;
@@ -62,6 +62,7 @@ fn dispatch() -> Result<i32> {
             Command::Stop { job } => stop::stop(&job),
             Command::Resume(options) => resume::resume(&options),
             Command::Status(question) => status::status(&question),
+            Command::Waits(question) => waits::waits(&question),
             Command::Top { job, once, every } => top::top(&job, once, every),
             Command::Report { job, output } => report::report(&job, output.as_deref()),
             Command::Targets { job } => targets::targets(&job),

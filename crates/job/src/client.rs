@@ -83,10 +83,22 @@ pub struct RankReport {
     /// How far it is through the receipts that it inherited. It means nothing once the rank has caught up.
     pub replayed_percent: u8,
     pub stopped: Option<Stop>,
+    pub wait: Option<Wait>,
     /// Those that it is bound to, if it is.
     pub cpus: Vec<crate::binding::Cpu>,
     /// Why its latest checkpoint could not be restored on another machine.
     pub rooted: Option<String>,
+}
+
+/// What a rank is waiting for at this moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub awaited: regrow_protocol::lateness::Awaited,
+    /// The rank tells this only of a long wait for other ranks.
+    pub blocked: Option<regrow_protocol::rank::Blocked>,
+    /// Since it did.
+    pub ms: u64,
+    pub has_held_sends: bool,
 }
 
 impl Request {

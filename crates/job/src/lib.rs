@@ -55,7 +55,7 @@ mod view_summary;
 mod waits;
 
 pub use archive::{Archive, ArchiveName, Index, Label, RankState};
-pub use client::{RankReport, Reply, Request};
+pub use client::{RankReport, Reply, Request, Wait};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;
 pub use description::{

@@ -295,7 +295,7 @@ impl Entry<'_> {
             Home::Module(_) => ("call", self.null_checks() + &self.invocation()),
         };
         let entry = format!("{entry}::<{}>", !self.call.any_thread);
-        format!("entry::{entry}({name:?}, {owner}, || {{ {body} }}, || {{ {} }})", self.null_results())
+        format!("entry::{entry}(&{name:?}, {owner}, || {{ {body} }}, || {{ {} }})", self.null_results())
     }
 
     fn results(&self) -> impl Iterator<Item = &Parameter> {

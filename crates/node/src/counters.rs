@@ -42,6 +42,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             receipts_saved: status.receipts_saved,
             restored_deliveries: rank_process.restored_deliveries,
             payload_bytes: rank_process.payload_bytes,
+            wait: wait_of(rank_process),
             pauses: rank_process.pauses,
             lateness: rank_process.gauges.lateness,
             replayed_percent: rank_process.replayed_percent(),
@@ -54,4 +55,17 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
         })
     };
     machine.statuses().filter_map(report).collect()
+}
+
+fn wait_of(rank_process: &crate::rank_process::RankProcess) -> Option<regrow_job::Wait> {
+    let (blocked, since) = rank_process.blocked.clone().unzip();
+    // Between two polls a rank may compute for any time.
+    let awaited =
+        rank_process.link.awaited().or(blocked.as_ref().map(|_| regrow_protocol::lateness::Awaited::Poll));
+    Some(regrow_job::Wait {
+        awaited: awaited.filter(|_| rank_process.is_running())?,
+        blocked,
+        ms: since.map_or(0, |since| regrow_shm::clock().saturating_sub(since).as_millis() as u64),
+        has_held_sends: rank_process.held_time.is_holding(),
+    })
 }

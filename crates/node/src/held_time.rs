@@ -30,6 +30,10 @@ pub struct HeldTime {
 }
 
 impl HeldTime {
+    pub fn is_holding(&self) -> bool {
+        !self.holds.is_empty() || self.is_behind_output
+    }
+
     pub fn begin(&mut self, hold: Hold) {
         self.count_output(hold.since);
         match self.clearances.iter().find(|(cleared, _)| cleared.covers(hold.needs)) {

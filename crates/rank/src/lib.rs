@@ -6,6 +6,7 @@
 //! `regrow_interpose` diverts here from the C library.
 
 mod abort;
+mod call_name;
 mod checkpoint;
 mod foreign_launcher;
 mod guest;
@@ -21,6 +22,7 @@ mod stack;
 mod start;
 
 pub use abort::abort;
+pub use call_name::name_call;
 pub use leaving::send_unless_finalized;
 pub use regrow_interpose::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
@@ -148,7 +150,8 @@ pub unsafe fn receive(pattern: Pattern, buffer: *mut u8, capacity: usize) -> Req
 
 /// Waits for a request and uses it up. Returns at once if another call has reported it complete.
 pub fn wait(request: Request) -> Status {
-    through_signals(|runtime| runtime.wait(|engine, link| engine.poll_wait(link, request))).0
+    let query = Query { requests: &[request], how_many: HowMany::One, probe: None, blocking: true };
+    through_signals(|runtime| runtime.wait(&query, |engine, link| engine.poll_wait(link, request))).0
 }
 
 /// The index of a complete request. `requests` must not be empty.

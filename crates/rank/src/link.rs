@@ -37,7 +37,7 @@ impl Link {
     }
 
     /// Waits for something that could let a pending call go on, for a capture from `capture_from` on, or for `is_wanted`.
-    pub fn wait(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
+    pub fn wait(&mut self, capture_from: Duration, is_wanted: fn() -> bool) -> bool {
         match self {
             Link::Daemon(daemon) => daemon.wait_unless(capture_from, is_wanted),
             Link::Alone { .. } => die("the only rank is waiting for a message that nobody can send"),

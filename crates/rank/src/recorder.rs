@@ -22,7 +22,7 @@ pub fn finish_recall(engine: &mut Engine<ProgramBuffer>, link: &mut Link) -> Rec
     loop {
         match engine.poll_recall(link) {
             Ok(recalled) => return recalled,
-            Err(Stall::Pending) => link.wait(Duration::MAX, || false),
+            Err(Stall::Pending) => _ = link.wait(Duration::MAX, || false),
             Err(stall) => link.halt(stall.reason()),
         }
     }

@@ -321,7 +321,7 @@ impl Runtime {
             None => payload,
         };
         let mut sending = self.engine.start_send(address, payload, synchronous);
-        self.drive(Stay::Send, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
+        self.drive(Stay::Send, None, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
         // Replay may end in a visit, and what follows that must not get ahead of this message.
         while self.replays_threads() && self.repeat_visit(Stay::Send) {}
         sending.request
@@ -353,13 +353,15 @@ impl Runtime {
         if is_choice {
             self.hold_out.begin_choice(query.requests.len(), self.engine.has_requests_left());
         }
-        let answer = self.wait(|engine, link| engine.poll_query(link, query))?;
+        let answer = self.wait(&query, |engine, link| engine.poll_query(link, query))?;
         if is_choice {
             self.hold_out.end_choice(if let Answer::Several(given) = &answer { given.len() } else { 1 });
         }
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
-        self.link.daemon().into_iter().for_each(|daemon| daemon.note_poll(missed));
+        if self.link.daemon().is_some_and(|daemon| daemon.note_poll(missed)) {
+            self.describe_wait(Some(&query));
+        }
         if self.misses_in_a_row > EAGER_POLLS {
             // What it polls for has to come through a daemon, which may need this core.
             rustix::thread::sched_yield();
@@ -410,15 +412,17 @@ impl Runtime {
         &mut self,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
-        self.call_unless(|_| None, poll)
+        self.call_unless(None, |_| None, poll)
     }
 
     /// The same for a wait or a poll of the program's, in which it can be given a signal.
     pub fn wait<T>(
         &mut self,
+        query: &Query,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> Result<T, Interrupted> {
         self.call_unless(
+            Some(query),
             |runtime| runtime.signal_in_wait().map(Err),
             |engine, link| poll(engine, link).map(Ok),
         )
@@ -426,6 +430,7 @@ impl Runtime {
 
     fn call_unless<T>(
         &mut self,
+        query: Option<&Query>,
         end_early: impl Fn(&mut Runtime) -> Option<T>,
         poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
@@ -433,7 +438,7 @@ impl Runtime {
         self.await_turns();
         self.attend_to_files();
         self.engine.begin();
-        let result = self.drive(Stay::Call, end_early, poll);
+        let result = self.drive(Stay::Call, query, end_early, poll);
         self.check_mappings(true);
         result
     }
@@ -445,6 +450,7 @@ impl Runtime {
     fn drive<T>(
         &mut self,
         stay: Stay,
+        query: Option<&Query>,
         end_early: impl Fn(&mut Runtime) -> Option<T>,
         mut poll: impl FnMut(&mut Engine<ProgramBuffer>, &mut Link) -> Result<T, Stall>,
     ) -> T {
@@ -458,7 +464,10 @@ impl Runtime {
                 return result;
             }
             match poll(&mut self.engine, &mut self.link) {
-                Ok(result) => return result,
+                Ok(result) => {
+                    self.link.daemon().into_iter().for_each(|daemon| daemon.end_wait());
+                    return result;
+                }
                 Err(stall @ (Stall::Diverged(_) | Stall::Damaged(_))) => self.stalled(stall),
                 Err(Stall::Pending) if self.engine.is_holding_out() => self.hold_out(),
                 Err(Stall::Pending) if self.may_host(stay) && guest::is_waiting() => {
@@ -469,10 +478,23 @@ impl Runtime {
                         true => || guest::is_waiting() || regrow_interpose::has_handler_news(),
                         false => regrow_interpose::has_handler_news,
                     };
-                    self.link.wait(self.checkpointer.not_before, is_wanted);
+                    if self.link.wait(self.checkpointer.not_before, is_wanted) {
+                        self.describe_wait(query);
+                    }
                     self.report_handlers();
                 }
             }
+        }
+    }
+
+    #[cold]
+    fn describe_wait(&mut self, query: Option<&Query>) {
+        let blocked = crate::call_name::blocked(
+            query.map(|query| self.engine.needs(query)).unwrap_or_default(),
+            query.is_some_and(|query| !query.blocking),
+        );
+        if let Some(daemon) = self.link.daemon() {
+            daemon.describe_wait(blocked);
         }
     }
 

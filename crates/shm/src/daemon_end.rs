@@ -336,9 +336,11 @@ impl DaemonEnd {
 
     /// Whether the rank is blocked in one of those waits, or was when it died.
     pub fn is_waiting(&self) -> bool {
-        Awaited::ALL
-            .into_iter()
-            .any(|awaited| awaited != Awaited::Poll && self.header().waits[awaited].is_running())
+        self.awaited().is_some()
+    }
+
+    pub fn awaited(&self) -> Option<Awaited> {
+        Awaited::ALL.into_iter().find(|&it| it != Awaited::Poll && self.header().waits[it].is_running())
     }
 
     /// Wakes the rank, if it sleeps and there is anything for it.

@@ -36,6 +36,8 @@ pub enum Record {
     Abort(i32),
     /// The rank has had to pass over a lane, for want of descriptors, of address space, or of room in its ring.
     RefusedLane,
+    /// A wait has become long, or such a wait has ended.
+    Blocked(Option<regrow_protocol::rank::Blocked>),
     /// Something that the user should know.
     Warn(String),
     /// From a rank that has no board to leave it on.

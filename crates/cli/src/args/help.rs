@@ -52,6 +52,7 @@ const EXAMPLES: &[(&str, &[Example])] = &[
     ]),
     ("status", &[("For a person", "regrow status tide"), ("For a script", "regrow status tide --json")]),
     ("events", &[("A few lines for each failure", "regrow events tide"), ("Every event", "regrow events tide --json")]),
+    ("waits", &[("When a job seems to stand still", "regrow waits tide")]),
     ("top", &[("In a terminal", "regrow top tide"), ("One frame, for a log", "regrow top tide --once")]),
     ("report", &[("Then open it in a browser", "regrow report tide --output tide.html")]),
     ("targets", &[("For a job that was started with --metrics-port", "regrow targets tide")]),

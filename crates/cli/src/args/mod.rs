@@ -52,6 +52,8 @@ pub enum Command {
     Status(Question),
     /// Show a job's failures and recoveries
     Events(Question),
+    /// Show which rank waits for which, and in what call
+    Waits(Question),
     /// Watch a job: its machines by rack, its traffic, its waits and its recoveries
     Top {
         job: PathBuf,
@@ -95,6 +97,7 @@ impl Command {
             | Command::Stop { job }
             | Command::Status(Question { job, .. })
             | Command::Events(Question { job, .. })
+            | Command::Waits(Question { job, .. })
             | Command::Top { job, .. }
             | Command::Report { job, .. }
             | Command::Drain(DrainArgs { job, .. })

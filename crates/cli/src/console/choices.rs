@@ -1,36 +1,27 @@
 //! Tells of the interval and the logs' budgets that Regrow has chosen, once a checkpoint has been timed and whenever
 //! one has doubled or halved since. One machine speaks for all, and `regrow status` asks every one.
 
-use crate::contact::client::Client;
 use crate::words::tuning;
-use regrow_control::View;
 use regrow_job::tuning::IntervalReason;
-use regrow_job::{Costs, Description, RankReport, Request};
+use regrow_job::{Costs, Description, RankReport};
 use regrow_protocol::Time;
 use std::time::Duration;
 
-const ASK_EVERY: Duration = Duration::from_secs(10);
+/// A short job is spared these lines.
+const SILENT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Choices {
-    asked: Time,
     said_interval_ms: u64,
     said_budget: u64,
 }
 
 impl Choices {
-    pub fn ask(&mut self, client: &mut Client, job: &Description, view: &View, now: Time) {
+    pub fn hear(&mut self, job: &Description, ranks: &[RankReport], costs: &Costs, now: Time) -> Vec<String> {
         let has_choice = job.protection && (job.checkpoint_every.is_none() || job.log_memory.is_none());
-        if has_choice
-            && now >= self.asked + ASK_EVERY
-            && let Some(&host) = view.roster.hosts.first()
-        {
-            self.asked = now;
-            client.send(host, |frame| Request::Status.encode(frame));
+        if !has_choice || now < SILENT_FOR {
+            return Vec::new();
         }
-    }
-
-    pub fn hear(&mut self, ranks: &[RankReport], costs: &Costs) -> Vec<String> {
         let is_news = |said: &mut u64, now: u64| {
             let is_news = now / 2 >= *said || now <= *said / 2;
             *said = if is_news { now } else { *said };

@@ -13,6 +13,7 @@ mod choices;
 mod collector;
 mod conclusion;
 mod contacts;
+mod deadlocks;
 mod event_formatter;
 mod event_writer;
 mod hook;
@@ -76,6 +77,7 @@ pub struct Console {
     event_formatter: EventFormatter,
     event_writer: EventWriter,
     choices: Choices,
+    deadlocks: deadlocks::Deadlocks,
     /// It ends with a summary only if something has failed, as those who call `mpiexec` expect.
     pub is_terse: bool,
     pub printer: Printer,
@@ -121,6 +123,7 @@ impl Console {
             printer: Printer::start(job, tag_output, earlier.is_some()),
             event_writer: EventWriter::default(),
             choices: Choices::default(),
+            deadlocks: Default::default(),
             is_terse: false,
             known: Vec::new(),
             holds_allocation: std::env::var_os("SLURM_JOB_ID").is_some(),
@@ -200,7 +203,11 @@ impl Console {
             self.contacts.heard_from(mesh, daemon);
             self.sources.heard_from(daemon, self.now);
             if let Reply::Status { ranks, costs, .. } = &reply {
-                self.choices.hear(ranks, costs).iter().for_each(|line| self.printer.say(line));
+self.deadlocks.hear(ranks);
+if !self.is_terse && self.quiet_since.is_none() && self.verdict.view().roster.hosts.first() == Some(&daemon) {
+ let lines = self.choices.hear(self.job.description(), ranks, costs, self.now);
+ lines.iter().for_each(|line| self.printer.say(line));
+}
             }
             match reply {
                 Reply::ViewSummary(view_summary) | Reply::Status { view_summary, .. } => {
@@ -334,8 +341,11 @@ impl Console {
         if self.collector.is_some() {
             self.sources.collect(client, self.now);
             self.event_writer.follow(&self.job, view);
-            if !self.is_terse && self.quiet_since.is_none() {
-                self.choices.ask(client, self.job.description(), view, self.now);
+            if self.quiet_since.is_none() {
+                self.deadlocks
+                    .look(client, &self.job, view, self.now)
+                    .iter()
+                    .for_each(|line| self.printer.say(line));
             }
         }
 

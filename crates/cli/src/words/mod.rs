@@ -6,6 +6,7 @@ pub mod story;
 pub mod timeline;
 pub mod tuning;
 pub mod units;
+pub mod wait_graph;
 pub mod way_on;
 
 use std::fmt;

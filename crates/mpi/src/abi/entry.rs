@@ -7,7 +7,7 @@ use crate::error::{self, Owner, Result, ensure};
 
 #[inline(always)]
 pub fn call<const EXCLUSIVE: bool>(
-    name: &'static str,
+    name: &'static &'static str,
     owner: Owner,
     implementation: impl FnOnce() -> Result<()>,
     on_failure: impl FnOnce(),
@@ -20,13 +20,16 @@ pub fn call<const EXCLUSIVE: bool>(
 
 #[inline(always)]
 pub fn anytime<const EXCLUSIVE: bool>(
-    name: &'static str,
+    name: &'static &'static str,
     owner: Owner,
     implementation: impl FnOnce() -> Result<()>,
     on_failure: impl FnOnce(),
 ) -> i32 {
     regrow_rank::apart(|| {
         let _lock = if EXCLUSIVE { EntryLock::take() } else { None };
+        if EXCLUSIVE {
+            regrow_rank::name_call(name);
+        }
         match implementation() {
             Ok(()) => SUCCESS,
             Err(error) => {

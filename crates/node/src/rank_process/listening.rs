@@ -291,6 +291,7 @@ impl RankProcess {
                 tracing::info!("rank {} has no room for a lane, and does without", incarnation_id.rank);
                 self.lanes.note_refusal();
             }
+            Record::Blocked(blocked) => self.blocked = blocked.map(|it| (it, regrow_shm::clock())),
             Record::Exiting => self.is_exiting = true,
             Record::Warn(text) => news.proposals.push(Proposal::Warn { incarnation_id, text }),
             Record::Doubt(text) => {

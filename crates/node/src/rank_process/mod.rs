@@ -134,6 +134,8 @@ pub struct RankProcess {
     next_look_at_board: Time,
     /// The number of the script's latest fence that has been made a receipt.
     fence: u32,
+    /// What it has said that it waits for, and when.
+    pub blocked: Option<(regrow_protocol::rank::Blocked, Duration)>,
     passing_fence: passing_fence::PassingFence,
     pid: u32,
     ranks: u32,
@@ -283,6 +285,7 @@ impl RankProcess {
             pacing: Default::default(),
             next_look_at_board: Time::ZERO,
             fence: 0,
+            blocked: None,
             passing_fence: Default::default(),
             pid: 0,
             board,

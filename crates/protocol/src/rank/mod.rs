@@ -4,6 +4,7 @@
 //! blocks. A call that cannot finish returns [`Stall::Pending`], and its driver may then sleep or take
 //! a checkpoint before making the same call again.
 
+mod blocked;
 mod engine;
 pub mod envelope;
 mod mailbox;
@@ -11,6 +12,7 @@ mod predictor;
 mod replay_log;
 mod requests;
 
+pub use blocked::{Blocked, Need};
 pub use engine::{Engine, PendingSend};
 pub use predictor::Timing;
 

@@ -1,7 +1,7 @@
 //! The receives and synchronous sends that are in progress.
 
 use super::predictor::Serial;
-use super::{Pattern, Request, Status};
+use super::{Need, Pattern, Request, Status};
 use crate::Rank;
 use crate::forecast::{Forecast, Outcomes};
 
@@ -68,6 +68,17 @@ impl<B> Requests<B> {
 
     pub fn get(&self, request: Request) -> &State<B> {
         &self.slots[request.0 as usize].state
+    }
+
+    pub fn need(&self, request: Request) -> Option<Need> {
+        match *self.get(request) {
+            State::Posted { pattern, .. } => Some(pattern.into()),
+            State::Filling { status, .. } => {
+                Some(Need::Message { from: Some(status.source), tag: Some(status.tag) })
+            }
+            State::Unacknowledged(by) => Some(Need::Receive { by }),
+            State::Complete { .. } | State::Vacant => None,
+        }
     }
 
     pub fn get_mut(&mut self, request: Request) -> &mut State<B> {

@@ -62,6 +62,7 @@ pub struct RankEnd {
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
+    is_wait_described: bool,
     sending: OutgoingLanes,
     receiving: IncomingLanes,
     loggers: LoggerLanes,
@@ -124,6 +125,7 @@ impl RankEnd {
             spin: Spin::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
+            is_wait_described: false,
             sending: OutgoingLanes::new(setup.ranks, setup.page_size),
             receiving: IncomingLanes::new(setup.ranks),
             loggers: LoggerLanes::default(),

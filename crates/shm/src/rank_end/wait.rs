@@ -11,6 +11,10 @@ use std::time::Duration;
 /// A rank counts as waiting from this many missed polls in a row. One is how a program helps its messages along.
 const POLLS_OF_A_WAIT: u32 = 2;
 
+/// From then on the rank tells its daemon what it waits for.
+const LONG_WAIT: Duration = Duration::from_millis(100);
+const POLLS_OF_A_LONG_WAIT: u32 = 1000;
+
 impl RankEnd {
     /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
     #[inline]
@@ -28,12 +32,17 @@ impl RankEnd {
     /// Waits for something that could let a pending call go on, or for a capture to be wanted and
     /// the [`clock`](crate::clock) to have reached `capture_from`.
     pub fn wait(&mut self, capture_from: Duration) {
-        self.wait_unless(capture_from, || false);
+        while self.wait_unless(capture_from, || false) {}
     }
 
     /// The same, or until `is_wanted`. The thread that makes that true must keep calling [`wake_self`].
-    pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) {
-        self.wait_until(if self.needs_page { Awaited::Page } else { Awaited::Message }, |end| {
+    ///
+    /// Returns early, with true, when the wait has become long enough to [describe](Self::describe_wait).
+    pub fn wait_unless(&mut self, capture_from: Duration, is_wanted: fn() -> bool) -> bool {
+        self.end_polling();
+        let deadline = if self.is_wait_described { Duration::MAX } else { crate::clock() + LONG_WAIT };
+        let awaited = if self.needs_page { Awaited::Page } else { Awaited::Message };
+        let has_ended = self.wait_at_most(deadline, awaited, |end| {
             end.has_mail()
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
@@ -41,6 +50,24 @@ impl RankEnd {
                 || is_wanted()
         });
         self.user_signals().clear_news();
+        if !self.is_capture_wanted() {
+            self.end_wait();
+        }
+        !has_ended
+    }
+
+    #[cold]
+    pub fn describe_wait(&mut self, blocked: regrow_protocol::rank::Blocked) {
+        self.is_wait_described = !blocked.is_polling;
+        self.mention(&crate::Record::Blocked(Some(blocked)));
+    }
+
+    /// Call when a call has its answer.
+    #[inline]
+    pub fn end_wait(&mut self) {
+        if std::mem::take(&mut self.is_wait_described) {
+            self.mention(&crate::Record::Blocked(None));
+        }
     }
 
     #[inline]
@@ -59,21 +86,26 @@ impl RankEnd {
         self.header().counts.in_vain.add(time.as_nanos() as u64);
     }
 
-    /// Call after each poll.
+    /// Call after each poll. True when there have been enough to [describe](Self::describe_wait).
     #[inline]
-    pub fn note_poll(&mut self, has_missed: bool) {
+    pub fn note_poll(&mut self, has_missed: bool) -> bool {
         if !has_missed {
-            return self.end_polling();
+            self.end_polling();
+            return false;
         }
         self.mind_in_wait(true);
         self.vain_polls = self.vain_polls.saturating_add(1);
         if self.vain_polls == POLLS_OF_A_WAIT {
             self.header().waits[Awaited::Poll].start(crate::clock());
         }
+        self.vain_polls == POLLS_OF_A_LONG_WAIT
     }
 
     #[inline]
     pub(super) fn end_polling(&mut self) {
+        if self.vain_polls >= POLLS_OF_A_LONG_WAIT {
+            self.mention(&crate::Record::Blocked(None));
+        }
         if std::mem::take(&mut self.vain_polls) >= POLLS_OF_A_WAIT {
             self.header().waits[Awaited::Poll].stop(crate::clock());
         }

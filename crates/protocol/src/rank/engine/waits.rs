@@ -13,6 +13,14 @@ const MOST_INDICES: usize = 4096;
 const POLL: Occasion = Occasion::Other(Reason::Poll);
 
 impl<B: Buffer> Engine<B> {
+    /// What a query that has no answer yet is waiting for.
+    pub fn needs(&self, query: &Query) -> Vec<crate::rank::Need> {
+        use crate::rank::Need;
+        let of_requests = query.requests.iter().filter_map(|&request| self.mailbox.requests.need(request));
+        let needs = Vec::from_iter(of_requests.chain(query.probe.map(Need::from)).take(Need::MOST + 1));
+        if (1..=Need::MOST).contains(&needs.len()) { needs } else { vec![Need::ANY] }
+    }
+
     /// Waits for a request, and uses it up.
     pub fn poll_wait(
         &mut self,
