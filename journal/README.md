@@ -81,7 +81,7 @@ The [bugs](#bugs) follow the decisions.
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
 | [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
-| [MPI-IO](mpi-io.md) | each rank reads and writes only its own bytes, with plain file calls, and past the cache on NFS |
+| [MPI-IO](mpi-io.md) | plain file calls that never fill a hole, through a few aggregators, and past the cache on NFS |
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
 | [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
@@ -102,6 +102,7 @@ The [bugs](#bugs) follow the decisions.
 | [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
+| [Looking after a job](looking-after.md) | ranks describe only long waits, the console finds deadlocks, and it runs hooks and rehearsals |
 | [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
 | [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |

@@ -10,7 +10,7 @@ the others have gone on. So a write must be harmless to repeat, and must touch n
 Each rank turns its view into the longest unbroken stretches of the file, and makes one `pread` or `pwrite` for each,
 through the C library. Those calls are recorded like the program's own, so MPI-IO has no code for failures.
 
-Neither of these was built, so there are no figures for them:
+The first of these was never built, and the second [only later](#collective-buffering):
 
 | Option | Why not |
 |---|---|
@@ -52,7 +52,7 @@ the number of round trips, and little else: the emulated disk never waits.
 `O_DIRECT` was chosen. It is right without locks, which NFS 3 keeps for a lost machine, and NFS asks for no alignment. Other file systems do, so it is set only there.
 `MPI_File_get_size` asks the server, and an open first asks about the directory. Without that, a rank that had looked for the file before failed to open it.
 
-The price is a round trip and a sync on the server for each stretch that is written. Gathering the stretches of a collective write would remove most, and is not built.
+The price is a round trip and a sync on the server for each stretch that is written. Gathering the stretches of a collective write removes most.
 Reads lost their read-ahead, so stretches less than 1 KiB apart are read in one call. That gain was not measured.
 
 Three things that Regrow itself did could make a program's *plain* writes less safe than under MPICH. All were found by reading:
@@ -66,7 +66,18 @@ or they would have been settled, so they are as safe as the first ones.
 
 A wrong guess: that a replaced file lives on in `JOB/undo`, so that other clients would go on finding it under its name. It is copied there, and not linked. A trial on NFS 3 showed nothing.
 
-## What it costs
+## Collective buffering
+
+A field in tiles 100 points wide took 63 to 154 times MPICH's time, since each row was a recorded call. Now the ranks send such pieces to up to 16 aggregators.
+
+- **Holes are left out,** by a bitmap of the block. ROMIO reads, changes and writes back, which is not safe to repeat.
+- **Sixteen, and not one for each machine.** On 512 machines every rank would need a stream to each.
+- **Requests are strided runs,** so a column of a million values is 16 bytes. One reduction replaces both the opening barrier and ROMIO's gathering of all offsets.
+- **Each round begins at the lowest offset left,** so far-apart variables cost no empty rounds.
+- A wrong guess: that pieces of up to 256 KiB were worth gathering. Reading slabs of 100 kB then took 12.8 times MPICH's time, and 2.6 times with protection off,
+  on a busy computer. The limit is now 64 KiB.
+
+## What it cost before that
 
 A rank syncs what it has written before it next sends, so a collective write costs a sync on every rank that wrote.
 Four model days of Veros on four ranks, writing three files every other day, made 9,737 `pwrite`s and 1,102
