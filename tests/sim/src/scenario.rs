@@ -142,7 +142,7 @@ impl Scenario {
             inbox_size: 1 << 20,
             log_size: 1 << 20,
             lanes: None,
-            carrying: CarrySettings::roomy(Mode::default()),
+            carrying: CarrySettings { has_logger_lanes: false, ..CarrySettings::roomy(Mode::Carry) },
             checkpoint_every: Duration::from_secs(1 << 20),
             archive_every: None,
             stop_after: None,

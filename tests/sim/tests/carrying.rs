@@ -28,8 +28,7 @@ fn chain(path: &[Rank], replicas: usize) -> Scenario {
     };
     let workload =
         Workload { sensitive: true, prediction: Prediction::USUAL, ..Workload::of((0..RANKS).map(ops)) };
-    let carrying = CarrySettings { has_logger_lanes: false, ..CarrySettings::roomy(Mode::Carry) };
-    Scenario { lanes: Some(LaneSettings::STEADY), carrying, ..Scenario::calm(workload, replicas) }
+    Scenario { lanes: Some(LaneSettings::STEADY), ..Scenario::calm(workload, replicas) }
 }
 
 /// Once its lanes are open, no logger hears from the daemon of rank 0.

@@ -1,11 +1,12 @@
 //! One story for each trap that writing receipts ahead sets.
 
 use regrow_protocol::Rank;
+use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::Peer;
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::{Address, HowMany, Pattern};
 use regrow_sim::workload::{Op, Prediction, Workload};
-use regrow_sim::{Bug, Cut, Scenario, Story};
+use regrow_sim::{Bug, CarrySettings, Cut, Scenario, Story};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -110,7 +111,9 @@ fn circle(bug: Option<Bug>) -> Story {
     let first = [&passer(1)[..], &receive(None)].concat();
     let second = [&passer(0)[..], &[Op::send(3, 0, 8)]].concat();
     let starter = [&[Op::Compute(10 * SECOND), Op::send(1, 0, 8)][..], &receive(Some(0))].concat();
-    let mut job = Story::new(Scenario { bug, ..sensitive([second, first, passer(2), starter]) });
+    // Where receipts are carried, no successor starts until every machine has its roster.
+    let carrying = CarrySettings::roomy(Mode::Daemon);
+    let mut job = Story::new(Scenario { bug, carrying, ..sensitive([second, first, passer(2), starter]) });
     job.run_for(SECOND);
     job
 }
