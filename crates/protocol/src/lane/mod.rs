@@ -106,6 +106,11 @@ impl Gate {
         (hold, self.needed)
     }
 
+    /// What the latest append needs.
+    pub fn needed(&self) -> Clearance {
+        self.needed
+    }
+
     /// How much the rank may ship.
     #[inline]
     pub fn cleared(&self, by_daemon: Clearance) -> Clearance {

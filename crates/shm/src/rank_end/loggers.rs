@@ -13,7 +13,7 @@ use std::time::Duration;
 
 /// A rank that is too busy to wait looks for its answers this often.
 const BUSY_LOOK: Duration = Duration::from_micros(40);
-/// A rank that has left its sends to its daemon asks after all, once it has waited this long.
+/// A rank that has left its sends to its daemon asks after all, if they are still held after this long.
 const LATE_DAEMON: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub struct LoggerLanes {
     minded: Option<Clearance>,
     /// Since when such a send has been in no ask.
     unasked_since: Option<Duration>,
+    /// What a send needs that has been left to the daemon, and since when.
+    with_daemon: Option<(Clearance, Duration)>,
     /// Whether there are receipts that will hold a send, and that the daemon has not been woken for.
     has_quiet_receipts: bool,
     /// Asks from before this say nothing of the loggers, since the rank has not waited for their answers.
@@ -52,6 +54,11 @@ impl LoggerLanes {
     /// Their mappings and descriptors did not come back.
     pub fn discard_after_restore(self) {
         std::mem::forget((self.asking, self.answering));
+    }
+
+    fn note_with_daemon(&mut self, needs: Clearance) {
+        self.with_daemon.get_or_insert_with(|| (needs, crate::clock()));
+        self.is_stirred = true;
     }
 
     #[inline]
@@ -95,6 +102,7 @@ impl RankEnd {
         let Some(lanes) = &mut self.loggers.asking else { return false };
         if lanes.pacing.rests() || !may_ask {
             self.leave_to_daemon();
+            self.loggers.note_with_daemon(needs);
             return false;
         }
         lanes.pacing.set_time_to_saved(time_to_saved);
@@ -110,9 +118,11 @@ impl RankEnd {
     }
 
     fn leave_to_daemon(&mut self) {
-        let loggers = &mut self.loggers;
-        self.is_urgent |= loggers.minded.take().is_some() | std::mem::take(&mut loggers.has_quiet_receipts);
-        loggers.unasked_since = None;
+        self.is_urgent |= std::mem::take(&mut self.loggers.has_quiet_receipts);
+        if let Some(needs) = self.loggers.minded.take() {
+            self.loggers.note_with_daemon(needs);
+            (self.is_urgent, self.loggers.unasked_since) = (true, None);
+        }
     }
 
     /// Call after each poll of the sockets.
@@ -175,20 +185,11 @@ impl RankEnd {
         }
     }
 
-    /// Call before a sleep, in a wait that has lasted so long. Returns how long that may be.
-    pub(super) fn mind_before_sleeping(&mut self, waited: Duration) -> Duration {
-        let (needs, cleared) = (self.gate.askable(self.cleared_by_daemon()), self.cleared());
-        let Some(lanes) = self.loggers.asking.as_mut().filter(|_| self.loggers.minded.is_none()) else {
-            return Duration::MAX;
-        };
-        lanes.alarm.cancel();
-        if needs.is_some_and(|needs| !cleared.covers(needs) && lanes.asks.oldest().is_none()) {
-            match LATE_DAEMON.checked_sub(waited) {
-                Some(left) => return left,
-                None => self.ask(crate::clock()),
-            }
-        }
-        Duration::MAX
+    /// Call before a sleep. Returns how long that may be.
+    pub(super) fn mind_before_sleeping(&mut self) -> Duration {
+        let LoggerLanes { asking, minded, with_daemon, .. } = &mut self.loggers;
+        asking.iter_mut().filter(|_| minded.is_none()).for_each(|lanes| lanes.alarm.cancel());
+        with_daemon.filter(|_| asking.is_some()).map_or(Duration::MAX, |_| LATE_DAEMON)
     }
 
     fn prepare_to_leave(&mut self) {
@@ -216,7 +217,7 @@ impl RankEnd {
     }
 
     fn stay_for_answers(&mut self, began: Duration, until: Duration) {
-        self.header().waits[Awaited::Receipts].start(began);
+        self.header().waits[Awaited::Message].start(began);
         let mut now = began;
         if self.loggers.unasked_since.is_some() {
             self.ask(now);
@@ -232,7 +233,7 @@ impl RankEnd {
         }
         self.loggers.minded = None;
         self.ship_cleared();
-        self.header().waits[Awaited::Receipts].stop(now);
+        self.header().waits[Awaited::Message].stop(now);
     }
 
     fn tend_asks(&mut self, now: Duration, is_idle: bool) {
@@ -260,10 +261,27 @@ impl RankEnd {
         }) {
             self.ask(now);
         }
-        let LoggerLanes { asking, minded, has_quiet_receipts, is_stirred, .. } = &mut self.loggers;
+        self.watch_daemon(now);
+        let LoggerLanes { asking, minded, with_daemon, has_quiet_receipts, is_stirred, .. } =
+            &mut self.loggers;
         if let Some(lanes) = asking {
             lanes.alarm.tend(minded.is_some(), now, patience);
-            *is_stirred = lanes.alarm.is_set() || *has_quiet_receipts;
+            *is_stirred = lanes.alarm.is_set() || *has_quiet_receipts || with_daemon.is_some();
+        }
+    }
+
+    /// Each path stands in for the other. A daemon may be short of a core, or its connections may be behind a checkpoint.
+    fn watch_daemon(&mut self, now: Duration) {
+        let cleared = self.cleared();
+        let is_over = |&mut (needs, since): &mut _| cleared.covers(needs) || now >= since + LATE_DAEMON;
+        let Some((needs, _)) = self.loggers.with_daemon.take_if(is_over) else { return };
+        if !cleared.covers(self.gate.needed()) && self.loggers.minded.is_none() {
+            self.loggers.with_daemon = Some((self.gate.needed(), now));
+            if !cleared.covers(needs)
+                && self.loggers.asking.as_ref().is_some_and(|it| it.asks.oldest().is_none())
+            {
+                self.ask(now);
+            }
         }
     }
 

@@ -148,17 +148,14 @@ impl RankEnd {
             match self.spin.pause(began, now, spin) {
                 Pause::Spin => std::hint::spin_loop(),
                 Pause::Yield => rustix::thread::sched_yield(),
-                Pause::Sleep => {
-                    let most =
-                        if serves_lanes { self.mind_before_sleeping(now - began) } else { Duration::MAX };
-                    self.sleep(most.min(deadline - now), serves_lanes, &mut is_ready)
-                }
+                Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
         }
         true
     }
 
     fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
+        let most = most.min(self.mind_before_sleeping());
         self.step_away();
         self.header().rank_doorbell.doze();
         self.receiving.doze();
