@@ -7,6 +7,7 @@ use super::handshake::{Request, dial, hang_up};
 use super::watch;
 use super::{IDLE, Lanes, MOST_HANDSHAKES, RETRY};
 use crate::blocking::Pending;
+use crate::cores::Cores;
 use crate::daemon_state::DaemonIo;
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -115,8 +116,14 @@ impl Lanes {
     fn dial_loggers(&mut self, from: IncarnationId, machine: &Machine, now: Time, io: &DaemonIo) {
         let needed = io.state.job.description().k as usize - 1;
         let dialling = self.loggers.attempts.values().filter(|it| it.dialling.is_some()).count();
+        let is_worthwhile = match io.state.job.description().receipts {
+            Mode::Daemon => false,
+            Mode::Loggers => true,
+            // A daemon that has a core of its own need not be woken, and spares the rank the writes.
+            Mode::Carry => io.state.cores != Cores::ToSpare,
+        };
         let may_dial = !self.credentials.encrypt
-            && io.state.job.description().receipts != Mode::Daemon
+            && is_worthwhile
             && (1..=MOST_ASKED).contains(&needed)
             && (dialling + 1) * needed <= MOST_HANDSHAKES
             && self.spare_sockets(io) > (dialling + 1) * (needed + 1)
