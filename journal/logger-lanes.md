@@ -1,0 +1,66 @@
+# Logger lanes
+
+## The problem
+
+A send behind a delivery that was not forecast waits until that receipt is saved. On the daemon's path that wakes the rank's daemon, two others, and the first again.
+With a core for each rank and none to spare, each of those takes some rank's core. Daemons timed that path at 400 to 900 us, on a loopback whose round trip is some 20 us.
+A delivery's receipt cannot be carried, because no send may follow it unsaved.
+
+All figures are for 20 ranks as 5 machines on 20 cores of an otherwise idle virtual AMD EPYC, with no checkpoint due, unless they say otherwise.
+They are the mean microseconds of a step, and a row of several gives every run. A step of `master` or `server` is 19 tasks of about 110 us.
+
+## The design
+
+The rank writes its unsafe receipts to k-1 members of its replica set, and any waiting rank there keeps them and answers. `protocol/src/lane/asks.rs` has the five rules.
+The simulator found the fifth: two loggers that had been declared lost went on answering a rank that had not yet looked at its lanes.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What is written | carrying's entries, so that gathers recover them and sweeps free them | batches for the loggers' own logs, whose positions a rank does not know |
+| Where they are kept | undecoded, in a ring of the lane's own | the answering rank's table. Ranks take turns at the socket, so each would have gaps |
+| The wire | a TCP socket to each logger, made like any lane's | UDP would need a key in the rank. Riding on the lanes for payloads would save a master two writes in six, but the ask must go before its payloads. Neither was built |
+| Descriptors | those that lanes for payloads leave free, and give way to them | more fixed numbers, which programs would lose |
+| A send returns before its answer has come | the rank learns after which calls its program comes straight back. After others it stays, for up to 200 us. A timer wakes the daemon if it guessed wrong | always staying would cost a master a round trip for each task. With no timer, a wrong guess would cost up to 100 ms |
+
+## How often to ask
+
+The first rule was to ask when idle, or 60 us after a held send. It was slower than the daemon's path. A master's time goes on writes, and shipping one batch
+takes those 60 us, so it asked for every task or two. The daemon's path batches well, and does its writes on other cores.
+
+| | Protection off | Daemon | Ask after 25 us | 60 us | 150 us |
+|---|---|---|---|---|---|
+| `master` | 242 202 222 465 | 502 520 | 784 713 | 605 601 675 662 | 493 497 |
+| `server` | 669 680 659 537 | 529 535 | 1507 | 1106 987 974 954 | 615 |
+
+But the halo benchmark took 373 us with 60, and 338 if it asked at once. So a rank whose holds overlap now asks when it has no more mail, or after 300 us,
+which gave 9 to 18 sends an ask. Any other asks at once.
+
+These gained nothing that the noise would show, against 576 and 480 for `master`: asking for the next batch before shipping the last (563 552), staying idle for
+30 or 70 us before asking (477 480; 637 472), and looking for answers only when idle (472 274).
+
+## The race
+
+`bench/delayed 1000` made the long round trips. It queues packets in netfilter, since the kernel had no netem.
+
+| | Protection off | Daemon | Logger lanes | Carrying |
+|---|---|---|---|---|
+| halo, which reads a clock in each step | 240 221 | 804 845 | 402 389 | 254 251 |
+| the same, round trips of 1 ms | 844 841 | 2709 2727 | 2495 2438 | 869 871 |
+| `master` | 215 574 | 558 567 | 576 480 | |
+| the same, round trips of 1 ms | 573 | 2597 | 2662 | |
+| the same, on 8 cores | 513 | 941 | 731 | |
+| the same, on 30 cores | 683 | 395 | 472 | |
+| the same, tasks ten times as long | 1074 | 1692 | 1608 | |
+| the same, and 5 ranks on 5 machines | 1372 | 1709 | 1720 | |
+| `server` | 752 732 | 652 597 | 746 600 | |
+| the same, round trips of 1 ms | 1280 | 2816 | 2800 | |
+| the same, on 30 cores | 732 | 267 | 345 | |
+
+**Whatever can be carried is carried:** that won on both kinds of link. For the rest, the job chooses.
+
+- With cores to spare, daemons are awake anyway, and make no logger lanes.
+- Otherwise each rank times its answers against its daemon's time to saved, and leaves its sends to the daemon while that is the quicker. With one computing rank on
+  each logger, the master asked 17 times in 4,695 sends.
+- Each path stands in for the other when that is late. At first only a rank that slept asked in place of a late daemon. A fault test found that, with a server that polls.
+
+On long round trips a master pays a second one for each task, and one for a worker on its own machine, which otherwise pays none. No pessimistic protocol avoids that.
