@@ -53,6 +53,8 @@ Such a copy is now dropped.
 
 The last row is the worst case. Where ranks are on fewer than k machines, no receipt becomes safe on lanes, and the daemon reads whole rings.
 
+In `regrow-sim scale --readings 4`, 512 machines lose one of 16 racks. The busiest then sends 12.4 MB in 819 frames for gathers, and 416 bytes in 138 for sweeps.
+
 ## What the model had left out
 
 - **A cut that heals could have become a halt.** k machines that share no replica set were given up after three seconds, though they may be a receipt's only holders.
