@@ -30,6 +30,29 @@ since a sync would cost more. Those report large blocks, so netCDF makes few suc
 Once a job has an archive, each write that lengthened a file renamed a mark. After 32 writes a run now counts a quarter ahead, up to 1 MiB, and corrects that as it ends: under 60 renames for 1,000 writes.
 Reads, writes and seeks no longer lift the program's limits, and the inventory of own disks is consulted once for each claim.
 
+## Figures
+
+`bench/files build --turns 1`, three times by turns, on a quiet 32-core virtual machine's own disk. Seconds: MPICH's are the medians beside the later build. That build has other changes too.
+
+| Row | MPICH | Synced | 3b4d09e4 | 517a770d |
+|---|--:|--:|--:|--:|
+| `netcdf-classic` | 0.18 | 0.27 | 2.26-2.78 | 0.51-0.65 |
+| `direct`, which shows the digests alone | 0.10 | 0.54 | 1.32-1.98 | 0.26-0.33 |
+| `shared`, likewise | 0.09 | 0.15 | 1.30-1.69 | 0.23-0.25 |
+| `input`, which shows kept reads alone | 0.09 | 0.08 | 0.79-1.00 | 0.14 |
+| `input-small` | 0.02 | 0.03 | 0.57-0.78 | 0.42-0.48 |
+| `netcdf-4` | 0.15 | 0.21 | 0.18-0.24 | 0.17-0.27 |
+| `netcdf-4-small` | 0.13 | 0.38 | 0.69-0.91 | 0.46-0.50 |
+| `netcdf-classic-small` | 0.02 | 0.31 | 0.36-0.41 | 0.39-0.45 |
+| `hdf5` | 0.07 | 0.14 | 0.08-0.10 | 0.15-0.19 |
+| `append` | 0.45 | 0.49 | 0.74-1.30 | 0.87-1.22 |
+| `stdio-line` | 0.007 | 0.35 | 0.17-0.20 | 0.20-0.22 |
+
+The loss in `hdf5` is not explained. Nine more turns on a busy computer did not show it: 0.17 before and 0.16 after.
+
+Classic netCDF misses its aim of 1.5. It makes 120,000 calls for 100 MB, and each still costs about 3 µs more: saving registers, `getpid`, the check of the offset, and six calls around each write for the lease.
+A small record still has its round trips to the loggers, and so has each append.
+
 ## The shared clock
 
 Every change advanced `claims/clock`, with a sync. Safety needs only the two readings. The advance keeps a change that was finished earlier from passing for a rival.
@@ -46,6 +69,14 @@ Every change advanced `claims/clock`, with a sync. Safety needs only the two rea
 So a run in a shared file costs one more synced write than before. Taking a lock, mapping a file, a checkpoint with either, and the first change to a file that the rank did not make also advance the clock.
 
 One use of ticks needs the opposite: a change to a directory by the job excuses its new time. Within a tick that now goes by calendars, with 2 s allowed on a file server.
+
+These are the requests of `bench/programs/files/requests.c` on NFS 4.2, which `bench/files --requests` runs. MPICH has one machine there, and took 8 for a replaced file with three.
+
+| | MPICH | Before | After | Aim |
+|---|--:|--:|--:|--:|
+| A flushed line, for each rank | 0 | 8.1 | 6.2 | 3 |
+| A replaced file, for each rank | 4 | 42 | 29 | 12 |
+| The start, for each machine | 3 | 459 | 332; 464 on an overloaded computer, with three more libraries | 100 |
 
 A flushed line cannot come to three this way: its bytes, the file's length, two claims and two readings are six. The order would have to come from somewhere other than the file server.
 
