@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// Beyond so much since its last capture a rank uses receipts, which soon bring on the next.
 const MOST_KEPT: u64 = 1 << 30;
 /// The program's own output may need the room. This much is left, and so much more for each rank.
-const LEFT_FREE: (u64, u64) = (4 << 30, 256 << 20);
+const LEFT_FREE: (u64, u64) = (1 << 30, 256 << 20);
 /// How long a rank waits for another that is writing the same piece.
 const PATIENCE: Duration = Duration::from_secs(1);
 
