@@ -4,6 +4,8 @@ use regrow_tests::{Job, Lateness, Outcome, Program};
 
 const LATE: usize = 1;
 const OPTIONS: &str = "-n 3 --machines 5";
+/// With no lanes between machines, nothing is carried, and every hold waits for the daemons.
+const ENCRYPTED: &str = "-n 3 --machines 5 --encrypt";
 
 /// Runs the program until the late rank's counts show enough.
 fn run(options: &str, cause: &str, is_enough: impl Fn(&Lateness) -> bool) -> Outcome {
@@ -16,8 +18,8 @@ fn run(options: &str, cause: &str, is_enough: impl Fn(&Lateness) -> bool) -> Out
 }
 
 /// No other rank does what the late one does, but each reads a few things as it starts.
-fn assert_held_only_at_the_late_rank(cause: &str, enough_us: u64) -> Outcome {
-    let outcome = run(OPTIONS, cause, |it| it.held_sends[cause] >= 300 && it.held_us[cause] >= enough_us);
+fn assert_held_only_at_the_late_rank(options: &str, cause: &str, enough_us: u64) -> Outcome {
+    let outcome = run(options, cause, |it| it.held_sends[cause] >= 300 && it.held_us[cause] >= enough_us);
     for rank in &outcome.status.ranks {
         let it = &rank.lateness;
         assert!(it.held_us.sum() <= it.age_us, "{rank:?}");
@@ -34,20 +36,37 @@ fn sends_that_follow_a_wildcard_are_counted_with_its_missed_forecasts() {
 }
 
 #[test]
-fn sends_that_follow_a_choice_are_counted_with_the_choices() {
-    let it = &assert_held_only_at_the_late_rank("choice", 1).status.ranks[LATE].lateness;
+fn sends_with_no_lane_that_follow_a_choice_are_counted_with_the_choices() {
+    let it = &assert_held_only_at_the_late_rank(ENCRYPTED, "choice", 1).status.ranks[LATE].lateness;
     assert!(it.missed["choice"] + it.unforecast["choice"] >= it.held_sends["choice"] / 3, "{it:?}");
 }
 
 #[test]
 fn sends_that_follow_a_probe_are_counted_and_polling_is_a_wait() {
-    let it = &assert_held_only_at_the_late_rank("poll", 1).status.ranks[LATE].lateness;
+    let it = &assert_held_only_at_the_late_rank(OPTIONS, "poll", 1).status.ranks[LATE].lateness;
     assert!(it.waited_us["polls"] > 0, "{it:?}");
 }
 
 #[test]
-fn sends_that_follow_a_clock_are_counted() {
-    assert_held_only_at_the_late_rank("clock", 1);
+fn sends_with_no_lane_that_follow_a_clock_are_counted() {
+    assert_held_only_at_the_late_rank(ENCRYPTED, "clock", 1);
+}
+
+#[test]
+fn no_send_on_a_lane_is_held_for_a_clock_or_a_choice() {
+    for cause in ["clock", "choice"] {
+        let mut job = Job::run(OPTIONS, &Program::new("late.c", cause));
+        let mut latest_hold = job.status().ranks.remove(LATE);
+        job.wait("300 deliveries with no hold", |job| {
+            let now = job.status().ranks.remove(LATE);
+            if now.lateness.held_sends[cause] != latest_hold.lateness.held_sends[cause] {
+                latest_hold = now.clone();
+            }
+            (now.deliveries >= latest_hold.deliveries + 300).then_some(())
+        });
+        job.tell("enough");
+        job.finish().assert_passed();
+    }
 }
 
 #[test]
@@ -72,7 +91,7 @@ fn a_capture_holds_the_next_send() {
 /// The job does nothing but wait for those sends, however fast the computer is.
 #[test]
 fn a_costly_cause_is_named_with_its_rank_in_the_summary_status_top_and_the_report() {
-    let outcome = assert_held_only_at_the_late_rank("file", 3_000_000);
+    let outcome = assert_held_only_at_the_late_rank(ENCRYPTED, "file", 3_000_000);
     let verdict = "slowed by sends held after using files, at rank 1: about";
     for said in [&outcome.stderr, &outcome.regrow("status job"), &outcome.regrow("report job --output -")] {
         assert!(said.contains(verdict) && said.contains("less often between messages"), "{said}");
@@ -83,7 +102,7 @@ fn a_costly_cause_is_named_with_its_rank_in_the_summary_status_top_and_the_repor
 
 #[test]
 fn holds_that_nobody_is_delayed_by_are_counted_and_not_blamed() {
-    let outcome = run(OPTIONS, "harmless", |it| it.held_us["file"] >= 3_000_000);
+    let outcome = run(ENCRYPTED, "harmless", |it| it.held_us["file"] >= 3_000_000);
     assert!(!outcome.stderr.contains("slowed by"), "{}", outcome.stderr);
 }
 

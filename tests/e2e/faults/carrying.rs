@@ -17,8 +17,7 @@ fn wait_for_all_lanes(job: &mut Job, count: usize) {
 }
 
 fn start(options: &str, shape: &str) -> Cluster {
-    let mut cluster =
-        Cluster::run(&format!("{options} --receipts carry --checkpoint-every 1s"), &program(shape));
+    let mut cluster = Cluster::run(&format!("{options} --checkpoint-every 1s"), &program(shape));
     cluster.wait_for_checkpoints(1);
     settle(&mut cluster);
     cluster
@@ -70,8 +69,7 @@ fn observations_outlast_a_machine_when_fewer_than_k_have_ranks() {
 
 #[test]
 fn observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines() {
-    let mut cluster =
-        Cluster::run(&format!("{PAIRS} --encrypt --receipts carry --checkpoint-every 1s"), &program("halo"));
+    let mut cluster = Cluster::run(&format!("{PAIRS} --encrypt --checkpoint-every 1s"), &program("halo"));
     cluster.wait_for_repair();
     wait_for_all_lanes(&mut cluster, 2);
     cluster.expect_to_lose(&["m1", "m2"]).crash(&["m1", "m2"]);
@@ -124,10 +122,7 @@ fn observations_outlast_a_drain_and_two_machines_straight_after_it() {
 
 #[test]
 fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost() {
-    let mut job = Job::run(
-        &format!("{PAIRS} --receipts carry --checkpoint-every 1s --archive-every 500ms"),
-        &program("halo"),
-    );
+    let mut job = Job::run(&format!("{PAIRS} --checkpoint-every 1s --archive-every 500ms"), &program("halo"));
     wait_for_all_lanes(&mut job, 2);
     job.wait_for_archive();
     job.stop_with_archive();
@@ -141,8 +136,7 @@ fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost
 /// made it safe, and both are then lost.
 #[test]
 fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver() {
-    let options =
-        "-n 4 --machines 4 --spares 3 --receipts carry --checkpoint-every 1h --failure-timeout 120s";
+    let options = "-n 4 --machines 4 --spares 3 --checkpoint-every 1h --failure-timeout 120s";
     let mut cluster = Cluster::run(options, &program("relay"));
     cluster.wait_for_repair();
     wait_for_all_lanes(&mut cluster, 1);

@@ -34,11 +34,11 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "lowercase")]
 pub enum Mode {
     /// For its daemon to save the receipt.
-    #[default]
     Daemon,
     /// For loggers that the rank has asked by itself.
     Loggers,
     /// For nothing, within the bounds.
+    #[default]
     Carry,
 }
 
