@@ -78,7 +78,7 @@ impl<'a> Entry<'a> {
         }
     }
 
-    // Its result is large, and to pass that through memory took a third of the time of reading a frame.
+    // Its result is large, and the caller stalls if it has to load that from memory.
     #[inline(always)]
     pub(super) fn split_off(list: &mut &'a [u8]) -> Option<(Entry<'a>, Holders<'a>)> {
         let (rank, shape) = (take(list)?.try_into().ok()?, take(list)?);
