@@ -18,6 +18,7 @@ The [bugs](#bugs) follow the decisions.
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
+| [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
 | [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
 | [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
