@@ -96,6 +96,7 @@ The [bugs](#bugs) follow the decisions.
 | [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
+| [Carrying in the simulator](simulating-carrying.md) | a checker of the invariant, a deliberate bug for each rule, and the bytes on 512 machines |
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
 | [Suspicions about the MPI library and the lanes](suspicions-mpi-and-lanes.md) | what became of each, and why two hangs are left |

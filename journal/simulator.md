@@ -38,6 +38,7 @@ accounts. Deliberate bugs forge or bend messages and `World` calls, so the proto
 |---|---|---|
 | Saved on k before anything dependent leaves | `saved` | release early; forget a missed poll; send before a forecast is saved; ship on a lane without a clearance |
 | What was relied on, every successor inherits | `inherited` | skip the seal; a wiped replica answers "nothing" |
+| Whoever has a payload or a receipt has its unsafe past | `carried` | [one for each rule](simulating-carrying.md) |
 | One history for each rank | `history` | ignore receipts; leave a zombie's inlet open |
 | New ground is new | `ground` | a verdict without asking; a verdict without a fence; a fence that ignores claims |
 | The failure-free answer; no loss, repeat or reordering | `answer` | hide divergence |
