@@ -525,11 +525,18 @@ fn a_running_rank_gets_the_right_stdin_though_the_stored_one_is_damaged() {
     assert_eq!(job.finish().stdout, "read one\nread two\n");
 }
 
+/// `regrow resume` keeps others out until it has heard from a daemon, and the rank may write before that.
+fn resume_and_pause(job: &mut Job) {
+    let has_let_go = |job: &mut Job| job.command("resume job").1.contains("still running").then_some(());
+    job.resume("").wait_for_growth("log").wait("the resume to give up its lock", has_let_go);
+    job.pause_everything();
+}
+
 #[test]
 fn a_job_that_was_only_paused_changes_no_file_after_its_directory_was_renamed_and_resumed() {
     let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
     job.wait_for_line("100").stop_with_archive();
-    job.resume("").wait_for_growth("log").pause_everything();
+    resume_and_pause(&mut job);
     shell(&job, "mv job renamed && mkdir job");
     assert_eq!(job.command("resume renamed --no-start --store elsewhere").0, 0);
     let before = fs::read(job.path("log")).unwrap();
@@ -548,7 +555,7 @@ fn assert_is_fenced(meanwhile: &str, resumed: &str) {
     let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
     job.wait_for_line("100").stop_with_archive();
     shell(&job, "mkdir backup && cp -a job log backup");
-    job.resume("").wait_for_growth("log").pause_everything();
+    resume_and_pause(&mut job);
     shell(&job, meanwhile);
     let (code, stderr) = job.command(&format!("resume {resumed} --no-start --store elsewhere"));
     assert_eq!(code, 0, "{stderr}");
@@ -577,7 +584,7 @@ fn a_paused_job_changes_no_file_after_only_the_files_of_its_directory_have_been_
 fn a_copy_is_refused_while_the_original_has_its_key_and_so_grants_leases() {
     let mut job = Job::run("-n 1 --failure-timeout 10m", &Program::new("counting.c", ""));
     job.wait_for_line("100").stop_with_archive();
-    job.resume("").wait_for_growth("log").pause_everything();
+    resume_and_pause(&mut job);
     shell(&job, "cp -al job moved && rm job/legs/1/job.json");
     job.assert_refuses("resume moved --no-start", "would write to that job's files");
 }
