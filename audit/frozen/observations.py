@@ -267,6 +267,27 @@ def observers_in_a_storm(t: Trial) -> None:
     job.end("P14 P17")
 
 
+@scenario(60, random=True)
+def observers_far_and_wide(t: Trial) -> None:
+    """On 24 machines, or with encryption, a machine dies. Any other, through which a gather may pass, dies or falls silent at about the same time."""
+    wide = t.random.random() < 0.7
+    job = Observers(t, [(24, "--machines 24 --spares 2 --racks 4")]) if wide else Observers(t, LAYOUTS[2:4], settings="--encrypt")
+
+    def fault() -> None:
+        first, other = t.random.sample(job.up(busy=True), 2)
+        cure = t.random.choice(DEATHS[:3])(job, [first])
+        sleep(t.random.uniform(0, 0.7))
+        lose_too = t.random.choice(DEATHS + SILENCES)(job, [other])
+        sleep(a_while(t))
+        lose_too()
+        cure()
+        sleep(1)  # a verdict may still be on its way
+        job.settle()
+        job.all_return()
+    rounds(job, 35, fault)
+    job.end()
+
+
 @scenario(40, random=True, recovers=False)
 def observers_last_holders(t: Trial) -> None:
     """Three neighbours of twelve machines are silent for longer than the failure timeout. They may be the only holders, so no halt may come of it."""
