@@ -64,3 +64,31 @@ These gained nothing that the noise would show, against 576 and 480 for `master`
 - Each path stands in for the other when that is late. At first only a rank that slept asked in place of a late daemon. A fault test found that, with a server that polls.
 
 On long round trips a master pays a second one for each task, and one for a worker on its own machine, which otherwise pays none. No pessimistic protocol avoids that.
+
+## Workers that slept
+
+`master` above took either 215 or 574 us with protection off, and an answer took anything from 44 to 160. The first guess was that the host placed the virtual cores badly.
+It was the [rule for crowded cores](lanes.md), feeding on itself again. Workers that sleep cost the master a wake-up in each write, so they wait longer, and they crowd those that spin.
+One worker slept 9,600 times in 8,000 steps. Ranks now end their respites at the same moments, and judge nothing for 150 ms after.
+
+| | As it was | Ending together | With the 150 ms (**chosen**) | Never sleeping early |
+|---|---|---|---|---|
+| `master`, protection off | 258 356 253 | 194 245 276 | 208 265 243 | 237 247 249 |
+| with logger lanes | 524 465 530 | 416 304 301 | 295 310 288 | 290 260 291 |
+| on the daemon's path | | | | 539 528 566 |
+| `server`, protection off | 447 618 | | 438 454 | 301 381 |
+| with logger lanes | 435 394 | | 492 419 | 357 293 |
+| on the daemon's path | | | | 692 475 |
+| `zipf`, carrying: whole run over Open MPI's | 1.61 1.29 | | 1.06 1.11 | 0.96 1.27 |
+| `zipf`, with 256 MiB a rank and a checkpoint every 2 s | 1142 1272 | | 1085 1083 | 847 903 |
+| `wildcard`, `waitany`, `waitsome`: whole runs over Open MPI's | 1.12, 1.12, 1.13 | | 1.15, 1.13, 1.09 | |
+
+So `master` takes 1.2 times as long as with protection off, and `server` 1.0. The last column would be better still here, above all around checkpoints.
+But the rule is there for networks that run in software, and no such cluster was tried again, with it or without.
+
+## What is left
+
+- The last row misses its target of 0.95. A step takes 20 to 30 us more than under Open MPI, and is about as long as with named receives. Rank 0 of `wildcard` had no send to ask its loggers for.
+  Not holding out for forecast choices made `waitany` and `waitsome` no quicker (1.14 and 1.13, against 1.08 and 1.09).
+- With 5 ranks on 5 machines and 5 cores, where loggers compute and the master leaves nearly all to its daemon, `master` took 530 486 481 524 us with carrying and logger lanes,
+  and 469 478 450 423 with neither. Which of the two costs that tenth was not found.

@@ -13,12 +13,15 @@ const GAP: Duration = Duration::from_micros(15);
 /// The cores are crowded if gaps take one in this many parts of so much spinning. One gap alone never shows that.
 const CROWDED: u32 = 40;
 const SAMPLE: Duration = Duration::from_millis(30);
-/// That must be so this often in a row. Ranks that have slept may be sharing cores, until the scheduler has spread them out.
+/// That must be so this often in a row.
 const SAMPLES: u32 = 2;
 /// Shorter waits are always worth spinning for. This is several times what it costs to be woken.
 const LONG_WAIT: Duration = Duration::from_micros(150);
 /// For this long a rank then spins only while it keeps its core. That doubles while the cores stay crowded.
-const RESPITE: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(3);
+const RESPITE: std::ops::Range<Duration> = Duration::from_millis(256)..Duration::from_millis(2048);
+/// Ranks that sleep and wake crowd those that spin. So all end their respites together, at a multiple of that time on the
+/// machine's clock, and then give the scheduler this long to spread them out.
+const GRACE: Duration = Duration::from_millis(150);
 const SHORTEST_SPIN: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +50,7 @@ impl Spin {
         let is_new_wait = self.looked < began;
         let gap = now.saturating_sub(std::mem::replace(&mut self.looked, now).max(began));
         let is_crowded = now < self.crowded_until;
-        if waited.saturating_sub(gap) < most && !is_crowded {
+        if waited.saturating_sub(gap) < most && now >= self.crowded_until + GRACE {
             self.waits += u32::from(is_new_wait);
             self.note(gap, now);
         }
@@ -72,7 +75,8 @@ impl Spin {
             } else if self.crowded_samples == SAMPLES {
                 self.crowded_samples = 0;
                 self.respite = (self.respite * 2).clamp(RESPITE.start, RESPITE.end);
-                self.crowded_until = now + self.respite;
+                let end = (now.as_millis() + 1).next_multiple_of(self.respite.as_millis());
+                self.crowded_until = Duration::from_millis(end as u64);
             }
             (self.spun, self.lost, self.waits) = (Duration::ZERO, Duration::ZERO, 0);
         }
@@ -106,6 +110,19 @@ mod tests {
     #[test]
     fn a_rank_stops_spinning_only_if_others_often_need_its_core() {
         assert_eq!(sleeps(20_000, US(3000)), 0);
-        assert!(sleeps(200, US(100)) > 9000);
+        assert!(sleeps(200, US(100)) > 8000);
+    }
+
+    #[test]
+    fn ranks_that_find_the_cores_crowded_at_different_times_spin_again_together() {
+        let end_of_respite = |start| {
+            let (mut spin, mut now) = (Spin::default(), US(start));
+            while spin.crowded_until.is_zero() {
+                spin.pause(now, now + US(200), US(5000));
+                now += US(201);
+            }
+            spin.crowded_until
+        };
+        assert_eq!(end_of_respite(1_030_000), end_of_respite(1_170_000));
     }
 }
