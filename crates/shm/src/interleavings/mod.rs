@@ -31,7 +31,10 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
             pages: 2,
         };
         let (mut daemon_end, file) = DaemonEnd::create(&setup).unwrap();
-        let mut rank_end = RankEnd::of(file.link.as_fd()).unwrap();
+        // Loom's header is not the one in the file.
+        let carrying = crate::carrying::Carrying::open(file.link.as_fd(), &setup).unwrap();
+        let mut rank_end =
+            RankEnd::new(crate::layout::Mapping::new(file.link.as_fd()).unwrap(), carrying, setup);
         let process = loom::thread::spawn(move || {
             rank(&mut rank_end);
             rank_end.wake_daemon();

@@ -49,6 +49,7 @@ loom::lazy_static! {
             counters: Default::default(),
             waits: Default::default(),
             counts: Default::default(),
+            user_signals: Default::default(),
             rank_doorbell: Default::default(),
             daemon_doorbell: Default::default(),
             rings: Default::default(),

@@ -105,7 +105,7 @@ impl RankEnd {
         Ok(RankEnd::new(mapping, Carrying::open(link, &setup)?, setup))
     }
 
-    fn new(mapping: Mapping, carrying: Carrying, setup: Setup) -> RankEnd {
+    pub(crate) fn new(mapping: Mapping, carrying: Carrying, setup: Setup) -> RankEnd {
         // SAFETY: the mapping is kept beside the rings, and one process at a time is the rank.
         let [empty_pages, inbox, outbox] = unsafe { mapping.rings() };
         RankEnd {
