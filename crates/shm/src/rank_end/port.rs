@@ -48,6 +48,10 @@ impl RankEnd {
     #[cold]
     fn hand_over_hold(&mut self) {
         self.is_urgent = true;
+        // Only a rank that could ask its loggers has a use for that time.
+        if self.loggers.asking.is_none() {
+            return;
+        }
         if !self.is_stamping {
             self.mention(&Record::Stamp(Some(crate::clock())));
         }
