@@ -10,10 +10,12 @@ use std::net::TcpListener;
 use std::process::Command;
 
 /// What follows `regrow`, and what it says of a job that has finished. The rest tell its story.
-const COMMANDS: [(&str, Option<&str>); 13] = [
+const COMMANDS: [(&str, Option<&str>); 15] = [
     ("node job --name m9 --address 127.0.0.9", Some("has ended")),
     ("join job", Some("has ended")),
     ("stop job", Some("has ended")),
+    ("archive job", Some("has ended")),
+    ("waits job", Some("has ended")),
     ("resume job", Some("has finished")),
     ("drain job m0", Some("has ended")),
     ("kill job --rank 0", Some("has ended")),

@@ -42,6 +42,7 @@ struct Kernel {
 loom::lazy_static! {
     static ref KERNEL: Kernel = Kernel {
         header: Header {
+            user_signals: Default::default(),
             version: 0,
             setup: [0; _],
             from_daemon: Default::default(),
