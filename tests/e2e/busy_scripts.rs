@@ -117,3 +117,27 @@ fn the_fence_of_a_signal_holds_on_a_machine_that_has_only_a_copy_of_the_job_dire
     job.wait_for_file("asked").kill_machines(&["m2"]).tell("stop");
     job.assert_halts(&["its script had done something that cannot be repeated"]);
 }
+
+/// A rank that has been replaced is in the same plight. Lowering a limit stands for a change under a lease that still lasts.
+#[test]
+fn a_trap_does_not_act_until_the_loggers_have_saved_its_fence() {
+    let options = "-n 1 --machines 3 -k 2 --checkpoint-every 1h --failure-timeout 5m";
+    let mut job = with_script(options, r#"trap 'ulimit -q 7' USR1; "$@" & wait; wait"#, "plain");
+    job.start_nodes(3).attach().tell("go").wait_for_line("joined");
+    let status = job.status();
+    let loggers = status.machines.iter().filter(|it| status.ranks_on(&it.name).is_empty());
+    let loggers = Vec::from_iter(loggers.map(|it| it.pid.and_then(Process::find).unwrap()));
+    let script = job.process_of(0).parent().and_then(Process::find).unwrap();
+    let has_acted = |_: &mut Job| {
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", script.pid)).unwrap();
+        limits.lines().any(|line| line.contains("msgqueue") && line.contains(" 7 "))
+    };
+    assert!(loggers.iter().all(|it| it.signal(Signal::STOP)));
+    job.wait("the loggers to stop", |_| loggers.iter().all(|it| it.is_stopped()).then_some(()));
+    assert!(script.signal(Signal::USR1));
+    let is_early = job.wait_for_file("job/claims/fences/trap-0.0").comes_within(3, has_acted);
+    loggers.iter().for_each(|it| _ = it.signal(Signal::CONT));
+    assert!(!is_early, "the trap has acted behind a fence that a successor could miss");
+    job.wait("the trap", |job| has_acted(job).then_some(()));
+    job.stop();
+}

@@ -47,7 +47,8 @@ pub enum Fence {
     Command,
 }
 
-const _: () = assert!((Fence::Command as usize) < KINDS);
+const _: () =
+    assert!((Fence::Command as usize) < KINDS && Fence::Start as usize == regrow_shm::PASSING_FENCE_KINDS);
 
 impl Fence {
     /// Those that every restart looks for. The others concern only one that gets as far as what they stand for.
@@ -95,6 +96,8 @@ pub fn raise(fence: Fence, words: &str) {
         log.write(&file, format!("\n{epoch} {words}").as_bytes())
     });
     if Fence::AT_RESTART.contains(&fence) {
+        // A capture that is under way would leave the receipt behind, unless the daemon finds this.
+        board.set_fence(fence as usize, true);
         // A successor may have looked already, or have only a copy of the job directory.
         board.hand_in_passing_fence();
     }
@@ -175,5 +178,9 @@ pub fn begin_keeping_script() {
 
 /// Call before a capture. Gives whether a handler had raised its fence in the epoch that this ends.
 pub fn begin_epoch() -> bool {
+    if let Some(board) = board().filter(Board::has_standing_passing_fence) {
+        let ended = Fence::AT_RESTART.into_iter().filter(|fence| fence.ends_with_checkpoint());
+        ended.for_each(|fence| board.set_fence(fence as usize, false));
+    }
     EPOCH.fetch_add(1, SeqCst) <= RAISED[Fence::Handler as usize].load(SeqCst)
 }

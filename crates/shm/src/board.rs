@@ -94,6 +94,8 @@ macro_rules! at {
 pub const CODE_SERVER_AT: u64 = at!(code_server);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
+/// So many of those, from the first, are ended by a checkpoint that begins after them.
+pub const PASSING_FENCE_KINDS: usize = 4;
 const FAMILIES: u64 = 1024;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
@@ -770,6 +772,10 @@ impl<F: AsFd> Board<F> {
     /// Whether this incarnation's fence of that kind stands.
     pub fn has_fence(&self, kind: usize) -> bool {
         self.word(at!(fences) + kind as u64).to_ne_bytes()[0] != 0
+    }
+
+    pub fn has_standing_passing_fence(&self) -> bool {
+        (0..PASSING_FENCE_KINDS).any(|kind| self.has_fence(kind))
     }
 
     pub fn set_fence(&self, kind: usize, stands: bool) {

@@ -37,7 +37,9 @@ mod user_signals;
 #[expect(unsafe_code, reason = "sets a socket's filter")]
 mod wake_socket;
 
-pub use board::{Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, Want, host_of, start_of};
+pub use board::{
+    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, PASSING_FENCE_KINDS, Want, host_of, start_of,
+};
 pub use carrying::reader::RingReader;
 pub use carrying::ring::LARGEST as LARGEST_RING;
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};

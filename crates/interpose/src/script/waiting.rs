@@ -12,7 +12,8 @@ use regrow_snapshot::{Captured, Options, Staging};
 use rustix::fs::MemfdFlags;
 use rustix::process::{Pid, Signal};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::time::Duration;
 
 /// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
@@ -39,6 +40,10 @@ static CHILD_ABOVE_RANK: AtomicI32 = AtomicI32::new(0);
 static CAPTURED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// The process that has left one, or is about to, and has not gone on since. A copy of it has another id.
 static CAPTURED_PROCESS: AtomicI32 = AtomicI32::new(0);
+/// The process that has withdrawn its image, until the fence for that is saved. Its other threads must wait too.
+static WITHDRAWING_PROCESS: AtomicI32 = AtomicI32::new(0);
+// Raising a fence makes calls of its own.
+thread_local!(static IS_WITHDRAWING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 /// The thread that waits in that process.
 static WAITING_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// Whether it had other children then. It may rightly act when one of those ends.
@@ -82,7 +87,8 @@ fn heed_interrupt(signal: i32) {
 /// Comes before each call. A captured process that acts before the rank has left has been sent a signal, and runs a
 /// trap such as that for `EXIT`. It is about to die and the rank with it, so the trap is not due yet.
 pub fn forestall(call: Syscall, place: Option<Place>) {
-    let is_beside_wait = WAITING_THREAD.load(Relaxed) != crate::threads::thread() && has_image();
+    let is_beside_wait = WAITING_THREAD.load(Relaxed) != crate::threads::thread()
+        && (has_image() || is_this_process(&WITHDRAWING_PROCESS) && !IS_WITHDRAWING.get());
     if is_beside_wait && reaches_outside(call, place) {
         return withdraw_image();
     } else if CAPTURED_THREAD.load(Relaxed) != crate::threads::thread() || !has_effect(call, place) {
@@ -124,8 +130,12 @@ pub fn outdates_image(signal: i32) -> bool {
 }
 
 fn has_image() -> bool {
-    let process = CAPTURED_PROCESS.load(Relaxed);
-    process != 0 && process == crate::threads::real_pid() && !board().has_rank_left()
+    is_this_process(&CAPTURED_PROCESS) && !board().has_rank_left()
+}
+
+fn is_this_process(process: &AtomicI32) -> bool {
+    let process = process.load(SeqCst);
+    process != 0 && process == crate::threads::real_pid()
 }
 
 /// Whether this `kill` is for a monitor that a restore has left out. The script would take an error for its own failure.
@@ -334,7 +344,11 @@ fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Opti
 /// The image that the rank has would lose or repeat what this process does next. Its next wait leaves another.
 pub fn withdraw_image() {
     let _lifted = crate::lift_limits();
-    CAPTURED_PROCESS.store(0, Relaxed);
+    WITHDRAWING_PROCESS.store(crate::threads::real_pid(), SeqCst);
+    CAPTURED_PROCESS.store(0, SeqCst);
     crate::syscall::raw(SYS_close, [fd::IMAGE as usize, 0, 0, 0]);
+    let was_withdrawing = IS_WITHDRAWING.replace(true);
     fence::raise(Fence::Trap, OUTDATED);
+    IS_WITHDRAWING.set(was_withdrawing);
+    WITHDRAWING_PROCESS.store(0, SeqCst);
 }

@@ -266,6 +266,7 @@ impl RankProcess {
                     let _ = inherited.set_len(0);
                 }
                 self.log.close_pages();
+                news.events.extend(self.board.has_standing_passing_fence().then_some(RankEvent::StillFenced));
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),

@@ -68,3 +68,15 @@ fn a_sender_never_shortens_its_tail_by_a_capture_that_the_commit_would_not_wait_
     capture(&mut lone, 10);
     assert!(ask(&mut lone).position <= mark(4).position);
 }
+
+#[test]
+fn a_checkpoint_that_does_not_end_a_fence_waits_for_a_receipt_of_it_that_a_successor_would_get() {
+    let mut lone = running(config());
+    lone.rank(0, RankEvent::WantsCheckpoint);
+    lone.rank(0, RankEvent::StillFenced);
+    let acts = capture(&mut lone, 0);
+    let unsaved = lone.machine.unsaved(0).unwrap();
+    assert!(acts.iter().any(|act| matches!(act, Act::Pin(_, manifest) if manifest.receipts < unsaved.end)));
+    let deposits = |acts: &[Act]| acts.iter().any(|act| matches!(act, Act::Deposit(..)));
+    assert!(!deposits(&acts) && deposits(&save(&mut lone)));
+}

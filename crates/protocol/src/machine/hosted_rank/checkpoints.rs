@@ -47,6 +47,10 @@ impl HostedRank {
         } else {
             self.receipt_replicator.end()
         };
+        // Here it lies after the checkpoint, which waits for it to be saved.
+        if std::mem::take(&mut self.is_still_fenced) {
+            self.receipt_replicator.insert(&crate::receipt::Receipt::Fence);
+        }
         if std::mem::take(&mut self.schedule.is_capturing) {
             self.schedule.capture_took = cx.now - self.schedule.asked;
         }

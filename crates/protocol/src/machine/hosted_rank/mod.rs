@@ -61,6 +61,8 @@ pub struct HostedRank {
     on_new_ground: bool,
     /// It has done something there that output waits for. A write to a file is no such thing.
     is_past_output: bool,
+    /// From [`RankEvent::StillFenced`] until its capture.
+    is_still_fenced: bool,
     wait_for_probe: WaitForProbe,
     schedule: Schedule,
     part: Part,
@@ -136,6 +138,7 @@ impl HostedRank {
             standstill: None,
             on_new_ground: false,
             is_past_output: false,
+            is_still_fenced: false,
             wait_for_probe: WaitForProbe::default(),
             schedule: Schedule::new(cx.now),
             part: Part::default(),
@@ -324,6 +327,7 @@ impl HostedRank {
             RankEvent::HelperWantsLease => _ = self.helpers_effect.get_or_insert(Time::ZERO),
             RankEvent::UsedOutside => self.note_outside_use(),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
+            RankEvent::StillFenced => self.is_still_fenced = true,
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),
             RankEvent::WantsCheckpoint => {
                 // The rank waits for it, so the need must outlast whatever is in the way now.
