@@ -1,8 +1,9 @@
 //! A script that does more than wait while its program runs. The image that the rank has of it is then out of date.
 
 use crate::starts::with_script;
-use regrow_tests::{Job, Process};
+use regrow_tests::{Job, Process, succeed};
 use rustix::process::Signal;
+use std::process::Command;
 
 const RARELY: &str = "-n 1 --machines 1 --checkpoint-every 1h";
 const OUTDATED: &str = "its script had begun to act on a signal, or beside the program";
@@ -21,10 +22,9 @@ const TRAPS: [&str; 4] = [
 ];
 
 const THREAD: &str = r#"exec python3 -c 'if True:
-    import os, signal, subprocess, sys, threading, time
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+    import os, resource, subprocess, sys, threading, time
     def note():
-        signal.sigwait([signal.SIGUSR2])
+        while resource.getrlimit(resource.RLIMIT_MSGQUEUE)[0] != 7: time.sleep(0.01)
         while not os.path.exists("act"): time.sleep(0.01)
         with open("log", "a") as log: log.write("once\n")
     threading.Thread(target=note, daemon=True).start()
@@ -48,9 +48,11 @@ fn watching() -> Job {
     woken(THREAD)
 }
 
+/// A signal would raise the fence by itself, so a change of a limit wakes the thread.
 fn woken(script: &str) -> Job {
     let mut job = joined(RARELY, script);
-    assert!(job.process_of(0).parent().and_then(Process::find).unwrap().signal(Signal::USR2));
+    let script = job.process_of(0).parent().unwrap();
+    succeed(Command::new("prlimit").args([&format!("--pid={script}"), "--msgqueue=7"]));
     job
 }
 
@@ -140,4 +142,33 @@ fn a_trap_does_not_act_until_the_loggers_have_saved_its_fence() {
     assert!(!is_early, "the trap has acted behind a fence that a successor could miss");
     job.wait("the trap", |job| has_acted(job).then_some(()));
     job.stop();
+}
+
+/// Its second thread works out `value`, which the last lines write down.
+fn with_thread_for(value: &str) -> Job {
+    let script = r#"exec python3 -c 'if True:
+        import signal, subprocess, sys, threading, time
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+        values = []
+        thread = threading.Thread(target=lambda: values.append(VALUE))
+        thread.start()
+        subprocess.call(sys.argv[1:], close_fds=False)
+        thread.join()
+        print(*values, file=open("result", "w"))' "$@""#;
+    joined(RARELY, &script.replace("VALUE", value))
+}
+
+#[test]
+fn a_thread_of_the_script_that_changes_only_memory_catches_up_after_a_failure() {
+    let mut job = with_thread_for("sum(time.sleep(0.02) or it for it in range(100))");
+    job.kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("result"), "4950\n");
+}
+
+#[test]
+fn a_failure_does_not_lose_a_signal_that_another_thread_of_the_script_has_taken() {
+    let mut job = with_thread_for("signal.sigwait([signal.SIGUSR2])");
+    assert!(job.process_of(0).parent().and_then(Process::find).unwrap().signal(Signal::USR2));
+    job.wait_for_growth_from("job/claims/fences/trap-0.0", 0).kill_rank(0);
+    job.assert_halts(&[OUTDATED]);
 }

@@ -146,9 +146,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         _ if !DUMPING.contains(&signal) && !CRASHES.contains(&signal) => mark(signal, sender),
         _ => {}
     }
-    // Those that may be a shutdown's are forgiven with the failure that follows.
-    let is_passing = ENDING.contains(&signal) || [SIGCHLD, SIGWINCH].contains(&signal);
-    if !is_passing && script::outdates_image(signal) {
+    if !is_forgiven(signal) && script::outdates_image(signal) {
         with_room(script::withdraw_image);
     }
     let handler = slot(signal).expect("it is wrapped").0.load(SeqCst);
@@ -169,6 +167,11 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         }
         last_words::release(is_dying);
     }
+}
+
+/// Whether a restored script may lack this signal. Those that may be a shutdown's are forgiven with the failure that follows.
+fn is_forgiven(signal: c_int) -> bool {
+    ENDING.contains(&signal) || [SIGCHLD, SIGWINCH].contains(&signal)
 }
 
 fn mark(signal: c_int, sender: Option<Sender>) {
@@ -325,12 +328,15 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
             }
             return Some(result);
         }
-        SYS_rt_sigtimedwait if has_term(0) && is_watched() || threads::is_rank() => {
+        SYS_rt_sigtimedwait if is_watched() => {
             // SAFETY: zeroes are a valid value.
             let mut info: siginfo_t = unsafe { std::mem::zeroed() };
             let result = crate::time::wait_through_checkpoints(call.with(1, &raw mut info as usize))?;
             if result > 0 {
                 call.output(1, info);
+                if !is_forgiven(result as c_int) && script::has_image() {
+                    script::withdraw_image();
+                }
             }
             if let Some(sender) = sender(&info).filter(|_| result == SIGTERM.into()) {
                 admit_termination(SIGTERM, sender);

@@ -129,7 +129,7 @@ pub fn outdates_image(signal: i32) -> bool {
     has_image() && is_trapped(signal)
 }
 
-fn has_image() -> bool {
+pub fn has_image() -> bool {
     is_this_process(&CAPTURED_PROCESS) && !board().has_rank_left()
 }
 
