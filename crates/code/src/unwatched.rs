@@ -9,6 +9,7 @@
 //! ```
 //!
 //! The two marks have one name, so whoever comes second is told so by the file server, whatever its machine has cached.
+//! They outlast a leg, but a copy of the job directory lacks other machines'. So the consensus group marks the machine too.
 
 use crate::form::{Interpreter, interpreter_in, is_go};
 use regrow_shm::Board;
@@ -107,9 +108,16 @@ fn make_directory(board: &Board<impl AsFd>) {
 
 /// Comes before `program` runs unwatched on the computer `host`, and leaves the doubt if that is due already.
 pub fn mark_computer(board: &Board<impl AsFd>, host: u32, program: &[u8]) -> Result<()> {
-    if board.unwatched().is_some() || board.is_dismissed() || is_trusted(board, program) {
+    if board.is_dismissed() || is_trusted(board, program) {
         return Ok(());
+    } else if board.unwatched().is_none() {
+        write_mark(board, host, program)?;
     }
+    board.await_mark_of_machine();
+    Ok(())
+}
+
+fn write_mark(board: &Board<impl AsFd>, host: u32, program: &[u8]) -> Result<()> {
     let (name, program) = (format!("{host:x}"), String::from_utf8_lossy(program));
     make_directory(board);
     let first = match create(&path(board, &name), program.as_bytes()) {
@@ -170,6 +178,7 @@ mod tests {
         let board = Board(tempfile::tempfile().unwrap());
         board.set_computers(&job.join("computers"), &["trusted".into()]);
         board.set_rank(rank);
+        board.note_machine_marked();
         board.set_incarnation(incarnation);
         board
     }

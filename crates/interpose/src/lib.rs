@@ -243,7 +243,6 @@ impl Session<'_> {
         }
         self.require_kept_build();
         core_file::prepare();
-        unwatched::doubt_if_moved(&self.outside.children.unwatched);
         // After a resume there is nothing to replay, and the system may have been brought up to date meanwhile.
         if !self.outside.files.comes_from_archive() {
             files::expect_replay();
@@ -262,7 +261,6 @@ impl Session<'_> {
         self.await_servers_for_capture();
         self.keep_script();
         self.outside.files.early_mappings.note_capture();
-        self.outside.children.unwatched = unwatched::own_mark();
         self.prepare_files_for_capture();
         self.look_at_background();
         self.outside.alarm = None;

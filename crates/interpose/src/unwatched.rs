@@ -11,7 +11,7 @@ use crate::outage::others::look_before;
 use crate::syscall::Syscall;
 use crate::undoing::others::{is_child, keep_unseen};
 use libc::*;
-use regrow_code::unwatched::{doubt_about, ignores_preload, is_trusted, mark_computer};
+use regrow_code::unwatched::{ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -125,16 +125,4 @@ fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {
         _ => {}
     }
     keep_unseen(board, &format!("{what}, whose changes to files cannot be seen"));
-}
-
-/// What a rank that has run such a program takes along. A copy of the job directory lacks the marks of other computers.
-pub fn own_mark() -> Option<(u32, String)> {
-    Some((this_host(), Board::inherited()?.unwatched()?))
-}
-
-/// Call with that in a restored rank, and in replay.
-pub fn doubt_if_moved(mark: &Option<(u32, String)>) {
-    if let Some((_, program)) = mark.as_ref().filter(|mark| mark.0 != this_host()) {
-        crate::doubt::note(&doubt_about(program));
-    }
 }

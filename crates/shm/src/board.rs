@@ -80,6 +80,7 @@ struct Layout {
     doubt: [u8; LONGEST_COMPLAINT],
     fences: [u8; FENCE_KINDS],
     pause: [u64; 2],
+    is_machine_marked: u32,
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
 }
@@ -194,10 +195,9 @@ impl<F: AsFd> Board<F> {
     /// been replaced refuse it, so nothing is done behind a fence that a successor has missed.
     pub fn hand_in_passing_fence(&self) {
         self.set_word(at!(has_passing_fence), 1);
-        let is_pending = || self.word(at!(has_passing_fence)) != 0 || self.word(at!(has_unsaved_fence)) != 0;
-        while is_pending() && !self.is_dismissed() {
-            let _ = rustix::thread::nanosleep(&rustix::time::Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
-        }
+        self.await_daemon(|| {
+            self.word(at!(has_passing_fence)) != 0 || self.word(at!(has_unsaved_fence)) != 0
+        });
     }
 
     pub fn take_passing_fence(&self) -> bool {
@@ -723,6 +723,21 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_unwatched(&self, program: &str) {
         self.set_text(at!(unwatched), program);
+    }
+
+    /// Returns once the consensus group has marked this machine for that program.
+    pub fn await_mark_of_machine(&self) {
+        self.await_daemon(|| self.word(at!(is_machine_marked)) == 0);
+    }
+
+    pub fn note_machine_marked(&self) {
+        self.set_word(at!(is_machine_marked), 1);
+    }
+
+    fn await_daemon(&self, is_pending: impl Fn() -> bool) {
+        while is_pending() && !self.is_dismissed() {
+            let _ = rustix::thread::nanosleep(&rustix::time::Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
+        }
     }
 
     fn set_path(&self, at: u64, path: &Path) {

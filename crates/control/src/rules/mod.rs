@@ -115,6 +115,8 @@ pub struct Ledger {
     births: BTreeMap<MachineId, u64>,
     /// The live machines whose daemons have said that a signal ends them.
     signalled: BTreeSet<MachineId>,
+    /// The first rank that was restarted from or on each machine.
+    restarts: BTreeMap<MachineId, Rank>,
     /// The number of each live machine's latest report on its store.
     store_reports: BTreeMap<MachineId, u64>,
     links: Links,
@@ -150,6 +152,7 @@ impl Ledger {
             sweeps: Sweeps::default(),
             births: BTreeMap::new(),
             signalled: BTreeSet::new(),
+            restarts: BTreeMap::new(),
             store_reports: BTreeMap::new(),
             links: Links::default(),
             bad_mount: None,

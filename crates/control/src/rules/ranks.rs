@@ -7,7 +7,7 @@ use super::safety::{NOTHING_WRONG, list};
 use crate::What;
 use regrow_protocol::halt::{DIVERGED, MAY_BE_WRONG};
 use regrow_protocol::machine::HAS_WAITED;
-use regrow_protocol::roster::{Finish, Placement, Proposal, SEE_TO_SERVER, Stop};
+use regrow_protocol::roster::{Doubt, Finish, Placement, Proposal, SEE_TO_SERVER, Stop};
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -53,6 +53,9 @@ impl Ledger {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
             Proposal::Doubt(doubt) => self.roster.lacks(doubt),
+            Proposal::Mark { machine, .. } => {
+                !self.roster.is_lost(*machine) && !self.roster.marks.contains_key(machine)
+            }
             Proposal::Archive(step) => self.is_step_open(step),
             Proposal::Order(order) => order.number == self.roster.orders.next,
             Proposal::Movable { incarnation_id, order, set } => holds(incarnation_id, &|_| {
@@ -139,6 +142,10 @@ impl Ledger {
             Proposal::Doubt(ref doubt) => {
                 Arc::make_mut(&mut self.revise().doubts).push(doubt.clone());
                 self.record(What::Doubt(doubt.clone()));
+            }
+            Proposal::Mark { machine, ref doubt } => {
+                Arc::make_mut(&mut self.revise().marks).insert(machine, doubt.clone());
+                self.doubt_restart_if_marked(machine);
             }
             Proposal::Copies { incarnation_id, report, ref shortage } => {
                 self.note_shortage(incarnation_id, report, shortage)
@@ -246,10 +253,23 @@ impl Ledger {
         }
     }
 
+    fn doubt_restart_if_marked(&mut self, machine: MachineId) {
+        if let Some((text, &rank)) = self.roster.marks.get(&machine).zip(self.restarts.get(&machine)) {
+            let doubt = Proposal::Doubt(Doubt { rank, text: text.clone() });
+            if self.is_open(&doubt) {
+                self.grant(&doubt);
+            }
+        }
+    }
+
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         if self.is_doomed(rank) {
             self.orders_mut().doomed_ranks.retain(|incarnation_id| incarnation_id.rank != rank);
+        }
+        for machine in [self.home(rank), home] {
+            self.restarts.entry(machine).or_insert(rank);
+            self.doubt_restart_if_marked(machine);
         }
         // Its successor would know nothing of the cut, and might start from before it.
         self.give_up_archive(&format!("rank {rank} had to be restarted"), false);

@@ -182,6 +182,27 @@ fn news_of_a_stop_is_void_once_later_news_has_overtaken_it() {
 }
 
 #[test]
+fn a_restart_is_doubted_if_its_machine_is_marked_earlier_or_later_and_no_other_is() {
+    for is_earlier in [true, false] {
+        let mut job = Job::on(5);
+        let machine = job.rank(0).machine;
+        let mark = |_| Proposal::Mark { machine, doubt: "has left a ghost".into() };
+        if is_earlier {
+            job.propose(0, mark)
+        } else {
+            job.crash(0, 9, 1)
+        };
+        assert!(job.crash(2, 9, 1).0.roster().doubts.is_empty());
+        if is_earlier {
+            job.crash(0, 9, 1)
+        } else {
+            job.propose(0, mark)
+        };
+        assert_eq!(job.0.roster().doubts[..], [Doubt { rank: 0, text: "has left a ghost".into() }]);
+    }
+}
+
+#[test]
 fn a_doubt_turns_0_into_1_though_its_rank_was_replaced_and_leaves_other_codes_alone() {
     for (code, expected) in [(0, 1), (3, 3)] {
         let mut job = Job::on(5);

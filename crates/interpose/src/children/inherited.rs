@@ -183,7 +183,7 @@ impl Session<'_> {
         let children = &self.outside.children;
         let is_last = !children.has_unreaped() && !children.has_descendants;
         let mut contents = Vec::new();
-        let (moved, ends, is_whole, mark) = self.remember(question, |session| {
+        let (moved, ends, is_whole) = self.remember(question, |session| {
             let offsets = offsets.unwrap_or_else(|| session.halt_for_child());
             let mut end = |fd| {
                 let (flags, (capacity, bytes)) = (rustix::fs::fcntl_getfl(borrow(fd))?, look_into(fd)?);
@@ -192,9 +192,8 @@ impl Session<'_> {
             };
             let ends: Result<Vec<_>> = pipes::lent().filter(|_| is_last).map(&mut end).collect();
             let is_whole = !pipes::has_missed_a_call(is_last) && ends.is_ok();
-            (offsets.moved(), ends.unwrap_or_default(), is_whole, crate::unwatched::own_mark())
+            (offsets.moved(), ends.unwrap_or_default(), is_whole)
         });
-        crate::unwatched::doubt_if_moved(&mark);
         let is_replayed = offsets.is_none();
         if is_replayed && !is_whole {
             self.halt_for_unseen_exchange();

@@ -66,8 +66,6 @@ pub struct Children {
     has_left: bool,
     /// A process that descends from the rank was alive when it last looked.
     pub(crate) has_descendants: bool,
-    /// A computer on which its script or a child has run a program unwatched, and that program.
-    pub(crate) unwatched: Option<(u32, String)>,
 }
 
 struct Child {

@@ -115,6 +115,7 @@ impl EventLoop {
                 .into_iter()
                 .chain(rank_process.check_start(now))
                 .chain(rank_process.check_computers())
+                .chain(rank_process.check_mark(self.state.me, &self.state.roster))
                 .chain(rank_process.check_input())
                 .chain(rank_process.check_doubt(&self.state.roster))
                 .chain(rank_process.check_absentee(self.state.roster.absentee))

@@ -3,7 +3,8 @@
 use super::RankProcess;
 use crate::blocking::{Blocking, Pending, Workers};
 use regrow_code::unwatched::{doubt_about, mark_start};
-use regrow_protocol::roster::{Doubt, Proposal};
+use regrow_protocol::MachineId;
+use regrow_protocol::roster::{Doubt, Proposal, Roster};
 use regrow_shm::Board;
 use regrow_undo::outage::outlast;
 use std::fs::File;
@@ -14,6 +15,8 @@ pub struct Computers {
     /// The program that makes this start a doubt. A recovery does not wait for the job directory, but the rank's exit does.
     look: Option<Pending<Option<String>>>,
     has_warned: bool,
+    has_proposed_mark: bool,
+    is_marked: bool,
 }
 
 #[expect(clippy::disallowed_methods, reason = "the file is in memory")]
@@ -25,7 +28,7 @@ impl Computers {
     pub fn mark(board: &Board<File>, workers: &Workers) -> io::Result<Computers> {
         let board = Board(board.0.try_clone()?);
         let mark = move |_: &Blocking| outlast(|| Ok(mark_start(&board, this_host())?));
-        Ok(Computers { look: Some(workers.run("computers", mark)), has_warned: false })
+        Ok(Computers { look: Some(workers.run("computers", mark)), ..Computers::default() })
     }
 
     pub fn is_looking(&self) -> bool {
@@ -34,6 +37,20 @@ impl Computers {
 }
 
 impl RankProcess {
+    /// An unwatched program waits until this has found its machine `me` marked.
+    pub fn check_mark(&mut self, me: MachineId, roster: &Roster) -> Option<Proposal> {
+        if !self.computers.has_warned || self.computers.is_marked {
+            return None;
+        } else if roster.marks.contains_key(&me) {
+            self.computers.is_marked = true;
+            self.board.note_machine_marked();
+            return None;
+        } else if std::mem::replace(&mut self.computers.has_proposed_mark, true) {
+            return None;
+        }
+        Some(Proposal::Mark { machine: me, doubt: doubt_about(&self.board.unwatched()?) })
+    }
+
     pub fn check_computers(&mut self) -> Option<Proposal> {
         let incarnation_id = self.incarnation_id;
         if let Some(found) = self.computers.look.as_ref().and_then(Pending::poll) {

@@ -51,6 +51,8 @@ pub struct Roster {
     pub orders: Arc<Orders>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
+    /// The machines from or on which no rank can be restarted without a doubt, each with the text of that.
+    pub marks: Arc<BTreeMap<MachineId, String>>,
     /// The first rank that has exited without calling `MPI_Init`, in which any other would wait for it.
     pub absentee: Option<Rank>,
     /// How often the user has sent all ranks `SIGUSR1`, and `SIGUSR2`.
@@ -204,6 +206,8 @@ pub enum Proposal {
     Warn { incarnation_id: IncarnationId, text: String },
     /// The answer may be wrong. That stays so if the rank has been replaced.
     Doubt(Doubt),
+    /// Add to [`Roster::marks`]. That goes for earlier restarts too.
+    Mark { machine: MachineId, doubt: String },
     /// The rank is kept from running, or runs again. Void if one with a greater `number` has overtaken it.
     Stopped { incarnation_id: IncarnationId, number: u64, stop: Option<Stop> },
     /// The user sent this signal to the launcher. End the job with 128 + `signal`.
