@@ -27,6 +27,8 @@ pub struct Unrepeated {
     withheld: Vec<u8>,
     /// The start of its current line is in the stream, so the rest must follow.
     is_passing: bool,
+    /// Where predecessors' streams ended, if the receipts lack those bytes and the stream has not come to the same.
+    owed: Vec<Mark>,
 }
 
 impl Unrepeated {
@@ -34,9 +36,21 @@ impl Unrepeated {
         self.end
     }
 
+    /// Notes that a predecessor's stream came to `mark`.
+    pub fn owe(&mut self, mark: Mark) {
+        if mark.position > self.end.position && !self.owed.contains(&mark) {
+            self.owed.push(mark);
+        }
+    }
+
+    /// Whether a predecessor has written something that the stream lacks.
+    pub fn is_owing(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
     /// Notes what a predecessor put next in the stream.
     pub fn inherit(&mut self, mut bytes: &[u8]) {
-        self.end = self.end.after(bytes);
+        self.advance(bytes);
         self.is_passing &= bytes.is_empty();
         while !bytes.is_empty() {
             if extend_line(&mut self.unfinished, &mut bytes) {
@@ -69,7 +83,7 @@ impl Unrepeated {
         if !self.withheld.is_empty() {
             self.pass(&mut new);
         }
-        *self = Unrepeated { end: self.end, ..Unrepeated::default() };
+        *self = Unrepeated { end: self.end, owed: std::mem::take(&mut self.owed), ..Unrepeated::default() };
         new
     }
 
@@ -90,7 +104,17 @@ impl Unrepeated {
             unfinished: self.unfinished.clone(),
             withheld: self.withheld.clone(),
             is_passing: self.is_passing,
+            owed: self.owed.clone(),
         }
+    }
+
+    fn advance(&mut self, bytes: &[u8]) {
+        let start = self.end;
+        self.owed.retain(|&mark| {
+            let before = mark.position.checked_sub(start.position).and_then(|len| bytes.get(..len as usize));
+            before.is_none_or(|before| start.after(before) != mark)
+        });
+        self.end = start.after(bytes);
     }
 
     fn may_be_repeat(&self) -> bool {
@@ -105,7 +129,7 @@ impl Unrepeated {
         let rest = self.withheld.strip_prefix(&self.unfinished[..]);
         new.extend(rest.is_none().then_some(b'\n'));
         new.extend_from_slice(rest.unwrap_or(&self.withheld));
-        self.end = self.end.after(&new[start..]);
+        self.advance(&new[start..]);
         self.withheld.clear();
         self.unfinished.clear();
     }

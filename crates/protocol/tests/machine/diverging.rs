@@ -1,6 +1,6 @@
 //! Rank 0 is restarted here, and its replay is compared with what its predecessor sent and printed.
 
-use crate::hosting::mark;
+use crate::hosting::{capture, mark, proposed, restarted, save};
 use crate::lone::*;
 use crate::sending::{ONE, TWO, answer, place_receivers, shipment, write};
 use regrow_protocol::Destination::{Stderr, Stdout};
@@ -12,6 +12,11 @@ use regrow_protocol::{Mark, ORIGIN};
 
 /// From a checkpoint with these tails, and with these receipts to replay.
 fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
+    restored_after(None, tails, script)
+}
+
+/// The same, with what the checkpoint `earlier` has noted of stderr.
+fn restored_after(earlier: Option<&Manifest>, tails: &[Tail], script: &[Receipt]) -> Lone {
     let mut lone = Lone::new(config());
     lone.place(0, &[set(1, 0, &[B, C, D]), set(2, 1, &[ME, B, C])]);
     place_receivers(&mut lone);
@@ -38,7 +43,7 @@ fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
         taken,
         tails,
         printed,
-        unrepeated: Default::default(),
+        unrepeated: earlier.map(|it| it.unrepeated.clone()).unwrap_or_default(),
         image_len: 1,
         exit: None,
     };
@@ -110,4 +115,39 @@ fn a_replay_that_prints_less_halts_even_with_no_console() {
 fn what_a_checkpoint_has_printed_need_not_be_printed_again() {
     let printed = Tail { stream: Stdout, base: Mark::START, end: ORIGIN + 80 };
     assert!(!diverges(&exit(&mut restored(&[printed], &[Receipt::Printed(mark(80))]))));
+}
+
+/// What a receipt has of stderr beyond the limit.
+fn digest_of_stderr(end: Mark) -> Receipt {
+    Receipt::Stderr { end, bytes: Vec::new() }
+}
+
+/// The rank writes this much to stderr, and exits. A doubt must hold that exit back.
+fn ends_with_doubt(mut lone: Lone, len: usize) -> bool {
+    let mut acts = lone.rank(0, RankEvent::Stderr(vec![0; len]));
+    acts.extend([exit(&mut lone), save(&mut lone), lone.wait(5 * crate::hosting::SECOND)].concat());
+    let has_doubt = proposed(&acts).iter().any(|it| matches!(it, Proposal::Doubt(_)));
+    let has_exited = proposed(&acts).iter().any(|it| matches!(it, Proposal::Exited { .. }));
+    assert!(!diverges(&acts) && has_doubt != has_exited, "{acts:?}");
+    has_doubt
+}
+
+#[test]
+fn stderr_beyond_the_limit_that_is_never_repeated_leaves_a_doubt_though_a_checkpoint_has_followed() {
+    let mut lone = restarted(config(), &[digest_of_stderr(mark(100))]);
+    lone.rank(0, RankEvent::WantsCheckpoint);
+    let acts = capture(&mut lone, 0);
+    let manifest = acts.iter().find_map(|act| if let Act::Pin(_, it) = act { Some(it) } else { None });
+    assert!(manifest.is_some(), "{acts:?}");
+    for (len, is_lost) in [(0, true), (99, true), (100, false), (150, false)] {
+        assert_eq!(ends_with_doubt(restored_after(manifest, &[], &[]), len), is_lost, "{len}");
+    }
+}
+
+#[test]
+fn stderr_beyond_the_limit_that_only_an_unfinished_replay_has_written_leaves_a_doubt() {
+    for (second, is_lost) in [(ones(50), true), (mark(50), false)] {
+        let lone = restored(&[], &[mark(100), second].map(digest_of_stderr));
+        assert_eq!(ends_with_doubt(lone, 100), is_lost);
+    }
 }

@@ -291,6 +291,8 @@ impl SenderLogs for Acts {
             .then(|| start.after(&vec![0; (end - start.position) as usize]))
     }
 
+    fn append_stderr(&mut self, _rank: Rank, _bytes: &[u8]) {}
+
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
         self.done.push(Act::Free(rank, stream, end));
     }

@@ -58,12 +58,15 @@ impl HostedRank {
             self.incoming.close(cx);
             self.hold(Held::Exit);
             self.caught_up(cx);
+            self.doubt_about_stderr().into_iter().for_each(|doubt| cx.world.propose(Proposal::Doubt(doubt)));
         }
     }
 
     pub(super) fn report_exit(&mut self, cx: &mut Context<impl World>) {
         let incarnation_id = self.incarnation_id;
         match self.stage {
+            // Proposals may overtake each other.
+            Stage::Released { .. } if self.doubt_about_stderr().is_some_and(|it| cx.roster.lacks(&it)) => {}
             Stage::Released { exit, at } => {
                 if self.has_output() && (cx.now < at + CONSOLE_PATIENCE || !self.log.leave_output(cx)) {
                     return;

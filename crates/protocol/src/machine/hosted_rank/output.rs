@@ -3,6 +3,7 @@
 use super::HostedRank;
 use crate::machine::{Context, World};
 use crate::receipt::Receipt;
+use crate::roster::Doubt;
 use crate::{Destination, Mark, ORIGIN};
 
 impl HostedRank {
@@ -16,6 +17,10 @@ impl HostedRank {
 
     /// Puts back in the log what predecessors had put there since the checkpoint, as far as these receipts have it.
     pub(super) fn inherit_stderr(&mut self, receipts: &[(Mark, Vec<u8>)], cx: &mut Context<impl World>) {
+        // A predecessor that was itself a replay may have begun again, and have written other lines.
+        for written in receipts.chunk_by(|(end, _), (next, _)| end.position < next.position) {
+            self.unrepeated.owe(written[written.len() - 1].0);
+        }
         for (end, bytes) in receipts {
             if end.position == self.unrepeated.end().position + bytes.len() as u64 {
                 self.unrepeated.inherit(bytes);
@@ -24,6 +29,13 @@ impl HostedRank {
         }
         let furthest = receipts.iter().map(|&(end, _)| end).max_by_key(|end| end.position);
         furthest.inspect(|&mark| self.log.expect_printed(Destination::Stderr, self.unrepeated.end(), mark));
+    }
+
+    /// Call once the rank has exited.
+    pub(super) fn doubt_about_stderr(&self) -> Option<Doubt> {
+        let text = "has written lines to stderr that may be lost: it had written too much there since its checkpoint \
+                    for them to be kept, and no replay has repeated them";
+        self.unrepeated.is_owing().then(|| Doubt { rank: self.incarnation_id.rank, text: text.into() })
     }
 
     /// For bytes that are no repeats.
