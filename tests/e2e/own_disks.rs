@@ -164,6 +164,34 @@ fn a_log_on_a_lost_disk_goes_on_in_a_new_file_and_leaves_a_doubt() {
     }
 }
 
+/// Regrow does not know this kind, which `/srv/shared` has too.
+const UNKNOWN_DISKS: &str = "for it in a b c d; do ssh $it mount -t ramfs disk /mnt; done";
+const LACKED: &[&str] = &["has come to a computer that lacks /mnt/f", "exit 1"];
+
+#[test]
+fn a_file_that_is_lost_with_a_disk_of_an_unknown_kind_leaves_a_doubt() {
+    for writer in [WRITERS[0], WRITERS[3], WRITERS[4]] {
+        let steps = format!("{writer} *:wait:go 2:append:/mnt/f");
+        assert_says_after(UNKNOWN_DISKS, SPARE, PLAIN, &steps, "lose b; finish", LACKED);
+    }
+    // Another group's file of that name is not taken for it.
+    assert_says_after(UNKNOWN_DISKS, PACKED, PLAIN, "*:write:/mnt/f *:wait:go", "lose b; finish", LACKED);
+}
+
+#[test]
+fn temporary_files_on_a_disk_of_an_unknown_kind_are_no_loss() {
+    let steps = "2:write:/mnt/f 2:run:'mv /mnt/f /mnt/g' 3:unlink:/mnt/g *:wait:go";
+    assert_says_after(UNKNOWN_DISKS, SPARE, PLAIN, steps, "lose b; finish", &["exit 0"]);
+}
+
+#[test]
+fn a_shared_file_system_of_an_unknown_kind_leaves_no_doubt_whoever_takes_files_from_it() {
+    let steps = "2:mkdir:/srv/shared/d 2:write:/srv/shared/d/f *:wait:go";
+    for meanwhile in [":", "rm /srv/shared/d/f", "mv /srv/shared/d ."] {
+        assert_says(SPARE, PLAIN, steps, &format!("{meanwhile}; lose b; finish"), &["recovered", "exit 0"]);
+    }
+}
+
 /// Each computer has a copy of the job directory on its own disk.
 const COPIES: &str = r#"start() {
         printf '#!/bin/sh\n%s\n' "$1" >wrapper; chmod +x wrapper
@@ -183,6 +211,15 @@ fn with_copies_of_the_job_directory_a_move_halts_the_job_only_if_it_leaves_a_fil
     ];
     for (wrapper, steps, expected) in cases {
         assert_says_after(COPIES, SPARE, wrapper, &format!("{steps} *:wait:go"), "lose b; finish", expected);
+    }
+}
+
+#[test]
+fn with_copies_of_the_job_directory_a_move_halts_the_job_if_it_leaves_a_file_on_a_disk_of_an_unknown_kind() {
+    let halt = ["it had written /mnt/f to the own disk of a lost machine", "exit 70"];
+    for writer in [WRITERS[0], WRITERS[2]] {
+        let (first, steps) = (format!("{UNKNOWN_DISKS}; {COPIES}"), format!("{writer} *:wait:go"));
+        assert_says_after(&first, SPARE, PLAIN, &steps, "lose b; finish", &halt);
     }
 }
 

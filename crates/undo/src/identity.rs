@@ -38,6 +38,15 @@ pub const OWN_DISK_NAMES: [&str; 12] =
 /// Those whose file handles come from the server. A FUSE client makes up its own, and BeeGFS puts the directory in.
 const SHARED_WITH_HANDLES: [i64; 4] = [libc::NFS_SUPER_MAGIC, LUSTRE, GPFS, CEPH];
 
+/// The other kinds that exist to be shared: BeeGFS, PanFS, GFS2, OCFS2, CIFS and SMB 2.
+const OTHER_SHARED: [i64; 6] =
+    [0x1983_0326, 0xaad7_aaea, 0x0116_1970, libc::OCFS2_SUPER_MAGIC, 0xff53_4d42, 0xfe53_4d42];
+
+/// A kind that is neither this nor an own disk, such as FUSE, may be either.
+pub fn is_shared(system: i64) -> bool {
+    SHARED_WITH_HANDLES.contains(&system) || OTHER_SHARED.contains(&system)
+}
+
 /// Whether `file` is on a file system that only this computer has.
 pub fn is_on_own_disk(file: BorrowedFd) -> bool {
     system_of(file).is_ok_and(is_own_disk)

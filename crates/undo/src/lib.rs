@@ -40,6 +40,7 @@ mod stale;
 mod tests;
 mod times;
 mod undo_log;
+pub mod unknown_disks;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;

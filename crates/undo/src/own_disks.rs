@@ -13,7 +13,8 @@
 //! This runs inside ranks too, so it makes its own system calls.
 
 use crate::frames::{frame, frames};
-use crate::identity::{OWN_DISK_NAMES, is_own_disk, refresh};
+use crate::identity::{OWN_DISK_NAMES, is_own_disk, is_shared, refresh};
+use crate::unknown_disks::Trace;
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::de::DeserializeOwned;
@@ -26,7 +27,7 @@ const BESIDE_JOB: u32 = 0;
 /// No disk has the whole file, because it has been changed in place on two, or by two groups.
 const NOWHERE: u32 = u32::MAX;
 /// A file is made within so many seconds of its entry.
-const SLACK: i64 = 10;
+pub(crate) const SLACK: i64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -64,6 +65,12 @@ enum Event {
         disk: u32,
         cut: u64,
         seconds: i64,
+    },
+    /// A change on a file system of an [unknown kind](crate::unknown_disks). A removal has no trace.
+    Traced {
+        path: Vec<u8>,
+        trace: Option<Trace>,
+        cut: u64,
     },
 }
 
@@ -142,6 +149,8 @@ pub struct Lists {
     own: Names,
     /// Other groups' names on this computer.
     foreign: Names,
+    /// The group's files on file systems of unknown kinds.
+    pub traces: BTreeMap<Vec<u8>, Trace>,
 }
 
 /// Stands for a set of ranks and their incarnations. It is never zero.
@@ -153,11 +162,18 @@ pub fn digest(ranks: impl Iterator<Item = (u32, u32)>) -> u64 {
 }
 
 /// The path itself, and then each directory above it but the root.
-fn upwards(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn upwards(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::once(path).chain((1..path.len()).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at]))
 }
 
-fn within<'a>(names: &'a Names, directory: &[u8]) -> impl Iterator<Item = (&'a Vec<u8>, &'a Name)> + use<'a> {
+pub(crate) fn above(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    upwards(path).skip(1).chain([&b"/"[..]])
+}
+
+fn within<'a, T>(
+    names: &'a BTreeMap<Vec<u8>, T>,
+    directory: &[u8],
+) -> impl Iterator<Item = (&'a Vec<u8>, &'a T)> + use<'a, T> {
     let directory = directory.strip_suffix(b"/").unwrap_or(directory);
     // That is the byte after the slash.
     names.range([directory, b"/"].concat()..[directory, b"0"].concat())
@@ -169,6 +185,14 @@ fn exists(path: &[u8]) -> bool {
 
 fn unless(harmless: Errno, result: Result<()>) -> Result<()> {
     result.or_else(|errno| if errno == harmless { Ok(()) } else { Err(errno) })
+}
+
+/// The nearest directory above `path` that is there, and the kind of its file system.
+fn system_above(path: &[u8]) -> Option<(&[u8], i64)> {
+    let mut systems = above(path).map(|it| (it, fs::statfs(it)));
+    let (directory, system) =
+        systems.find(|(_, it)| !matches!(it, Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS)))?;
+    Some((directory, system.ok()?.f_type))
 }
 
 /// Its mount, and its first directory.
@@ -217,12 +241,23 @@ impl Viewer {
     /// A computer that serves the job directory sees it on an own disk. The others may share all that has the same mount and
     /// the same first directory. Their [`Mounts`] say what they do not.
     pub fn disk_of(&self, path: &[u8]) -> Option<u32> {
-        let mut above = upwards(path).skip(1).chain([&b"/"[..]]).map(|it| (it, fs::statfs(it)));
-        let (directory, system) =
-            above.find(|(_, it)| !matches!(it, Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS)))?;
-        is_own_disk(system.ok()?.f_type).then_some(())?;
+        let (directory, _) = system_above(path).filter(|&(_, system)| is_own_disk(system))?;
         let is_beside_job = place(directory).is_some_and(|it| Some(it) == place(&self.job));
         Some(if is_beside_job { BESIDE_JOB } else { self.host })
+    }
+
+    /// Whether changes to `path` are listed. The job directory's own file system is shared by all who read the lists.
+    pub fn may_be_own(&self, path: &[u8]) -> bool {
+        let mount = |path| place(path).map(|(mount, _)| mount);
+        system_above(path).is_some_and(|(directory, system)| {
+            is_own_disk(system)
+                || !is_shared(system) && !path.starts_with(b"/sys/") && mount(directory) != mount(&self.job)
+        })
+    }
+
+    /// Whether the name is on an own disk that goes wherever the job directory goes.
+    pub fn is_beside_job(&self, path: &[u8]) -> bool {
+        self.disk_of(path) == Some(BESIDE_JOB)
     }
 
     /// Whether the name is on this computer's own disk, and not beside the job directory.
@@ -290,9 +325,18 @@ impl Lists {
 
     /// Comes before the change. If the group may have moved, the lists must have been followed.
     pub fn list(&self, path: &[u8], change: Change, cut: u64) -> Result<()> {
-        let Some(disk) = self.viewer.disk_of(path) else { return Ok(()) };
         let seconds = rustix::time::clock_gettime(rustix::time::ClockId::Realtime).tv_sec;
-        self.append(Event::Changed { path: path.into(), change, disk, cut, seconds })
+        if let Some(disk) = self.viewer.disk_of(path) {
+            return self.append(Event::Changed { path: path.into(), change, disk, cut, seconds });
+        }
+        let note = |path: &[u8], trace| self.append(Event::Traced { path: path.into(), trace, cut });
+        match change {
+            Change::Directory { .. } | Change::Gone => return Ok(()),
+            Change::Removed => return note(path, None),
+            Change::RenamedFrom(from) => note(&from, None)?,
+            Change::Made { .. } | Change::Written => {}
+        }
+        Trace::of(path, self.viewer.host, seconds).map_or(Ok(()), |trace| note(path, Some(trace)))
     }
 
     fn append(&self, event: Event) -> Result<()> {
@@ -348,8 +392,13 @@ impl Lists {
                 stay.into_iter().for_each(|stay| stay.has_ended = true);
             }
             // A resume has gone back to before it.
-            Event::Changed { cut, .. }
+            Event::Changed { cut, .. } | Event::Traced { cut, .. }
                 if self.first_cuts.range(leg + 1..).any(|(_, &first)| cut >= first) => {}
+            Event::Traced { path, trace: Some(trace), .. } if is_own => _ = self.traces.insert(path, trace),
+            Event::Traced { path, trace: None, .. } if is_own => {
+                let below = Vec::from_iter(within(&self.traces, &path).map(|(path, _)| path.clone()));
+                below.iter().chain([&path]).for_each(|path| _ = self.traces.remove(path));
+            }
             // A neighbour that arrived earlier may have changed it since the look.
             Event::Changed { path, change: Change::Gone, .. } => {
                 let names = if is_own { &mut self.own } else { &mut self.foreign };

@@ -208,7 +208,8 @@ impl Session<'_> {
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
         self.require_no_intruder(|| overwritten_by(call));
-        let is_on_server = |name: &Name| !name.directory.path.is_empty() && name.directory.host.is_none();
+        // Only known kinds of file system give such proof.
+        let is_on_server = |name: &Name| name.directory.id.is_proof() && name.directory.host.is_none();
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call, names.iter().any(is_on_server));
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());

@@ -12,6 +12,7 @@ use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
+use regrow_undo::identity::{is_own_disk, is_shared, system_of};
 use regrow_undo::own_disks::{Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -263,7 +264,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
         return Vec::new();
     }
     let path = named(call, place, is_opening || is_edit);
-    if !counts(&path) || viewer.disk_of(&path).is_none() {
+    if !counts(&path) || !viewer.may_be_own(&path) {
         return Vec::new();
     }
     let status = |path: &[u8]| rustix::fs::lstat(path).ok();
@@ -316,7 +317,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
 fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) -> Result<()> {
     // On loopback, all that is beside the job directory is taken to go wherever that goes.
     for (path, change) in
-        changes.into_iter().filter(|(path, _)| board.has_real_address() || viewer(board).is_private(path))
+        changes.into_iter().filter(|(path, _)| board.has_real_address() || !viewer(board).is_beside_job(path))
     {
         super::require_own_directory()?;
         board.note_own_disk_in_use();
@@ -345,7 +346,8 @@ pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Re
     let Some(status) = named_file(fd).filter(|_| board.lists_own_disks()) else { return Ok(()) };
     let (path, slot) = (path_of(fd), &LISTED[fd as usize % LISTED.len()]);
     let digest = super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here()));
-    if slot.load(Relaxed) != digest && counts(&path) && regrow_undo::is_on_own_disk(borrow(fd)) {
+    let may_be_own = |system| is_own_disk(system) || !is_shared(system) && viewer(board).may_be_own(&path);
+    if slot.load(Relaxed) != digest && counts(&path) && system_of(borrow(fd)).is_ok_and(may_be_own) {
         append(board, cut, vec![(path, Change::Written)])?;
     }
     slot.store(digest, Relaxed);

@@ -9,7 +9,7 @@ use crate::syscall::{Syscall, borrow};
 use regrow_shm::{Board, fd};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -57,6 +57,8 @@ pub struct OwnDisk {
     root: Option<Root>,
     /// Those that the rank has written since. Where the job directory is a copy, no list tells a successor of them.
     written: BTreeMap<Vec<u8>, u32>,
+    /// The same on other kinds of file system, some of which may not be shared either.
+    written_elsewhere: BTreeSet<Vec<u8>>,
     /// Of files that the rank has opened for reading, so that each is read for this only once.
     digests: BTreeMap<FileId, (Version, u128)>,
 }
@@ -65,7 +67,12 @@ impl OwnDisk {
     /// An archive needs a shared job directory, so the lists have all that came before.
     pub fn enter_leg(&mut self, spans_hosts: bool, may_move: bool) {
         (self.spans_hosts, self.may_move, self.root) = (spans_hosts, may_move, None);
+        self.forget_written();
+    }
+
+    fn forget_written(&mut self) {
         self.written.clear();
+        self.written_elsewhere.clear();
     }
 
     /// What proves that another machine's copy of `file` is as good.
@@ -99,6 +106,7 @@ impl OwnDisk {
 
     pub fn forget(&mut self, path: &[u8]) {
         self.written.remove(path);
+        self.written_elsewhere.remove(path);
     }
 }
 
@@ -141,17 +149,24 @@ impl Session<'_> {
         }
     }
 
+    /// Live. Whether this machine's job directory may be only a copy.
+    fn may_have_copy(&self) -> bool {
+        self.may_lack_logs() && self.outside.files.claims.lacks_a_rank() != Ok(false)
+    }
+
     /// Live. One of the group's files that a move would leave behind.
     pub(super) fn find_root(&self) -> rustix::io::Result<Option<Root>> {
         if !board().is_own_disk_in_use() {
             return Ok(None);
         }
-        let may_be_copy = || self.may_lack_logs() && self.outside.files.claims.lacks_a_rank() != Ok(false);
         with_lists(&board(), |lists| {
             lists.follow()?;
-            let file = lists.files_here().min_by_key(|&(_, is_beside_job)| is_beside_job);
+            // Like those beside the job directory, these count only if no list would reach a successor.
+            let of_unknown_kinds = lists.traces.keys().take(1).map(|path| (&path[..], true));
+            let file =
+                lists.files_here().chain(of_unknown_kinds).min_by_key(|&(_, is_beside_job)| is_beside_job);
             Ok(file
-                .filter(|&(_, is_beside_job)| !is_beside_job || may_be_copy())
+                .filter(|&(_, is_beside_job)| !is_beside_job || self.may_have_copy())
                 .map(|it| (it.0.into(), this_host())))
         })
     }
@@ -161,7 +176,7 @@ impl Session<'_> {
         if self.outside.files.own_disk.may_move
             && let Ok(root) = self.find_root()
         {
-            self.outside.files.own_disk.written.clear();
+            self.outside.files.own_disk.forget_written();
             self.note_root(root);
         }
     }
@@ -176,6 +191,8 @@ impl Session<'_> {
         if let Some(host) = found.at.host {
             self.outside.files.own_disk.remember(found.at.path.clone(), host);
             self.warn_of_own_disk(&found.at.path);
+        } else if self.outside.files.own_disk.written_elsewhere.len() < MOST_REMEMBERED {
+            self.outside.files.own_disk.written_elsewhere.insert(found.at.path.clone());
         }
     }
 
@@ -207,7 +224,14 @@ impl Session<'_> {
                 })
             });
         }
-        if let Some((path, _)) = left.first() {
+        let is_missing = |path: &&Vec<u8>| {
+            inventory::counts(path)
+                && rustix::fs::lstat(&path[..]).is_err()
+                && inventory::viewer(&board()).may_be_own(path)
+        };
+        let others = &self.outside.files.own_disk.written_elsewhere;
+        let missing = (!others.is_empty() && self.may_have_copy()).then(|| others.iter().find(is_missing));
+        if let Some(path) = left.first().map(|(path, _)| path).or(missing.flatten()) {
             self.recorder
                 .halt(format!("it had written {} to the own disk of a lost machine. {SHARE}", show(path)));
         }

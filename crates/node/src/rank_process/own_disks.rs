@@ -8,6 +8,7 @@ use regrow_protocol::roster::{Doubt, Proposal, Roster};
 use regrow_shm::Board;
 use regrow_undo::outage::outlast;
 use regrow_undo::own_disks::{self, Lists, Viewer};
+use regrow_undo::unknown_disks::{doubt_about, find_missing};
 use std::fs::{self, File};
 use std::io;
 use std::time::Duration;
@@ -54,12 +55,27 @@ pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
                 !board.has_real_address(),
             )?)
         })?;
+        let doubt = (board.ranks_here() != 0).then(|| doubt_about_unknown_disks(&mut lists)).flatten();
+        doubt.iter().for_each(|doubt| board.note_doubt(doubt));
         Ok(lists.viewer.group)
     });
     // No such group has a list, so whoever needs one halts the job.
     board.set_group(
         arrived.inspect_err(|error| tracing::warn!("cannot list an arrival: {error}")).unwrap_or(u32::MAX),
     );
+}
+
+/// Comes before the rank can write any of those files anew.
+fn doubt_about_unknown_disks(lists: &mut Lists) -> Option<String> {
+    let look = || {
+        lists.follow()?;
+        Ok(find_missing(&lists.traces, lists.viewer.host)?.map(doubt_about))
+    };
+    outlast(look).unwrap_or_else(|error| Some(doubt_about_lists(&error)))
+}
+
+fn doubt_about_lists(error: &io::Error) -> String {
+    format!("may have left files on another machine's own disk, whose list cannot be read: {error}")
 }
 
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
@@ -88,9 +104,7 @@ fn lost_at_end(
                 names.join(", ")
             ))
         }
-        Err(error) => Some(format!(
-            "may have left files on another machine's own disk, whose list cannot be read: {error}"
-        )),
+        Err(error) => Some(doubt_about_lists(&error)),
     }
 }
 
