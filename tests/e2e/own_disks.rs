@@ -322,6 +322,26 @@ fn a_directory_that_joined_ranks_have_removed_is_made_again_for_those_that_rely_
 }
 
 #[test]
+fn a_mkdir_that_would_elect_one_rank_for_two_computers_leaves_a_doubt() {
+    let steps = "*:wait:go *:run:'if mkdir /mnt/d; then echo elected; fi'";
+    assert_says(
+        PACKED,
+        PLAIN,
+        steps,
+        "lose b; finish",
+        &["has run `mkdir` without `-p` for /mnt/d", "exit 1"],
+    );
+}
+
+#[test]
+fn joined_ranks_may_make_one_directory_if_they_ignore_that_it_is_there_or_would_have_found_it_anyway() {
+    let steps = "*:run:'mkdir /mnt/made; true' *:wait:go *:run:'mkdir /mnt/made /mnt/old; true' \
+                 *:run:'mkdir -vp /mnt/a/b; mkdir /mnt/c --parents'";
+    let first = "for it in a b c d; do ssh $it mkdir /mnt/old; done";
+    assert_says_after(first, PACKED, PLAIN, steps, "lose b; finish", &["exit 0"]);
+}
+
+#[test]
 fn a_directory_that_a_neighbour_has_made_is_made_again() {
     let steps = "3:mkdir:/mnt/work *:wait:go 2:write:/mnt/work/out";
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["wrote", "exit 0"]);

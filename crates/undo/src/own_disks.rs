@@ -471,6 +471,16 @@ impl Lists {
         (is_lost && self.viewer.disk_of(path)? != name.disk).then_some(Loss::Elsewhere(name.kind))
     }
 
+    /// Whether the group has made this directory, or has tried to.
+    pub fn has_directory(&self, path: &[u8]) -> bool {
+        self.own.get(path).is_some_and(|name| matches!(name.kind, Kind::Directory { .. }))
+    }
+
+    /// Whether another group has made it here, where there had been none.
+    pub fn is_anothers_directory(&self, path: &[u8]) -> bool {
+        self.foreign.get(path).is_some_and(|name| name.is_new && matches!(name.kind, Kind::Directory { .. }))
+    }
+
     /// The name at `path` or above it that is lost, if one is.
     pub fn lost_at<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], Loss)> {
         upwards(path).find_map(|path| Some((path, self.loss(path)?)))
@@ -493,7 +503,7 @@ impl Lists {
                 && self.loss(path) == Some(Loss::Elsewhere(name.kind))
                 && fs::mkdir(&path[..], Mode::from_raw_mode(mode)).is_ok()
             {
-                self.list(path, Change::Directory { mode, is_new: false }, cut)?;
+                self.list(path, Change::Directory { mode, is_new: true }, cut)?;
             }
         }
         Ok(())

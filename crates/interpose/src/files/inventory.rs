@@ -101,6 +101,17 @@ fn is_command(names: &[&str]) -> bool {
     rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
 }
 
+/// Whether this process fails if its directory is there already, as in `if mkdir lock`.
+fn is_strict_mkdir() -> bool {
+    let is_lenient = |word: &[u8]| match word {
+        [b'-', b'-', name @ ..] => name.starts_with(b"p"),
+        [b'-', letters @ ..] => letters.contains(&b'p'),
+        _ => false,
+    };
+    let line = || crate::script::read(crate::threads::real_pid() as u32, "cmdline");
+    is_command(&["mkdir"]) && !line().split(|&byte| byte == 0).any(is_lenient)
+}
+
 fn is_rename(call: Syscall) -> bool {
     matches!(call.number, SYS_rename | SYS_renameat | SYS_renameat2)
 }
@@ -322,10 +333,20 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
         super::require_own_directory()?;
         board.note_own_disk_in_use();
         with_lists(board, |lists| {
-            if board.ranks_here() != 0 && !lists.is_group_alone(board.ranks_here()) {
+            let may_share = board.ranks_here() != 0 && !lists.is_group_alone(board.ranks_here());
+            if may_share {
                 lists.follow()?;
             }
-            lists.list(&path, change, cut)
+            let may_elect = may_share && !lists.has_directory(&path) && is_strict_mkdir();
+            lists.list(&path, change, cut)?;
+            // Of two groups that race, the one that lists it later sees the other.
+            if may_elect && lists.follow().map(|()| lists.is_anothers_directory(&path))? {
+                crate::doubt::note(&format!(
+                    "has run `mkdir` without `-p` for {}, which ranks of another machine had made on this one's own disk",
+                    show(&path)
+                ));
+            }
+            Ok(())
         })?;
     }
     Ok(())
