@@ -773,3 +773,19 @@ fn semaphores_and_the_marks_of_openmp_do_not_use_up_the_warning_of_an_own_disk()
     );
     assert_says(SPARE, PLAIN, &steps, "finish", &["writes /mnt/f on its machine's own disk", "exit 0"]);
 }
+
+#[test]
+fn the_file_with_which_python_tries_its_temporary_directory_draws_no_warning() {
+    let program = r#"cat >model.py <<END
+import ctypes, tempfile
+mpi = ctypes.CDLL("libmpi.so.12")
+mpi.MPI_Init(None, None)
+tempfile.gettempdir()
+open("/mnt/f", "w").close()
+mpi.MPI_Finalize()
+END
+:"#;
+    let commands = r#"finish; echo "$(grep -c 'own disk' out) in all""#;
+    let expected = ["writes /mnt/f on its machine's own disk", "1 in all", "exit 0"];
+    assert_says_after(program, SPARE, "TMPDIR=/mnt exec python3 model.py", "", commands, &expected);
+}

@@ -176,7 +176,8 @@ impl Session<'_> {
             self.outside.files.table.select(|file| file.state == State::Scratch && file.found.shown == shown);
         let is_new_scratch = flags & O_TMPFILE == O_TMPFILE;
         if is_change(flags) && !is_new_scratch && scratch.is_empty() {
-            self.note_written(&found);
+            // That is how `mkstemp` and Python's `tempfile` make theirs.
+            self.note_written(&found, flags & O_EXCL != 0 && call.int(place.argument + 2) == 0o600);
         }
         self.list(fd, found, inode);
         self.note_read_under_locks(fd);

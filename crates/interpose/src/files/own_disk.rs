@@ -186,11 +186,14 @@ impl Session<'_> {
         self.outside.files.own_disk.root = root;
     }
 
-    pub(super) fn note_written(&mut self, found: &Found) {
+    /// A file that `is_temporary` gets its warning only if a capture finds it still there.
+    pub(super) fn note_written(&mut self, found: &Found, is_temporary: bool) {
         self.note_if_in_system(&found.at.path);
         if let Some(host) = found.at.host {
             self.outside.files.own_disk.remember(found.at.path.clone(), host);
-            self.warn_of_own_disk(&found.at.path);
+            if !is_temporary {
+                self.warn_of_own_disk(&found.at.path);
+            }
         } else if self.outside.files.own_disk.written_elsewhere.len() < MOST_REMEMBERED {
             self.outside.files.own_disk.written_elsewhere.insert(found.at.path.clone());
         }
