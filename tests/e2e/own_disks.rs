@@ -223,18 +223,6 @@ fn with_copies_of_the_job_directory_a_move_halts_the_job_if_it_leaves_a_file_on_
     }
 }
 
-/// The program runs in the last lines of a rank that then ends, so no checkpoint or receipt tells of it.
-#[test]
-fn with_copies_of_the_job_directory_the_mark_of_an_unwatched_program_outlives_its_machine() {
-    let wrapper = r#""$@"; [ $REGROW_RANK != 3 ] || env -u LD_PRELOAD touch /mnt/f"#;
-    let options = format!("{SPARE} --checkpoint-every 200ms");
-    let commands = r#"of_rank() { regrow status job --json | python3 -c "import json, sys; print(json.load(sys.stdin)['ranks'][$1]['$2'])"; }
-        await '[ "$(of_rank 3 exit)" = 0 ]'; taken=$(of_rank 2 checkpoints)
-        await '[ $(of_rank 2 checkpoints) -gt $((taken + 2)) ]'; lose b; finish"#;
-    let expected = ["and a rank was restarted or resumed from or on that computer", "exit 1"];
-    assert_says_after(COPIES, &options, wrapper, "*:finalize 3:exit *:wait:go", commands, &expected);
-}
-
 #[test]
 fn a_machine_with_a_log_on_its_own_disk_is_not_drained() {
     let expected = ["has /mnt/log on", "drain 2", "exit 0"];

@@ -78,6 +78,18 @@ fn a_rank_that_has_run_an_unwatched_program_and_moves_to_a_copy_of_the_job_direc
 }
 
 #[test]
+fn the_mark_of_an_unwatched_program_reaches_a_spare_whose_copy_of_the_job_directory_lacks_it() {
+    let options = "-n 1 --machines 1 --spares 2 -k 2 --checkpoint-every 1h";
+    let mut job = Job::init(options, &Program::new("errands.c", ""));
+    job.start_nodes(3).attach().wait_until("the spares", |status| status.can_lose > 0);
+    run_errand(&mut job, UNWATCHED).wait_for_line("done 0");
+    fs::remove_dir_all(job.path("job/computers")).unwrap();
+    let home = job.status().ranks[0].machine.clone().unwrap();
+    job.kill_machines(&[&home]);
+    job.stop_with_doubt(DOUBT);
+}
+
+#[test]
 fn a_trusted_program_leaves_no_doubt_and_exempts_no_other() {
     for (trusted, is_exempt) in [("true", true), ("/usr/bin/true", true), ("false", false)] {
         let mut job = errands(&format!("{ONE} --trust {trusted}"));
