@@ -190,6 +190,8 @@ impl Session<'_> {
         // Another rank may have written it, and knows it only by its old name.
         if let Some(host) = to.directory.host {
             files.own_disk.remember(new.clone(), host);
+        } else {
+            files.own_disk.remember_elsewhere(&new, to.directory.id);
         }
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             let path = &mut file.found.at.path;

@@ -104,6 +104,13 @@ impl OwnDisk {
         }
     }
 
+    /// `id` is that of the file or its directory. Only known kinds of file system give one that is proof.
+    pub fn remember_elsewhere(&mut self, path: &[u8], id: FileId) {
+        if !id.is_proof() && self.written_elsewhere.len() < MOST_REMEMBERED {
+            self.written_elsewhere.insert(path.into());
+        }
+    }
+
     pub fn forget(&mut self, path: &[u8]) {
         self.written.remove(path);
         self.written_elsewhere.remove(path);
@@ -194,8 +201,8 @@ impl Session<'_> {
             if !is_temporary {
                 self.warn_of_own_disk(&found.at.path);
             }
-        } else if self.outside.files.own_disk.written_elsewhere.len() < MOST_REMEMBERED {
-            self.outside.files.own_disk.written_elsewhere.insert(found.at.path.clone());
+        } else {
+            self.outside.files.own_disk.remember_elsewhere(&found.at.path, found.at.id);
         }
     }
 
