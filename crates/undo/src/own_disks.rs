@@ -5,6 +5,7 @@
 //! JOB/disks/rank-7            a symbolic link to the rank's *group*: the computer on which it began
 //! JOB/disks/group-GROUP/HOST  a rank of that group has arrived on that computer
 //! JOB/disks/mounts-HOST       which directories near the job's that computer has to itself
+//! JOB/disks/shared            on a file system of an unknown kind: another computer has seen the link `first`
 //! ```
 //!
 //! The ranks of a group expect one disk. A name is *lost* to them if they last changed it on another computer, or another
@@ -246,18 +247,18 @@ impl Viewer {
         Some(if is_beside_job { BESIDE_JOB } else { self.host })
     }
 
-    /// Whether changes to `path` are listed. The job directory's own file system is shared by all who read the lists.
+    /// Whether changes to `path` are listed.
     pub fn may_be_own(&self, path: &[u8]) -> bool {
         let mount = |path| place(path).map(|(mount, _)| mount);
         system_above(path).is_some_and(|(directory, system)| {
-            is_own_disk(system)
-                || !is_shared(system) && !path.starts_with(b"/sys/") && mount(directory) != mount(&self.job)
+            let is_proven = || mount(directory) == mount(&self.job) && exists(&self.path("shared"));
+            is_own_disk(system) || !(is_shared(system) || path.starts_with(b"/sys/") || is_proven())
         })
     }
 
-    /// Whether the name is on an own disk that goes wherever the job directory goes.
+    /// Whether the name goes wherever the job directory goes.
     pub fn is_beside_job(&self, path: &[u8]) -> bool {
-        self.disk_of(path) == Some(BESIDE_JOB)
+        above(path).find_map(place).is_some_and(|it| Some(it) == place(&self.job))
     }
 
     /// Whether the name is on this computer's own disk, and not beside the job directory.
@@ -283,6 +284,13 @@ impl Lists {
         let mounts = [frame(&mounts_near(&viewer.job).unwrap_or_default()), vec![0]].concat();
         rustix::io::write(fs::open(viewer.mounts(viewer.host), flags, mode)?, &mounts)?;
         unless(Errno::EXIST, fs::symlink(&host, &link[..]))?;
+        if system_above(&link).is_some_and(|(_, system)| !is_own_disk(system) && !is_shared(system)) {
+            unless(Errno::EXIST, fs::symlink(&host, viewer.path("first")))?;
+            if fs::readlink(viewer.path("first"), Vec::new()).is_ok_and(|it| it.as_bytes() != host.as_bytes())
+            {
+                fs::open(viewer.path("shared"), OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
+            }
+        }
         let group = fs::readlink(link, Vec::new())?;
         viewer.group = u32::from_str_radix(&group.to_string_lossy(), 16).map_err(|_| Errno::BADMSG)?;
         unless(Errno::EXIST, fs::mkdir(viewer.arrivals(), Mode::RWXU))?;
