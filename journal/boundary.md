@@ -43,6 +43,36 @@ Two test programs took a random number of idle readings on purpose, and now ende
 Python's wait for its global lock would look like a difference too, since it is a timed wait between two recorded readings. Waits that follow an unrecorded reading are exempt.
 Clocks now run through added readings. That ended a hang, and replaced the code that showed such a wait its deadline.
 
+## Six gaps that reading found
+
+**A replaced rank's handler or trap.** Its fence is a receipt, saved before the deed, which sealed loggers refuse. Reading that again found two holes. A fence that was raised during a capture had its receipt
+before the checkpoint, where a successor with a copy of the job directory never looks. The daemon now writes it again after the checkpoint, which waits for it. And a script's other threads went on while one waited
+for the fence. The first fix of that overflowed the stack, since raising a fence makes calls of its own.
+
+**The mark of an unwatched program.** The consensus group marks the machine before the program runs, and adds the doubt in the step that restarts a rank. A daemon that doubted later could lose a race with the job's end.
+That replaced the mark which each rank took along. The files stay, since they outlast a leg and know computers.
+
+**File systems of unknown kinds.**
+
+| Option | Result |
+|---|---|
+| List more local kinds | FUSE may be either |
+| Take every unknown kind for local | each loss would leave a doubt at a site with an unusual parallel file system |
+| Demand every file after a move | so would a file that another rank or the user has merged and deleted |
+| **Demand one file, or a directory that has changed since** | chosen. Directories must have their old inode numbers, so another group's file of that name does not count |
+
+It is evidence and no proof: two local disks with the same names and numbers pass. Known kinds pay nothing, and the job directory's own lists nothing once two computers have met in it.
+
+**A wrapper's second thread.** The image is a state that the process was in. If the thread has since taken nothing and given nothing, going on from there is a run in which it had no core meanwhile, which
+Linux allows. Clocks and random numbers have no reader but itself. The exception was `sigwait`, which takes a signal that will not come again, and is now fenced.
+
+**A `mkdir` that elects.** Given `EEXIST`, `mkdir(d);` and `if (mkdir(d) == 0) work();` make the same calls ever after. The first is what ordinary models do, and must get no doubt. So no rule that goes by calls can doubt
+the second, and that is an assumption. The command says by `-p` which it is, and gets the doubt without. The error could be prevented, by telling each group's first caller that it made the directory.
+That is more emulation, with its own election, replay and `rmdir`, and was not built.
+
+**Stderr beyond 64 MiB.** A checkpoint dropped the digest that replay still owed, and of two predecessors only the further was compared. The end of each predecessor's stream now stays in the checkpoints until
+the stream has matched it, and any that is left at the exit is a doubt. A halt would have come again after every resume.
+
 ## What the rule cost
 
 `crates/interpose` went from 25,142 lines to about 23,500, against an aim of 22,000. It was at 21,834 once the emulation of scripts, commands, own calls, own disks and stdin had gone.
