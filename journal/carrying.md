@@ -70,7 +70,10 @@ These are from `bench/same-cores build ROW --seconds 4 --turns 1` on a quiet com
 | `testall` | 1.21, 1.25, 1.28 | protection off |
 | `server` | 0.86, 0.84, 0.67 | protection off |
 
-A profile of each beside protection off gave these microseconds for a rank and step. The rest of the difference is waiting for neighbours.
+With round trips of 1 ms (`bench/delayed 1000`), 12,000 steps of the halo took 1.37, 1.04 and 1.06 times as long as with protection off. The first was the first run on a new virtual machine.
+A shorter run on a busy host gave 1.6.
+
+A profile of two rows beside protection off gave these microseconds for a rank and step. The rest of the difference is waiting for neighbours.
 
 | Cause | `named`, in a step of 290 | `timers`, in a step of 1,800 with ten exchanges |
 |---|--:|--:|
