@@ -441,3 +441,39 @@ Five held. `clocks-across-resumes` was wrong: after a resume on three machines i
 At 6e84a789 three of the six are bad, and the other three stop at a field that `status` lacks. So those three have not been shown to catch a fault.
 
 After two more small fixes, `audit/frozen/check build --seed 304000 --minutes 0 --jobs 6` at 24a9b3ef gave the same verdict: 88 runs, the same two halts, none undecided, 908 faults and 10,667,679 messages.
+
+## b23e4000, with carrying and logger lanes
+
+The checker wrote none of Regrow's code. **No run gave a wrong answer or hung, and no survivor was restarted or depended on a message that was undone.** None was undecided, and all 15 forgeries were caught.
+The pass took ten minutes on four cores of a computer whose load was about 100.
+
+    audit/frozen/check build --seed 410000 --minutes 0 --jobs 6
+
+| Commit | Seed | Runs | Bad | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|--:|---|
+| 7b56931b and one later build, mostly the 16 new scenarios | 400000 to 404013 | 128 | 9 | 142 | 1,431 | 16,748,057 | P10, P83 |
+| **b23e4000** | 410000 | 104 | 3 | 143 | 981 | 9,213,737 | P2, P7, P10 |
+
+At b23e4000, `lost-with-a-mapping` and `lost-after-the-program` halted, as before. P30, P57, P58, P66, P68, P77, P78, P80 and P81 held in part.
+P55, P59, P67, P69 to P75 and P85 to P87 were not checked, and the other 62 held. P76 to P87 are new.
+
+**Carrying breaks P10, on purpose.** In `sent-before-saved`, ranks with two loggers go on sending what they read from clocks. It holds with `REGROW_RECEIPTS=daemon`, and was five of the nine early bad runs.
+P1 holds for the receipts of deliveries, as the brief defines them. It does not if a reading, a poll or the choice of `MPI_Waitany` counts as one.
+The older scenarios are unchanged, and now and then report that against P1 and P10. `storm-zombies` did with seed 403005: two ranks of a machine that was paused and replaced had exchanged a message that the replay sent otherwise.
+
+**`regrow archive` gave up within 3 s when one machine was lost** (P83), in both runs of `chosen-archives` with seed 400000. It now tries for longer, and held with that seed and five more.
+
+**The new scenarios were corrected twice after a bad run,** both with seed 400000. Neither record was kept, so the causes are inferred from the events.
+
+- `observers-lose-racks` found undone messages between ranks of a rack whose daemons were paused, which P76 allows. Such a message now passes only if the machines at both ends were struck between the same two repairs, and no history has it.
+  That is weaker than the older check, which `deliveries-outlast-their-holders` keeps for the same faults. The full pass excused 23 streams so.
+- In `observers-fail-in-recovery`, a successor was paused as it started, and woke after it had been replaced. The judge took it for the last. It is now told the processes that `status` names at the end.
+
+**Four deliberate bugs were each caught,** with seeds from 401000. The first two were tried before those corrections, and caught by halts, which those do not touch.
+
+| Bug | Caught |
+|---|---|
+| a gather finds nothing | in 5 of 5 scenarios, each within 15 s |
+| k-1 holders make a receipt safe | in 4 of 5 runs of `observers-lose-machines` |
+| holders need not span two racks | in 1 of 3 runs of `observers-lose-racks` |
+| one answer on a logger lane is enough | by `withheld-on-lanes`, but in none of 6 runs with failures |
