@@ -50,7 +50,6 @@ loom::lazy_static! {
             counters: Default::default(),
             waits: Default::default(),
             counts: Default::default(),
-            user_signals: Default::default(),
             rank_doorbell: Default::default(),
             daemon_doorbell: Default::default(),
             rings: Default::default(),
