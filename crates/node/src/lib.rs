@@ -9,7 +9,6 @@
 //! | workers | whatever else the event loop needs that may wait: see `blocking` |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
-//! | preparer | backs growing sender logs with memory |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
 //! | leftovers | waits for what a rank has left running at its exit |

@@ -76,6 +76,10 @@ impl Checkpointer {
         let (began, roots) = (clock(), outside.roots());
         daemon.begin_capture(began);
         crate::heap::release_unused();
+        if let len @ 1.. = daemon.staging_wanted() {
+            // A failure only makes the capture slower.
+            let _ = regrow_huge_pages::warm(fd::inherited(fd::STAGING), len, || true);
+        }
         match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
             Ok(Captured::Original { len, unrestorable }) => {
                 let flaw = outside.flaw().or_else(|| flaw_of(&unrestorable));

@@ -2,7 +2,7 @@
 
 use crate::holds::{Counts, Moment};
 use crate::lane::Grant;
-use crate::layout::{HUGE_PAGE, Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
+use crate::layout::{Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
 use crate::receipt_ring::{self, Total};
 use crate::record::{Record, Span, delivery_in, piece_label};
 use crate::ring::{Corrupt, Reader, Writer};
@@ -17,7 +17,6 @@ use rustix::fs::{MemfdFlags, Mode, SealFlags};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -64,21 +63,6 @@ impl Pages {
         let offset = span.page as usize * self.size as usize + span.offset as usize;
         // SAFETY: `log` checks the bounds, and any bytes are valid.
         unsafe { std::slice::from_raw_parts(self.mapping.log(offset, span.len as usize), span.len as usize) }
-    }
-
-    /// Backs a range of the log with memory, in huge pages where the kernel has them. Its bytes stay as they are.
-    pub fn prepare(&self, range: Range<u64>) {
-        let end = self.mapping.log_len().min(range.end as usize);
-        for offset in (range.start as usize..end).step_by(HUGE_PAGE) {
-            let len = HUGE_PAGE.min(end - offset);
-            // Collapsing needs a page to start from, and works even where shared memory gets no huge pages unasked.
-            for (advice, len) in
-                [(libc::MADV_POPULATE_WRITE, 1), (libc::MADV_COLLAPSE, len), (libc::MADV_POPULATE_WRITE, len)]
-            {
-                // SAFETY: `log` checks the bounds, and no advice here changes a byte. Any may be refused.
-                unsafe { libc::madvise(self.mapping.log(offset, len).cast(), len, advice) };
-            }
-        }
     }
 }
 
@@ -269,6 +253,15 @@ impl DaemonEnd {
     pub fn set_cost_of_hold(&self, time_to_saved: Duration, more: Duration) {
         self.header().from_daemon.time_to_saved.store(time_to_saved.as_micros() as u32, Relaxed);
         self.header().from_daemon.cost_of_hold.store((time_to_saved + more).as_micros() as u32, Relaxed);
+    }
+
+    pub fn set_log_pages(&self, pages: u32) {
+        self.header().from_daemon.log_pages.store(pages, Relaxed);
+    }
+
+    /// Has the rank grow its staging to this size, in huge pages, when it next captures.
+    pub fn want_staging(&self, len: u64) {
+        self.header().from_daemon.staging_len.store(len, Relaxed);
     }
 
     pub fn want_capture(&mut self) {

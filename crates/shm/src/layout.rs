@@ -34,7 +34,7 @@ pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 pub const RECEIPT_RING: usize = 256 << 10;
 const RECEIPT_RING_START: usize = OUTBOX_START + OUTBOX;
 /// The log is aligned to this, in the file and in memory, so that huge pages can back it.
-pub const HUGE_PAGE: usize = 2 << 20;
+pub const HUGE_PAGE: usize = regrow_huge_pages::HUGE as usize;
 /// The least that the kernel takes back.
 pub const SMALL_PAGE: usize = 4 << 10;
 pub const LOG_START: usize = (RECEIPT_RING_START + RECEIPT_RING).next_multiple_of(HUGE_PAGE);
@@ -101,6 +101,10 @@ pub struct FromDaemon {
     pub releases: AtomicU32,
     /// Counts the bytes that have been taken from the [ring of receipts](crate::receipt_ring).
     pub receipts_taken: AtomicU32,
+    /// How many pages of the log are in circulation. The rank takes no memory for any beyond those.
+    pub log_pages: AtomicU32,
+    /// The size that staging should have, before the capture that is wanted.
+    pub staging_len: AtomicU64,
 }
 
 #[derive(Default)]

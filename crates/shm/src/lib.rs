@@ -20,6 +20,8 @@ mod interleavings;
 pub mod lane;
 #[expect(unsafe_code, reason = "maps shared memory")]
 mod layout;
+#[expect(unsafe_code, reason = "asks for huge pages")]
+mod log_growth;
 #[expect(unsafe_code, reason = "writes shared memory")]
 mod rank_end;
 mod receipt_ring;

@@ -1,10 +1,10 @@
 //! Writes blocks into a file, in the way that is cheapest where the file lives.
 
-use crate::huge::{BATCH, HUGE, Mapped};
 use crate::room::is_in_memory;
+use regrow_huge_pages::{BATCH, HUGE, Mapped};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 /// How much the disk is given at a time.
@@ -26,7 +26,7 @@ pub struct BlockWriter<'a> {
 
 impl BlockWriter<'_> {
     pub fn new(file: &File, length: u64) -> io::Result<BlockWriter<'_>> {
-        let mapped = is_in_memory(file)?.then(|| Mapped::new(file, length).ok()).flatten();
+        let mapped = is_in_memory(file)?.then(|| Mapped::new(file.as_fd(), length).ok()).flatten();
         Ok(BlockWriter { file, mapped, backed: file.metadata()?.blocks() * 512, end: 0 })
     }
 

@@ -13,8 +13,6 @@ mod checksums;
 mod fullness;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
-#[expect(unsafe_code, reason = "maps files")]
-mod huge;
 mod loan;
 mod message;
 mod patience;
@@ -24,7 +22,6 @@ mod recycled_files;
 mod room;
 mod scratch;
 mod scrub;
-mod staging;
 mod store_dir;
 mod tails;
 mod thread_pool;

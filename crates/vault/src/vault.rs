@@ -5,17 +5,18 @@ use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::priority::Priority;
 use crate::scrub::{Waiting, scrub};
-use crate::staging::warm;
 use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::transfer::Store;
 use crate::{Event, Failure, Place, Source, Traffic};
+use regrow_huge_pages::warm;
 use regrow_protocol::{CheckpointId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -215,7 +216,7 @@ impl Vault {
         let inner = Arc::clone(&self.0);
         self.0.warmers.submit(None, move |thread| {
             // A failure only makes the first capture slower.
-            let _ = thread.and_then(|()| warm(&staging, len, || !inner.store.store_dir.is_closed()));
+            let _ = thread.and_then(|()| warm(staging.as_fd(), len, || !inner.store.store_dir.is_closed()));
         });
     }
 

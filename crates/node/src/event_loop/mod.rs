@@ -6,7 +6,6 @@
 mod notices;
 
 use crate::clients::Clients;
-use crate::cores::Cores;
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::exits::HeldExits;
 use crate::gauges::Reading;
@@ -120,7 +119,7 @@ impl EventLoop {
                 .chain(rank_process.check_doubt(&self.state.roster))
                 .chain(rank_process.check_absentee(self.state.roster.absentee))
                 .for_each(|proposal| self.state.member.propose(proposal));
-            rank_process.warm_staging(&self.state.vault, now, interval);
+            rank_process.warm_staging(&self.state.vault, self.state.cores, now, interval);
         }
         if self.user_signals.poll(&self.view.roster, now) {
             self.user_signals
@@ -287,9 +286,6 @@ impl EventLoop {
             {
                 has_worked = true;
                 rank_process.attend(now, &mut self.news, &self.state.registry);
-                if self.state.cores == Cores::ToSpare {
-                    rank_process.log.prepare();
-                }
                 self.pass_on_news(rank, now);
             }
         }

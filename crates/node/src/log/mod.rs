@@ -5,7 +5,6 @@
 
 mod budget;
 mod page;
-mod prepare;
 mod reading;
 mod scrub;
 mod spill;
@@ -21,7 +20,6 @@ pub use spill::Spiller;
 use crate::blocking::Workers;
 use crate::checkpoint::Fetched;
 use page::{Borrowed, Pool};
-use prepare::Frontier;
 use reading::Reader;
 use regrow_protocol::message::Pressure;
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank, Time};
@@ -79,7 +77,6 @@ pub struct Log {
     cutter: Cutter,
     /// The pages that the rank may still add to, and how much it has put in each.
     filling: BTreeMap<u32, (Arc<Page>, u32)>,
-    frontier: Frontier,
     streams: BTreeMap<Destination, Stream>,
     /// The bytes kept for ranks, and for the console.
     backlog: u64,
@@ -123,7 +120,6 @@ impl Log {
             has_plenty: false,
             cutter: Cutter::new(setup.page_size),
             filling: BTreeMap::new(),
-            frontier: Frontier::default(),
             streams: BTreeMap::new(),
             backlog: 0,
             output: 0,
@@ -261,7 +257,6 @@ impl Log {
         let stream = self.streams.entry(Destination::Rank(to)).or_insert_with(Stream::new);
         let empty_page = || {
             let index = self.ready.pop_front()?;
-            self.frontier.reach((u64::from(index) + 1) * u64::from(self.page_size));
             let page = Page::new(Place::Shared(Arc::new(Borrowed { pool: self.pool.clone(), index })));
             self.filling.insert(index, (page, 0));
             Some(index)
@@ -286,11 +281,6 @@ impl Log {
         self.streams.values_mut().for_each(|stream| stream.run = Run::default());
         let closed = std::mem::take(&mut self.filling).into_values();
         self.spillable.extend(closed.map(|(page, _)| Arc::downgrade(&page)));
-    }
-
-    /// Has memory made ready for the pages that the rank will need next, if they have never been used.
-    pub fn prepare(&mut self) {
-        self.frontier.prepare(&self.pool.pages, self.backlog);
     }
 
     pub fn append_output(&mut self, to: Destination, mut bytes: &[u8]) {
@@ -364,6 +354,7 @@ impl Log {
         if self.ready.len() >= wanted && (is_small || is_easy) {
             return Pressure::None;
         }
+        link.set_log_pages(self.pages as u32);
         let free = {
             let mut free = self.pool.free.lock().unwrap();
             while self.ready.len() < wanted

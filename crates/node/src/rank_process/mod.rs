@@ -19,6 +19,7 @@ pub use slow_start::GIVEN_UP_AFTER;
 
 use crate::blocking::{Blocking, Job, Lifetime, Pending, Workers};
 use crate::checkpoint::{Fetched, Pinned};
+use crate::cores::Cores;
 use crate::gauges::Gauges;
 use crate::held_time::HeldTime;
 use crate::lanes::ends::Ends;
@@ -443,11 +444,13 @@ impl RankProcess {
         }
     }
 
-    pub fn warm_staging(&mut self, vault: &Vault, now: Time, interval: Duration) {
+    pub fn warm_staging(&mut self, vault: &Vault, cores: Cores, now: Time, interval: Duration) {
         let warming = self.warming.as_mut().filter(|_| self.phase == Phase::Initialized);
-        if let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid))
-            && let Ok(staging) = self.staging.file().try_clone()
-        {
+        let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid)) else { return };
+        // A thread would stop one rank at a time, and each time the whole job. The ranks do it all at once, and only if they capture.
+        if cores == Cores::OneForEachRank {
+            self.link.want_staging(len);
+        } else if let Ok(staging) = self.staging.file().try_clone() {
             vault.warm(staging, len);
         }
     }

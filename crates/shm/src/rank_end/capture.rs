@@ -15,6 +15,11 @@ impl RankEnd {
         self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
     }
 
+    /// The size to which the rank should grow its staging first.
+    pub fn staging_wanted(&self) -> u64 {
+        self.header().from_daemon.staging_len.load(Acquire)
+    }
+
     /// Times a capture, until the end of its [`pause`](Self::pause) or until it is given up.
     pub fn begin_capture(&mut self, now: Duration) {
         self.ship();

@@ -16,6 +16,7 @@ use crate::fd;
 use crate::holds::Reasons;
 use crate::lane::{IncomingLanes, OutgoingLanes};
 use crate::layout::{Header, Mapping, Setup, VERSION};
+use crate::log_growth::LogGrowth;
 use crate::ring::{Reader, Writer};
 use crate::runs::{Cutter, Run};
 use crate::spin::Spin;
@@ -43,6 +44,7 @@ pub struct RankEnd {
     inbox: Reader,
     outbox: Writer,
     cutter: Cutter,
+    log_growth: LogGrowth,
     /// One for each destination.
     runs: Vec<Run>,
     /// Whether the last append stopped for want of a page.
@@ -113,6 +115,7 @@ impl RankEnd {
             inbox: inbox.reader(),
             outbox: outbox.writer(),
             cutter: Cutter::new(setup.page_size),
+            log_growth: LogGrowth::default(),
             runs: vec![Run::default(); setup.ranks as usize],
             needs_page: false,
             counters: Adder::default(),

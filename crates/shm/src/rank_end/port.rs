@@ -126,6 +126,8 @@ impl Port for RankEnd {
                 let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
                 let page = page.expect(CORRUPT)?;
                 map_ahead(&mut self.mapping, &self.setup, page);
+                let budget = self.mapping.header().from_daemon.log_pages.load(Relaxed) as usize * page_size;
+                self.log_growth.begin_page(&self.mapping, page as usize * page_size, budget);
                 self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
                 Some(page)
             };

@@ -1,51 +1,40 @@
-//! Huge pages for files that live in memory: staging, and the copies of a store on tmpfs.
-//!
-//! With small pages, most of the cost of such a file is the kernel's bookkeeping for each. Few machines
-//! give tmpfs huge pages unasked, but since Linux 6.1 a process may ask, with `MADV_COLLAPSE`.
+//! A file in memory, mapped so that it can be given huge pages and written through them.
 
+use crate::{Allowance, HUGE};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
-use rustix::time::{ClockId, clock_gettime};
 use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::ptr::null_mut;
-use std::time::Duration;
-
-pub const HUGE: u64 = 2 << 20;
-
-/// How much is asked for at once. Each call interrupts every core that has lately been given a page, and waits for it.
-pub const BATCH: u64 = 16 * HUGE;
-
-/// What the same memory costs in small pages. A huge one costs many times that if memory has to be
-/// compacted for it, or if a virtual machine has given its free huge pages back to its host.
-const FAIR_COST: Duration = Duration::from_millis(1);
-/// How far huge pages may run over their fair cost, before the rest of the file goes without.
-const ALLOWANCE: Duration = Duration::from_millis(8);
 
 /// The start of a file, mapped where huge pages fit. The file need not be that long yet.
 pub struct Mapped<'a> {
-    file: &'a File,
+    file: BorrowedFd<'a>,
     len: u64,
     /// A huge page longer than `len`, so that an aligned place lies within it.
     reservation: *mut u8,
     /// The page that `prepare` last succeeded for.
     prepared: Option<u64>,
-    /// `None` once huge pages have proved too dear, or not to be had.
-    allowance: Option<Duration>,
+    allowance: Allowance,
 }
 
 impl<'a> Mapped<'a> {
     /// Maps the whole huge pages among the first `len` bytes.
-    pub fn new(file: &'a File, len: u64) -> io::Result<Mapped<'a>> {
+    pub fn new(file: BorrowedFd<'a>, len: u64) -> io::Result<Mapped<'a>> {
         let len = len / HUGE * HUGE;
         // SAFETY: the kernel chooses the place.
         let reservation = unsafe {
             mmap_anonymous(null_mut(), (len + HUGE) as usize, ProtFlags::empty(), MapFlags::PRIVATE)?
         };
-        let mapped =
-            Mapped { file, len, reservation: reservation.cast(), prepared: None, allowance: Some(ALLOWANCE) };
+        let mapped = Mapped {
+            file,
+            len,
+            reservation: reservation.cast(),
+            prepared: None,
+            allowance: Allowance::default(),
+        };
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: this replaces only a part of the reservation.
         unsafe { mmap(mapped.address(0).cast(), len as usize, access, flags, file, 0)? };
@@ -55,12 +44,13 @@ impl<'a> Mapped<'a> {
     /// Backs `range` with huge pages if it can, and changes no byte that the file has.
     pub fn make_huge(&mut self, range: Range<u64>) -> bool {
         let range = range.start..range.end.min(self.len);
-        let Some(allowance) = self.allowance.filter(|_| !range.is_empty()) else { return false };
-        let (since, mut pages) = (cpu_time(), range.clone().step_by(HUGE as usize));
-        let fair_cost = FAIR_COST * ((range.end - range.start) / HUGE) as u32;
-        let is_huge = pages.all(|page| self.reach_past(page)) && self.advise(range, libc::MADV_COLLAPSE);
-        let left = (allowance + fair_cost).checked_sub(cpu_time() - since);
-        self.allowance = left.map(|left| left.min(ALLOWANCE)).filter(|_| is_huge);
+        let mut allowance = std::mem::take(&mut self.allowance);
+        let is_huge = !range.is_empty()
+            && allowance.spend(range.end - range.start, || {
+                range.clone().step_by(HUGE as usize).all(|page| self.reach_past(page))
+                    && self.advise(range, libc::MADV_COLLAPSE)
+            });
+        self.allowance = allowance;
         is_huge
     }
 
@@ -101,15 +91,8 @@ impl<'a> Mapped<'a> {
 
     fn advise(&self, range: Range<u64>, advice: libc::c_int) -> bool {
         // SAFETY: the range is within the mapping, and neither advice changes its contents.
-        unsafe {
-            libc::madvise(self.address(range.start).cast(), (range.end - range.start) as usize, advice) == 0
-        }
+        unsafe { crate::advise(self.address(range.start), (range.end - range.start) as usize, advice) }
     }
-}
-
-/// Of the calling thread.
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it starts at zero")
 }
 
 impl Drop for Mapped<'_> {

@@ -1,0 +1,41 @@
+//! Judges whether huge pages are worth their cost on this machine, at present.
+
+use crate::HUGE;
+use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
+
+/// What the same memory costs in small pages. A huge one costs many times that if memory has to be
+/// compacted for it, or if a virtual machine has given its free huge pages back to its host.
+const FAIR_COST: Duration = Duration::from_millis(1);
+/// How far huge pages may run over their fair cost.
+const ALLOWANCE: Duration = Duration::from_millis(8);
+
+/// `None` once huge pages have proved too dear, or not to be had.
+pub struct Allowance(Option<Duration>);
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance(Some(ALLOWANCE))
+    }
+}
+
+impl Allowance {
+    /// Unless it is used up, has `make` try for `len` bytes of huge pages. Says whether they were made.
+    pub fn spend(&mut self, len: u64, make: impl FnOnce() -> bool) -> bool {
+        let Some(allowance) = self.0 else { return false };
+        let since = cpu_time();
+        let is_huge = make();
+        let left = (allowance + FAIR_COST * (len / HUGE) as u32).checked_sub(cpu_time() - since);
+        self.0 = left.map(|left| left.min(ALLOWANCE)).filter(|_| is_huge);
+        is_huge
+    }
+
+    pub fn is_used_up(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+/// Of the calling thread.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it starts at zero")
+}
