@@ -10,12 +10,14 @@ import time
 import processes
 from contenders import Regrow, Rival, contender
 from measure import Failed, Run
-from race import add_run, run_once, say, scratch_for
-from workloads import WORKLOADS
+from race import add_run, answer_of, run_once, say, scratch_for
+from workloads import WORKLOADS, Workload
 
 # A silent machine stops with its connections open, as one that loses power does, so it must be timed out.
 FAULTS = {"killed": [signal.SIGSTOP, signal.SIGKILL], "silent": [signal.SIGSTOP]}
 STEPS_PER_LINE = 50
+# A run that is timed as a whole prints only this many lines to time each loss by.
+LINES_PER_LOSS = 100
 # Regrow's default --failure-timeout, which the rival's watchdog is given too.
 FAILURE_TIMEOUT = 3
 
@@ -99,13 +101,21 @@ class RegrowTarget:
             for kind in ("machine_lost", "rank_restored")
         )
         began = min(self.time_of(rank, ranks[rank].get("restored_deliveries", 0), fault) for rank in hit)
+        self.replace(pids)
+        return lost, restored, resumed, began
 
+    def has_restarted(self, rank: int) -> bool:
+        """Since the last look."""
+        status = self.entrant.ask("status", self.run)
+        return bool(status) and status["ranks"][rank]["incarnation"] > self.status["ranks"][rank]["incarnation"]
+
+    def replace(self, pids: list[int]) -> None:
+        """Ends the machine that was struck, and brings it back as a spare."""
         processes.send(pids, signal.SIGKILL)
         self.run.until(lambda: processes.has_ended(pids[0]))
         node = [self.entrant.regrow, "node", self.run.scratch / "job", "--name", self.victim]
         self.run.start(node, self.cores.get(self.victim))
         self.run.until(lambda: all(machine["state"] == "up" for machine in self.look()["machines"]), 0.25)
-        return lost, restored, resumed, began
 
     def time_of(self, rank, deliveries, before):
         """When the rank first had that many."""
@@ -176,6 +186,34 @@ def suffer(entrant, fault_name, moments, workload):
             say(" ".join(f"{key}={value:.2f}" for key, value in times.items()))
             failures.append(times)
     return failures, (progress.steps[-1], progress.digests[-1])
+
+
+def outlast(entrant: Regrow, workload: Workload, steps: int, moments: list[float]) -> tuple[list[str], Run, int]:
+    """Runs to the end, while a machine falls silent at each of these shares of the steps. Returns the answer, the run, and its checkpoints."""
+    per_line = max(1, steps // LINES_PER_LOSS // len(moments))
+    command = [entrant.prepare(workload.program), *workload.arguments(steps), "-p", per_line]
+    dice, restarts, pids = random.Random(0), [0] * entrant.shape.ranks, []
+    with scratch_for(entrant) as scratch:
+        with Run(scratch, entrant.cores, entrant.options.timeout) as run:
+            progress, target = Progress(run), RegrowTarget(entrant, run, command)
+            for moment in moments:
+                if pids:
+                    target.replace(pids)
+                due = min(moment * steps, steps - 3 * per_line)
+                run.until(lambda: progress.update().steps and progress.steps[-1] >= due)
+                target.look()
+                processes.send(pids := target.choose(dice), signal.SIGSTOP)
+                hit = [rank["rank"] for rank in target.status["ranks"] if rank["machine"] == target.victim]
+                restarts = [count + (rank in hit) for rank, count in enumerate(restarts)]
+                while run.launched[0].poll() is None and not target.has_restarted(hit[0]):
+                    time.sleep(0.5)
+                processes.send(pids, signal.SIGKILL)
+            run.finish()
+        if not (status := entrant.ask("status", run)):
+            raise Failed("`regrow status` gave no answer")
+        if (seen := [rank["incarnation"] for rank in status["ranks"]]) != restarts:
+            raise Failed(f"the ranks were restarted {seen} times, but the faults hit them {restarts} times")
+        return answer_of(run), run, min(rank["checkpoints"] for rank in status["ranks"] if not rank["incarnation"])
 
 
 def check(reached, workload, options, plain="mpich-shm --cores 4096"):

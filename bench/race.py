@@ -78,6 +78,10 @@ def timing(run):
     return figures | {"p50": steps["p50_us"], "p99": steps["p99_us"], "max_ms": steps["max_ms"]}
 
 
+def answer_of(run: Run) -> list[str]:
+    return [" ".join(words) for _, words in run.printed("RESULT")]
+
+
 def run_once(entrant, program, arguments, read=timing, meanwhile=None):
     """Returns the answer, and the figures that `read` and `meanwhile` give."""
     command = [entrant.prepare(program), *arguments]
@@ -86,7 +90,7 @@ def run_once(entrant, program, arguments, read=timing, meanwhile=None):
             run.launch(entrant.commands(command, scratch))
             figures = meanwhile(run) if meanwhile else {}
             run.finish()
-        return [" ".join(words) for _, words in run.printed("RESULT")], read(run) | figures | entrant.figures(run)
+        return answer_of(run), read(run) | figures | entrant.figures(run)
 
 
 def add_run(runs, figures):
