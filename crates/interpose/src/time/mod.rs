@@ -267,6 +267,19 @@ unsafe extern "C" fn count_for(clock: c_int, stack: *const usize) -> i64 {
     now.tv_sec * 1_000_000_000 + now.tv_nsec
 }
 
+/// `CPU_TIME` calls this. Its system call is diverted too, but that way takes five more to learn which process has made it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getrusage(who: c_int, usage: *mut readings::Usage) -> c_int {
+    let is_own = who == libc::RUSAGE_SELF && !usage.is_null();
+    let recorded = is_own.then(|| if_recorded(|session| session.read_usage())).flatten();
+    // SAFETY: the caller passes room for the answer, as the system call expects.
+    unsafe {
+        let Some(recorded) = recorded else { return libc::syscall(libc::SYS_getrusage, who, usage) as c_int };
+        usage.write_unaligned(recorded);
+    }
+    0
+}
+
 // The next three go straight to the kernel's code, so the C library has no system call to patch.
 
 #[unsafe(no_mangle)]

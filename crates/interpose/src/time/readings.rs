@@ -4,12 +4,12 @@ use super::clock::{Advance, Clock, Look};
 use super::coding::{Change, Coder, Context};
 use super::count::Count;
 use super::places::{self, Place, Places};
-use super::{Used, deadlines, machine_clock, teams, timeline, timeval, unrecorded};
+use super::{Used, deadlines, teams, timeline, timeval, unrecorded};
 use crate::Session;
 use crate::syscall::Syscall;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome};
-use rustix::time::ClockId;
+use rustix::time::Timespec;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -273,10 +273,17 @@ fn nanoseconds(time: Duration) -> u64 {
 pub fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
         Source::Job | Source::Calendar => [now, 0],
-        Source::Process => [nanoseconds(machine_clock(ClockId::ProcessCPUTime)), 0],
-        Source::Thread => [nanoseconds(machine_clock(ClockId::ThreadCPUTime)), 0],
+        Source::Process => [processor_time(libc::CLOCK_PROCESS_CPUTIME_ID), 0],
+        Source::Thread => [processor_time(libc::CLOCK_THREAD_CPUTIME_ID), 0],
         Source::Usage => usage().times(),
     }
+}
+
+/// The vDSO would make the same system call, from where the [gate](crate::gate) traps it.
+fn processor_time(clock: libc::clockid_t) -> u64 {
+    let mut time = Timespec::default();
+    crate::syscall::raw(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize, 0, 0]);
+    nanoseconds(time.try_into().unwrap_or_default())
 }
 
 /// The kernel's `struct rusage`.
