@@ -256,8 +256,7 @@ impl Session<'_> {
         let result = match recalled {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
-                let Run { position, len, .. } = self.outside.files.run;
-                self.await_lease_in_run(fd, start..start + bytes.len() as u64, position % POSITIONS, len);
+                self.await_lease_in_run(fd, start..start + bytes.len() as u64);
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
                 if result == bytes.len() as i64 {
@@ -453,7 +452,6 @@ impl Session<'_> {
     /// Ends the wide claim, if there is one. Timing may decide when, so this makes no receipt.
     pub(super) fn publish_writes(&mut self) {
         if self.outside.files.run.claimed.take().is_some() {
-            self.count_exactly();
             self.claim(
                 Stage::Ended,
                 self.unpublished_claims(),

@@ -70,19 +70,12 @@ impl Session<'_> {
     /// The same for writing `range` of a file.
     pub(crate) fn await_lease_to_write(&mut self, fd: RawFd, range: Range<u64>) {
         self.list_before_change(fd);
+        self.await_lease_in_run(fd, range);
+    }
+
+    /// The same for a file that has been listed.
+    pub(crate) fn await_lease_in_run(&mut self, fd: RawFd, range: Range<u64>) {
         self.await_lease_keeping(|recorder| recorder.before_writing(borrow(fd), range.clone()));
-    }
-
-    /// The same for a file that has been listed, in a run that has had so many `writes` of `len` bytes in all.
-    pub(crate) fn await_lease_in_run(&mut self, fd: RawFd, range: Range<u64>, writes: u64, len: u64) {
-        self.await_lease_keeping(|recorder| {
-            recorder.before_writing_in_run(borrow(fd), range.clone(), writes, len)
-        });
-    }
-
-    /// Live. The run has ended, or pauses.
-    pub(crate) fn count_exactly(&mut self) {
-        self.outside.undo_recorder.iter_mut().for_each(UndoRecorder::end_run);
     }
 
     pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, len: u64) {

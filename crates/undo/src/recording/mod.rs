@@ -48,10 +48,6 @@ pub struct UndoRecorder {
     files: BTreeMap<Id, Option<u64>>,
     /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
     shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
-    /// The shares whose marks say more, until the run of writes ends.
-    reserved: BTreeMap<Id, shares::Share>,
-    /// By how much the write in hand may do so.
-    margin: u64,
     /// How many truncations it has marked.
     cuts: usize,
     /// Records whose presence is all that matters.
@@ -108,8 +104,6 @@ impl UndoRecorder {
         if self.names.len() + self.files.len().max(self.shares.len()) + self.present.len() + self.marked.len()
             > MOST_REMEMBERED
         {
-            self.end_run();
-            self.reserved.clear();
             (self.names, self.files, self.present, self.marked, self.shares) = Default::default();
         }
         self.thread = rustix::thread::gettid().as_raw_pid();

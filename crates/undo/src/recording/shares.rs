@@ -31,9 +31,6 @@ pub const BROUGHT: &str = "brought";
 /// Bounds the marks of a process that empties a file in every step. Its own share still counts the rest.
 const MOST_CUTS: usize = 1 << 12;
 
-/// A shorter run of writes is counted exactly.
-const LONG_RUN: u64 = 32;
-
 /// What a change does to a file's length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Length {
@@ -205,50 +202,9 @@ impl UndoRecorder {
             known => return known.is_some() || length == Length::Same,
         };
         let Ok(now) = cached_len(file).map(|seen| before.after(start, length, seen)) else { return false };
-        let marked = self.reserved.remove(&id).unwrap_or(before);
-        let within = Share { grown: now.grown.max(marked.grown), reach: now.reach.max(marked.reach), ..now };
-        let wanted = match self.margin {
-            0 => now,
-            _ if within == marked => marked,
-            more => {
-                Share { grown: now.grown.saturating_add(more), reach: now.reach.saturating_add(more), ..now }
-            }
-        };
-        let is_counted = wanted == marked || may_rename && self.rename_share(id, token, marked, wanted);
-        let (exact, marked) = if is_counted { (now, wanted) } else { (before, marked) };
-        self.shares.insert(id, Some((token, exact)));
-        self.reserved.extend((marked != exact).then_some((id, marked)));
-        is_counted
-    }
-
-    fn rename_share(&self, id: Id, token: Key, from: Share, to: Share) -> bool {
         let path = |share: Share| self.path_of_mark(key_of_share(id.file), &share.name(token));
-        fs::rename(path(from), path(to)).is_ok()
-    }
-
-    /// [`UndoRecorder::before_writing`] after so many `writes` of `len` bytes, which [`UndoRecorder::end_run`] will end.
-    /// A long run counts a little ahead, so that few of its writes rename a mark.
-    pub fn before_writing_in_run(
-        &mut self,
-        file: BorrowedFd,
-        range: Range<u64>,
-        writes: u64,
-        len: u64,
-    ) -> Result<()> {
-        self.margin = if writes < LONG_RUN { 0 } else { (len / 4).min(BLOCK) };
-        let kept = self.before_writing(file, range);
-        self.margin = 0;
-        kept
-    }
-
-    pub fn end_run(&mut self) {
-        for (id, marked) in std::mem::take(&mut self.reserved) {
-            if let Some(&Some((token, exact))) = self.shares.get(&id)
-                && !self.rename_share(id, token, marked, exact)
-            {
-                self.reserved.insert(id, marked);
-            }
-        }
+        let is_counted = now == before || may_rename && fs::rename(path(before), path(now)).is_ok();
+        is_counted && self.shares.insert(id, Some((token, now))).is_some()
     }
 
     /// Keeps `range`, and counts what becomes of the length.
@@ -267,7 +223,6 @@ impl UndoRecorder {
             let token = crate::undo_log::random_key()?;
             self.mark(key_of_share(id.file), &share.name(token), b"-")?;
             self.shares.insert(id, Some((token, share)));
-            self.reserved.remove(&id);
         }
         if volume.outlasts_marks { directory::sync(&self.undo_log.marks()) } else { Ok(()) }
     }

@@ -193,24 +193,6 @@ fn assert_another_jobs_lines_are_refused(changes: &[Change], name: &str, later: 
 }
 
 #[test]
-fn a_long_run_of_writes_renames_few_marks_and_leaves_no_room_for_another_jobs_line() {
-    let (mut world, _) = model(false);
-    let (mut recorder, mut marks) = (world.recorder(), std::collections::BTreeSet::new());
-    let file = world.open(&mut recorder, "c", false).unwrap().unwrap();
-    for index in 0..1000 {
-        let start = 100 * index;
-        recorder.before_writing_in_run(file.as_fd(), start..start + 100, index, start).unwrap();
-        file.write_all_at(&[1; 100], start).unwrap();
-        marks.extend(crate::directory::list(&world.undo().undo_log(1).marks()).unwrap());
-        world.undo().check(1, OnDoubt::Refuse).unwrap();
-    }
-    assert!(marks.len() < 60, "{}", marks.len());
-    recorder.end_run();
-    append_as_another_job(&world, "c");
-    assert_refused(&mut world, "seems to have appended to");
-}
-
-#[test]
 fn another_jobs_lines_in_a_file_that_this_one_has_made_are_refused() {
     for change in [Append("c", 10), Write("c", 0, 10), Hold("c")] {
         assert_another_jobs_lines_are_refused(&[change], "c", &[]);
