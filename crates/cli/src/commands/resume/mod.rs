@@ -281,6 +281,8 @@ fn clear_up(last: &JobDir, job: &JobDir) {
     let kept = job.description().resumed.as_ref().map_or(&[][..], |resumed| &resumed.past.kept);
     let _ = job.prune_archives(kept);
     last.remove_own_store();
+    // No rank replays anything from before an archive.
+    let _ = std::fs::remove_dir_all(job.path().join(regrow_undo::READS));
     // A console may still be printing the last leg's.
     (0..last.leg()).for_each(|leg| console::remove_journal(&job.path_of_leg(leg)));
 }
