@@ -218,9 +218,16 @@ def blocks(record):
 
 
 def choices(record):
-    """Whatever anyone saw of a rank, even someone who died since, is part of the history that lasted."""
+    """Whatever anyone saw of a rank is part of the history that lasted, unless a failure has undone that look too.
+
+    Readings and polls ride on messages, so ranks that are lost together may make them afresh."""
+    histories = [record.history_after(leg) for leg in range(len(record.resumes) + 1)]
+    last_lives = {(rank, record.leg(life)): life for rank, lives in record.incarnations.items() for life in lives}
     seen = defaultdict(list)
     for life, event in record.every("recv", "saw"):
+        lasting = histories[record.leg(life)].get(life.rank, {}).get(event.number)
+        if life is not last_lives[life.rank, record.leg(life)] and (not lasting or lasting.after != event.after):
+            continue
         seen[record.leg(life)].append((f"rank {life.rank} (process {life.process})", event.args[0], *event.args[-2:]))
     for leg, shown in enumerate([*record.shown_earlier, record.stdout]):
         is_last, history = leg == len(record.resumes), record.history_after(leg)
