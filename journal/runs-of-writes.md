@@ -27,7 +27,7 @@ The first read of a piece now costs a write. Reads of under 64 KiB that jump abo
 The digest of an overwrite needs to last only as long as the write does. On a computer's own disk it now goes in a file beside the claims, unsynced. On a file server it still goes to the loggers,
 since a sync would cost more. Those report large blocks, so netCDF makes few such writes there.
 
-Once a job has an archive, each write that lengthened a file renamed a mark. After 32 writes a run now counts a quarter ahead, up to 1 MiB, and corrects that as it ends: under 60 renames for 1,000 writes.
+Once a job has an archive, each write that lengthened a file renamed a mark. Counting a quarter ahead after 32 writes, up to 1 MiB, left under 60 renames for 1,000 writes. That was taken out again: an independent review showed that a resume then cut off 289 KB which an outsider had appended.
 Reads, writes and seeks no longer lift the program's limits, and the inventory of own disks is consulted once for each claim.
 
 ## Figures

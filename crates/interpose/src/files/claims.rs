@@ -6,7 +6,7 @@
 //! claims/open/     the claims of children that have not ended yet (`child_claims`)
 //! ```
 
-use super::file_times::{SKEW, calendar};
+use super::file_times::calendar;
 pub use super::ticks::Tick;
 use super::{join, sleep};
 use crate::Session;
@@ -438,8 +438,7 @@ impl Log {
             matches!(it.action, Action::MakeName | Action::RemoveName)
         });
         // Owners leave the clock alone, so within one tick only the calendar shows that a change was too early.
-        let skew = if self.is_remote { SKEW } else { Duration::ZERO };
-        let had_ended = |it: &Entry| it.stage == Stage::Ended && it.tick <= since && it.time + skew < time;
+        let had_ended = |it: &Entry| it.stage == Stage::Ended && it.tick <= since && it.time < time;
         let changes = |entry: &Entry| !had_ended(entry) && entry.overlapping(&any, since).any(is_of_name);
         Ok(self.open_rivals(&any)?.iter().any(is_of_name)
             || self.has_entry(|rank| rank != self.rank, since, changes)? == Some(true))
