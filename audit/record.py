@@ -223,10 +223,17 @@ def choices(record):
     Readings and polls ride on messages, so ranks that are lost together may make them afresh."""
     histories = [record.history_after(leg) for leg in range(len(record.resumes) + 1)]
     last_lives = {(rank, record.leg(life)): life for rank, lives in record.incarnations.items() for life in lives}
+
+    def is_replaced(life):
+        return life is not last_lives[life.rank, record.leg(life)]
+
+    replaced = [life for lives in record.incarnations.values() for life in lives if is_replaced(life)]
+    replaced_states = {(life.rank, event.number, event.after) for life in replaced for event in life.events}
     seen = defaultdict(list)
     for life, event in record.every("recv", "saw"):
         lasting = histories[record.leg(life)].get(life.rank, {}).get(event.number)
-        if life is not last_lives[life.rank, record.leg(life)] and (not lasting or lasting.after != event.after):
+        is_undone = is_replaced(life) and (not lasting or lasting.after != event.after)
+        if is_undone and (int(event.args[0]), int(event.args[-2]), event.args[-1]) in replaced_states:
             continue
         seen[record.leg(life)].append((f"rank {life.rank} (process {life.process})", event.args[0], *event.args[-2:]))
     for leg, shown in enumerate([*record.shown_earlier, record.stdout]):
