@@ -103,3 +103,14 @@ The simulated ranks also carry the corrections of `Waitany`, and are not in lock
 | a rack of 16 | 10.2 MB in 828 frames | 408 bytes in 136 frames | 0.15 s |
 
 A sweep is a frame of 3 bytes each way on each edge of the tree. A gather costs what is unsafe, since each answer has the past of what was asked for.
+
+## Where the checks are looser than they need be
+
+Carrying made several checks wrong, and they were replaced. An independent review, by reading, found that these could be stricter. None of that is done yet.
+
+- The audit's `choices` excuses a receive that was undone if its sender was replaced too, but does not ask that both failed before one repair.
+- The check of the promises excuses such a message by any machine that ever had the sender, and not by the one that sent it.
+- Beyond the limits, the simulator no longer compares the answer with the failure-free one, even for exit code 0.
+- Its `history` never compares the bytes of a delivery that was unsafe when it was made.
+- Its `saved` hides deliveries on logger lanes from `inherited` and `redundancy`.
+- No test shows that digests halt a replay which reads a clock after other sends, as the engine once did. `SkipFence` has no story with carrying.
