@@ -123,3 +123,25 @@ Not measured: `--cores 20`, the `deep` workload, Regrow's default interval of 30
 
 The host was busy during some runs, and they are all here. Recording files and clocks, the tally of sends and the separate stack
 cost nothing that shows: the median step is 386 us against 382, and the whole run takes 2.07 to 2.23 times Open MPI's.
+
+## On the same cores, before clocks were exact
+
+**Before the fixes it took 0.97 of Open MPI's time, against a target of 0.90.** These runs are of commit cf37166, on a quiet computer,
+with 1 GiB of log a rank and a checkpoint at least every 30 s.
+
+    bench/same-cores build named --seconds 80 --turns 1      # three times
+    bench/same-cores build wildcard zipf timers --seconds 15 --turns 1
+    bench/same-cores build testall master --seconds 4 --turns 1
+
+| Row | Target | Peer, s | Regrow, s | Ratio | Ratio of the slowest 1% of steps | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `named` | 0.90 | 75.18 | 69.94 | 0.93 | 1.77 | 41,035 | 3 |
+| `named` | 0.90 | 74.98 | 74.92 | 1.00 | 2.01 | 38,307 | 3 |
+| `named` | 0.90 | 78.90 | 76.47 | 0.97 | 1.86 | 37,507 | 3 |
+| `wildcard` | 1.00 | 15.37 | 15.20 | 0.99 | 1.98 | 37,359 | 0 |
+| `zipf` | 1.00 | 16.81 | 18.34 | 1.09 | 1.71 | | 2 |
+| `timers` | 1.05 | 15.13 | 18.69 | 1.24 | 2.78 | 30,983 | 0 |
+| `testall` | 1.20 | 4.18 | 4.89 | 1.17 | 1.58 | 34,808 | 0 |
+| `master` | 1.20 | 5.45 | 12.94 | 2.37 | 2.27 | | 0 |
+
+With exact clocks, and every reading saved before the next send, `named` took 3.07, 3.21 and 3.17 with those settings, in runs of 30 s.

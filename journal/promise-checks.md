@@ -477,3 +477,5 @@ The older scenarios are unchanged, and now and then report that against P1 and P
 | k-1 holders make a receipt safe | in 4 of 5 runs of `observers-lose-machines` |
 | holders need not span two racks | in 1 of 3 runs of `observers-lose-racks` |
 | one answer on a logger lane is enough | by `withheld-on-lanes`, but in none of 6 runs with failures |
+
+The whole check was repeated at 69831725, after the last fixes, with seed 420000. Of its 104 runs the same three were bad: `lost-with-a-mapping`, `lost-after-the-program` and `sent-before-saved`.
