@@ -3,8 +3,8 @@
  * If a restarted rank 0 took them in another order than one that a worker has seen, the worker would notice. It takes them
  * with a wildcard, or by turns with a wildcard and a loop of probes if HOW is `probing`.
  *
- * When the file `wordN` appears, the last rank does a few more tasks and prints `went on N`. With `nap`, it has rank 0
- * answer it and at once stay out of Regrow, until a signal comes. With `stop`, all end.
+ * When the file `wordN` appears, the last rank prints `went on N` once a few more tasks have been dealt. With `nap`, it has
+ * rank 0 answer it and at once stay out of Regrow, until a signal comes. With `stop`, all end.
  */
 #include "testing.h"
 #include <signal.h>
@@ -13,7 +13,7 @@ enum { TASKS_AFTER_A_WORD = 20, LONGEST_TASK_US = 300 };
 enum wish { TASK, NAP, STOP };
 
 typedef struct {
-    uint64_t channel_before, history, is_last;
+    uint64_t channel_before, history, is_last, number;
 } Task;
 
 static volatile sig_atomic_t is_woken;
@@ -21,7 +21,7 @@ static volatile sig_atomic_t is_woken;
 static void wake(int signal) { is_woken = signal; }
 
 static void deal(int probes) {
-    uint64_t history = 0, *told = calloc(size, sizeof *told);
+    uint64_t history = 0, dealt = 0, *told = calloc(size, sizeof *told);
     signal(SIGUSR1, wake);
     for (int working = size - 1, is_ending = 0, wish, found; working > 0; working -= is_ending) {
         MPI_Status status = {.MPI_SOURCE = MPI_ANY_SOURCE};
@@ -31,19 +31,22 @@ static void deal(int probes) {
         int worker = status.MPI_SOURCE;
         history = mix(history, worker);
         is_ending |= wish == STOP;
-        MPI_Send(&(Task){told[worker], history, is_ending}, sizeof(Task), MPI_BYTE, worker, 0, MPI_COMM_WORLD);
+        MPI_Send(&(Task){told[worker], history, is_ending, ++dealt}, sizeof(Task), MPI_BYTE, worker, 0, MPI_COMM_WORLD);
         told[worker] = mix(told[worker], history);
         while (wish == NAP && !is_woken) {}
     }
 }
 
-static enum wish next_wish(void) {
-    static int word, tasks_left, has_napped;
+static enum wish next_wish(uint64_t dealt) {
+    static int word, has_word, has_napped;
+    /* The first task that was asked for after the word. */
+    static uint64_t first;
     char name[32];
     snprintf(name, sizeof name, "word%d", word);
     if (has_napped == 1) has_napped++, puts("has the task from before the nap");
-    if (tasks_left == 0 && access(name, F_OK) == 0) tasks_left = TASKS_AFTER_A_WORD;
-    else if (tasks_left > 0 && --tasks_left == 0) printf("went on %d\n", word++);
+    if (!has_word) has_word = access(name, F_OK) == 0;
+    else if (!first) first = dealt;
+    else if (dealt >= first + TASKS_AFTER_A_WORD) printf("went on %d\n", word++), has_word = first = 0;
     fflush(stdout);
     if (!has_napped && access("nap", F_OK) == 0) return has_napped = 1, NAP;
     return access("stop", F_OK) == 0 ? STOP : TASK;
@@ -53,7 +56,7 @@ static void work(void) {
     uint64_t heard = 0;
     for (Task task = {0}; !task.is_last; heard = mix(heard, task.history)) {
         usleep(task.history % LONGEST_TASK_US);
-        int wish = rank == size - 1 ? next_wish() : TASK;
+        int wish = rank == size - 1 ? next_wish(task.number) : TASK;
         MPI_Sendrecv(&wish, 1, MPI_INT, 0, 0, &task, sizeof task, MPI_BYTE, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         REQUIRE(task.channel_before == heard, "ORPHAN: rank 0 does not recall sending what was received");
     }
