@@ -17,7 +17,9 @@ pub mod message;
 pub mod rank;
 pub mod receipt;
 pub mod roster;
+mod shares;
 pub mod short_receipt;
 
 pub use first_placement::FirstPlacement;
 pub use ids::*;
+pub use shares::{Copies, CopyId, Holder, Share, redundancy};
