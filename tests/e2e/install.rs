@@ -49,7 +49,7 @@ fn bash_completes_commands_and_their_options() {
                      _regrow regrow "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}""#;
         succeed(Command::new("bash").args(["-c", ask]).arg(&script).arg(words))
     };
-    assert_eq!(["d", "_", "kill tide --si"].map(complete), ["drain doctor\n", "\n", "--silent\n"]);
+    assert_eq!(["d", "_", "kill tide --si"].map(complete), ["drain doctor demo\n", "\n", "--silent\n"]);
 }
 
 const HELLO_CPP: &str = r#"

@@ -22,8 +22,8 @@ mod words;
 use args::{Command, help};
 use commands::compiler::{self, Language};
 use commands::{
-    archive, attach, doctor, drain, events, init, join, kill, mpiexec, node, report, resume, run, slurm_task,
-    status, stop, targets, top, waits,
+    archive, attach, demo, doctor, drain, events, init, join, kill, manual, mpiexec, node, report, resume,
+    run, slurm_task, status, stop, targets, top, waits,
 };
 use launch::Manner;
 use std::env;
@@ -70,6 +70,8 @@ fn dispatch() -> Result<i32> {
             Command::Examine { name } => doctor::examine(name),
             Command::Trial => Ok(doctor::trial_rank()),
             Command::Completions { shell } => help::completions(shell),
+            Command::Demo => demo::demo(),
+            Command::Manual { directory } => manual::manual(&directory),
             Command::Drain(args) => drain::drain(&args),
             Command::Kill(args) => kill::kill(&args),
             Command::Events(question) => events::events(&question),

@@ -69,6 +69,7 @@ const EXAMPLES: &[(&str, &[Example])] = &[
         ("Exits with 1 if anything is fatal", "regrow doctor -n 4096 --hosts hosts.txt --store /scratch/tide -- ./model"),
         ("In a Slurm allocation, for ranks of a known size", "regrow doctor --spares 2 --rank-memory 256MiB -- ./model"),
     ]),
+    ("demo", &[("To check an install", "regrow demo")]),
     ("completions", &[("`make install` puts this where bash-completion finds it", "regrow completions bash")]),
 ];
 
@@ -87,7 +88,7 @@ pub fn completions(shell: Shell) -> Result<i32> {
     Ok(0)
 }
 
-fn command() -> clap::Command {
+pub fn command() -> clap::Command {
     let whole = Command::command().after_help(format!("{}\n\n{EXIT_CODES}", text(OVERVIEW)));
     EXAMPLES.iter().fold(whole, |whole, (name, examples)| {
         whole.mut_subcommand(name, |it| it.after_help(text(examples)).mut_args(describe_job))

@@ -81,6 +81,10 @@ pub enum Command {
     Doctor(DoctorArgs),
     /// Print the script that makes a shell complete these commands
     Completions { shell: clap_complete::Shell },
+    /// Show a small job surviving a killed machine, on this computer
+    Demo,
+    #[command(name = "__manual", hide = true)]
+    Manual { directory: PathBuf },
     #[command(name = "__examine", hide = true)]
     Examine { name: Option<String> },
     #[command(name = "__trial", hide = true)]

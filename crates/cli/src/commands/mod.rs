@@ -3,12 +3,14 @@
 pub mod archive;
 pub mod attach;
 pub mod compiler;
+pub mod demo;
 pub mod doctor;
 pub mod drain;
 pub mod events;
 pub mod init;
 pub mod join;
 pub mod kill;
+pub mod manual;
 pub mod mpiexec;
 pub mod node;
 mod node_log;

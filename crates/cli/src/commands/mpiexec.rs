@@ -7,7 +7,7 @@ use crate::launch::{Manner, hosts};
 use crate::words::{Result, answer, refusal};
 use clap::Parser;
 
-const USAGE: &str = "\
+pub const USAGE: &str = "\
 Runs MPI programs under Regrow, so that they survive the loss of machines.
 
 Usage: mpiexec [OPTIONS] PROGRAM [ARGS...] [: [OPTIONS] PROGRAM [ARGS...]]...
