@@ -1,6 +1,9 @@
 # make                      build, and lay the result out in $(BUILD) as it would be installed
 # make install PREFIX=DIR   the same layout in DIR
+# make dist                 a relocatable tarball and a Python wheel, in dist/
 # make demo                 run the coastal model, kill a machine, and check the answer
+# make options              generate docs/options.md from the command
+# make check                the quick part of the tests
 # make test                 formatting, lints and every test
 # make dependencies         check the crates' licences, sources and duplicates, with cargo-deny
 # make advisories           check them against RustSec's database, which is fetched from GitHub
@@ -13,7 +16,7 @@ export CARGO CARGO_TARGET_DIR
 
 RELEASE := $(CARGO_TARGET_DIR)/release
 
-.PHONY: all release install packages demo test dependencies advisories cargo-deny clean
+.PHONY: all release install dist options packages demo check test dependencies advisories cargo-deny clean
 .NOTPARALLEL:
 
 all: release
@@ -25,6 +28,13 @@ release:
 install: release
 	@scripts/stage "$(RELEASE)" "$(DESTDIR)$(PREFIX)"
 
+dist:
+	@packaging/dist dist
+
+options: release
+	"$(RELEASE)/regrow" __manual "$(RELEASE)"
+	cp "$(RELEASE)/options.md" docs/
+
 packages:
 	@scripts/install-packages $$(sed 's/#.*//' scripts/packages.txt)
 
@@ -32,6 +42,9 @@ demo:
 	@scripts/install-packages gcc libc6-dev gfortran jq libnetcdff-dev
 	@$(MAKE) --no-print-directory all
 	@scripts/demo "$(BUILD)"
+
+check: packages all
+	@scripts/test "$(BUILD)" --quick
 
 test: packages all
 	@scripts/test "$(BUILD)"
@@ -47,4 +60,4 @@ cargo-deny:
 
 clean:
 	$(CARGO) clean
-	rm -rf "$(BUILD)"
+	rm -rf "$(BUILD)" dist

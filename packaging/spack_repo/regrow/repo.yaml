@@ -1,0 +1,3 @@
+repo:
+  namespace: regrow
+  api: v2.0
