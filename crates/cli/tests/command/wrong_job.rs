@@ -28,7 +28,7 @@ const COMMANDS: [(&str, Option<&str>); 15] = [
     ("targets job", None),
 ];
 /// These take no job that exists.
-const OTHERS: [&str; 5] = ["run", "init", "doctor", "completions", "help"];
+const OTHERS: &[&str] = &["run", "init", "doctor", "completions", "demo", "help"];
 
 fn job() -> (Sandbox, JobDir) {
     let sandbox = Sandbox::new();
