@@ -19,5 +19,5 @@ To set such a timer opens a file in `/proc`. That was not measured. A process wi
 
 ## Test
 
-`clocks::so_do_timers_for_an_absolute_time_on_a_machine_whose_clocks_differ`.
+`clocks::timers_for_an_absolute_time_hold_on_a_machine_whose_clocks_differ`.
 An independent review killed a rank seven times that waited for such a timer in every step, with and without checkpoints, and none struck early.

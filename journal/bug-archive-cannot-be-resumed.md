@@ -42,6 +42,6 @@ In `loose_ends`: `a_job_is_not_stopped_while_a_file_that_it_has_open_has_been_de
 An independent review edited and deleted inputs, a redirected stdin and the script, and tried a large here-document. It added
 `an_input_that_has_been_replaced_while_it_is_open_is_in_the_way_of_no_archive` and `a_resumed_rank_does_not_write_to_its_own_copy_of_an_input`.
 
-`a_job_can_be_stopped_after_its_log_has_been_deleted`, `so_can_one_whose_ranks_all_append_to_that_log` and the two tests that use `end_without_its_input` are for the later fix.
+`a_job_can_be_stopped_after_its_log_has_been_deleted`, `a_job_whose_ranks_all_append_to_its_log_can_be_stopped_after_that_is_deleted` and the two tests that use `end_without_its_input` are for the later fix.
 `so_do_two_ranks_that_have_one_such_file_open_for_reading_too` is expected to fail.
 An independent review deleted and replaced the logs that ranks and their children wrote and read back, and stopped, resumed and killed them twice each. Every line was there once.

@@ -67,10 +67,10 @@ A user or a script that puts those very bytes back halts the job needlessly. Non
 ## Test
 
 In `leases`: `a_late_write_of_the_bytes_that_are_there_does_no_harm`, `a_late_write_over_newer_bytes_is_undone`, `a_late_write_that_somebody_has_read_halts_the_job`, the three
-that begin with `so_does`, and `one_that_had_landed_before_the_pause_does_not`.
+that begin with `so_does`, and `a_write_that_had_landed_before_the_pause_does_not_halt_the_job`.
 
 An independent review found that only the late call's own bytes were looked at, so a header that had waited in the cache was put back unnoticed
-(`nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one`). The rule for file systems that share blocks comes from reading, and was not tried on one.
+(`an_earlier_write_that_lands_with_a_late_one_is_not_overlooked`). The rule for file systems that share blocks comes from reading, and was not tried on one.
 
 The three tests after that one failed until old bytes were looked for, and `a_users_change_to_bytes_that_were_in_doubt_halts_nothing` guards that rule. Programs that rewrite headers of netCDF files and flags in place survived kills, a stop and a resume.
 The two tests that follow those three are expected to fail, and so are `nor_does_one_of_a_scripts`, `a_job_survives_a_late_append` and `a_write_that_lands_after_the_job_has_ended_spoils_nothing`.

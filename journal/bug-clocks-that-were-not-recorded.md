@@ -23,5 +23,5 @@ One receipt for each reading of another thread's processor time. A rank's first 
 
 ## Test
 
-`clocks::so_are_atomic_time_and_the_processor_time_of_a_process_or_a_thread_that_is_named`, and `a_lump_of_processor_time_at_the_end_of_a_tick_does_not_widen_the_resolution` in `crates/interpose`.
+`clocks::atomic_time_and_the_processor_time_of_a_named_process_or_thread_are_replayed`, and `a_lump_of_processor_time_at_the_end_of_a_tick_does_not_widen_the_resolution` in `crates/interpose`.
 An independent review saw both fail without the fix.

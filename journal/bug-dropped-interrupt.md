@@ -26,5 +26,5 @@ One `readlink` for each wait of such a script, which was not measured. A program
 guard the earlier fix. `nor_does_one_whose_trap_does_nothing` is expected to fail.
 An independent tester interrupted 14 wrappers with traps, pipes, subshells, `wait` and `timeout`. None exited with 0 without its last lines. One that had set a trap for `INT` and then reset it halted needlessly.
 `trap - INT` sets the handler that bash otherwise keeps for `trap ... EXIT`. That is now known by its name, which bash exports for its loadable builtins, at the cost of one `dlsym` for each wait of a script with a trap.
-A bash that exports no names still halts the job. `nor_if_it_has_set_a_trap_and_reset_it` failed without this.
+A bash that exports no names still halts the job. `a_dropped_interrupt_halts_nothing_if_the_wrapper_has_set_a_trap_and_reset_it` failed without this.
 A second independent tester interrupted nine wrappers that reset the trap, with a trap for `EXIT` or `ERR`, a function, a loop, `wait`, `timeout`, a pipe and a subshell. None exited with 0 without its last lines.

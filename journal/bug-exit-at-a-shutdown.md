@@ -39,7 +39,7 @@ keeps its undo records, and if it is resumed it repeats the work since its last 
 `endings::what_a_handler_exits_with_at_a_shutdown_is_not_the_jobs_code`, `endings::an_abort_waits_for_the_daemons_own_signal_and_its_job_can_be_resumed`,
 and `an_exit_without_finalize_does_not_outlive_its_machine` in `crates/control/tests/rules`. The first passes without the fix, so
 `endings::what_a_handler_has_exited_with_is_forgotten_with_its_machine` stands beside it. For the wait,
-`endings::a_handler_does_nothing_before_the_daemon_has_had_its_signal_too` and `endings::nor_does_a_trap_that_would_skip_the_last_lines_of_a_script`.
+`endings::a_handler_does_nothing_before_the_daemon_has_had_its_signal_too` and `endings::a_trap_that_would_skip_the_last_lines_does_nothing_before_the_daemon_has_had_its_signal`.
 `endings::a_sigterm_that_is_pending_does_not_come_back_after_a_resume` covers the archive.
 An independent review tried handlers that print, append to a file, set a flag, abort, or exit after `MPI_Finalize`, with the daemon's signal at once and 0.3 s later.
 An independent review added `a_sigterm_that_the_program_has_sent_itself_is_still_pending_after_a_restore`, in `crates/snapshot`, which [now passes](bug-pending-signals.md).

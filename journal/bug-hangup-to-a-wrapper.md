@@ -21,8 +21,8 @@ will drop the signal or skip the script's last lines, and a needless halt is bet
 
 ## Test
 
-`endings::nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm`, the test after it, and `unrecorded::the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own`.
+`endings::a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm_does_not_finish_the_job`, the test after it, and `unrecorded::the_systems_hangup_is_a_failure_of_the_rank_however_late_the_daemon_gets_its_own`.
 An independent review ran wrappers with traps, `nohup`, `timeout -s INT` and Ctrl-C on a terminal, and they ended as they did before the fix.
 It added `an_interrupt_that_a_wrapper_has_dropped_halts_nothing`.
-A second review found that a trap for `SIGQUIT` still ended an unfinished job with 0, so that counts too (`loose_ends::so_is_a_sigquit`).
+A second review found that a trap for `SIGQUIT` still ended an unfinished job with 0, so that counts too (`loose_ends::a_sigquit_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it`).
 A third sent `SIGQUIT` to bash and dash, with and without traps, and no unfinished job ended with 0.

@@ -37,6 +37,6 @@ The tests are `hdf5::a_rank_survives_a_failure_in_a_command_that_has_read_a_file
 
 ## Test
 
-`hdf5::its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`.
+`hdf5::hdf5s_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed`.
 
 An independent tester ran netCDF-4 and h5py models through kills, lost machines, drains, stops and crashes, and found nothing. Pauses showed [another bug](bug-lock-of-a-replaced-rank.md).

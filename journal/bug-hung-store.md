@@ -28,7 +28,7 @@ A thread is started for each read from the store. What that costs was not measur
 
 `a_rank_is_restored_on_a_spare_whose_store_hangs` and `archives_and_checkpoints_go_on_while_a_store_hangs` in `faults::hangs`; `a_deposit_whose_read_never_returns_fails_and_says_so`;
 `fetches_that_all_fail_slowly_halt_the_job_although_one_is_always_open`; `a_start_that_never_ends_is_reported_and_then_given_up`;
-`an_archive_in_a_job_directory_that_hangs_is_given_up`; `a_rank_moves_if_its_own_checkpoint_cannot_read_what_it_has_spilled`, `it_waits_for_its_store_if_there_is_no_other_machine` and `a_store_that_is_slow_but_answers_does_not_spoil_an_archive`.
+`an_archive_in_a_job_directory_that_hangs_is_given_up`; `a_rank_moves_if_its_own_checkpoint_cannot_read_what_it_has_spilled`, `a_rank_waits_for_its_hung_store_if_there_is_no_other_machine` and `a_store_that_is_slow_but_answers_does_not_spoil_an_archive`.
 An independent review hung all stores at once under a spilled log and during a restore, one store during a resume, and the reads of a job's only store, which showed the halt. It also slowed a store down under an archive.
 
 ## A needless wait

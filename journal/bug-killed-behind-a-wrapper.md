@@ -43,5 +43,5 @@ These trials also showed [an older bug](bug-two-writers-of-the-outbox.md), which
 
 ## Test
 
-`wrappers::a_program_that_is_killed_before_mpi_init_is_restarted` and the test after it failed without the fix. `a_script_may_kill_its_own_pythons` and `and_it_may_kill_those_of_another_rank` show that it does not go too far.
+`wrappers::a_program_that_is_killed_before_mpi_init_is_restarted` and the test after it failed without the fix. `a_script_may_kill_its_own_pythons` and `a_script_may_kill_the_pythons_of_another_rank` show that it does not go too far.
 So do the two tests after those, and `a_monitor_that_was_killed_beside_the_rank_may_be_reaped_after_it`, which come from the tester's scripts.

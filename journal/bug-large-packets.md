@@ -23,5 +23,5 @@ A leader whose commits really take that long causes an election. Nothing was mea
 
 ## Test
 
-`a_machine_that_loses_large_packets_gets_its_complaints_through` and the two after it in `crates/control/tests/network/links.rs`, and `faults::network::so_is_one_end_of_a_link_that_every_large_packet_resets`.
+`a_machine_that_loses_large_packets_gets_its_complaints_through` and the two after it in `crates/control/tests/network/links.rs`, and `faults::network::one_end_of_a_link_that_every_large_packet_resets_is_replaced`.
 An independent review ran the simulator with the real control plane and fresh seeds, and real jobs under random faults.

@@ -52,5 +52,5 @@ An independent review tried unwatched programs, terminals, polls, a kill during 
 A second ran jobs in the background of an interactive shell, with Ctrl-Z, `bg`, `fg` and a hang-up, and found the poll with no timeout.
 A third killed ranks, with and without checkpoints, while they or a second thread waited in a read, a poll or a `select`, with and without a timer's signals, and cancelled such a thread. All held.
 An independent tester found that the halt for a poll stopped jobs which would have finished: one whose second thread watches stdin, and one whose poll an alarm ends. It is now only for the main thread of a process
-that does not handle `SIGALRM` (`it_does_not_halt_one_that_polls_it_in_a_second_thread_or_until_an_alarm`). If those others do wait for ever, the job hangs.
+that does not handle `SIGALRM` (`lost_stdin_does_not_halt_a_rank_that_polls_it_in_a_second_thread_or_until_an_alarm`). If those others do wait for ever, the job hangs.
 A second only read that change, and found nothing more.

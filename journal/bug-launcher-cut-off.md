@@ -33,6 +33,6 @@ The farewell has `console::a_console_that_was_cut_off_does_not_make_a_job_that_i
 Another review ran the audit's scenarios in which machines are lost before a resume, or an old run is out of reach or wakes.
 A third found that the console's guess could hide a daemon's own farewell with the same roster, and with it the reason for the halt, by the order in which the directory listed them. The daemon's now comes first
 (`a_daemons_lone_farewell_outranks_the_guess_of_a_console_that_knew_no_more` in `crates/job/tests/directory.rs`). One with an older roster still gives way, since the job had gone on without that daemon.
-An independent tester added `faults::network::and_for_as_long_as_it_cannot_see_the_job_directory_either` and its fix, which have not been tried under a real Slurm, and only read the order of farewells.
+An independent tester added `faults::network::under_slurm_a_console_that_is_cut_off_stays_while_it_cannot_see_the_job_directory` and its fix, which have not been tried under a real Slurm, and only read the order of farewells.
 A second put a dead FUSE mount over the launcher's job directory under a real Slurm, with the network whole. The job ran to its end, and the launcher then said that it could not read the output, and exited with 1.
 `faults::network::and_if_a_firewall_rejects_all_its_calls` is expected to fail.

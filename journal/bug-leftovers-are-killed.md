@@ -40,18 +40,18 @@ An independent review found that MPICH does that too with a monitor that a shell
 after six hours, and the job then exits with 1 in place of 0 and says why. It does not halt, since other ranks may still be writing their results. The code stays 0 for `sleep`, `tail`, a `cat` that writes no file, and a process
 with a session of its own. **The cost is that a job which leaves a monitor running exits with 1,** even where MPICH gives 0. With protection off, a
 child now inherits the daemon's pipes at descriptors 1005 and 1006, which shows a redirected one. The tests are `a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file`,
-`nor_while_cat_has`, `the_wait_for_a_process_that_is_never_idle_has_an_end`, `nor_is_one_that_has_no_work_of_its_own` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
+`a_job_does_not_succeed_while_cat_has_yet_to_finish_its_file`, `the_wait_for_a_process_that_is_never_idle_has_an_end`, `an_idle_process_with_no_work_of_its_own_is_not_waited_for_or_killed` and `a_job_waits_for_a_redirected_helper_with_protection_off`.
 
 **Still open:** a stop is still refused beside a helper that never ends. Its test runs the same
 loop as the one whose file must not be cut off, so no rule can tell them apart. An archive without the helper would lose its work at a resume, with exit code 0. One that a resume
 refuses would take the place of an older one that is sound. Only to capture and restore the helper would mend this, which was not tried.
 
 A later review found that a wrapper with `exec > >(tee log)` exited with 1 if it had killed a watchdog, whose `sleep` then kept `tee` open. An idle `tee` now counts only if a `cat` or a server feeds it, since any other source counts by itself.
-The test is `nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code`.
+The test is `a_filter_that_a_sleep_keeps_open_does_not_spoil_the_exit_code`.
 
 An independent review found that this gave 0 with a cut-off file if `tee` was held up at one of its outputs, or was fed by a descriptor other than 1 or by a process that is not known as the rank's.
 Now `tee` is passed over only if the kernel shows it waiting to read a pipe, and nothing on the machine holds that pipe but `sleep`, `tail` and other such `tee`s. Where `/proc/PID/wchan` does not say so, as before Linux 5.6, the code is 1.
-The test is `but_a_filter_that_is_held_up_or_has_more_to_come_does`.
+The test is `a_filter_that_is_held_up_or_has_more_to_come_spoils_the_exit_code`.
 
 A further review got code 1 for a `tee` that was held up at a FIFO or a full pipe, or fed by a shell, a `cat` or a server, but **code 0 with an empty or missing file in four cases**, in which MPICH waits and the file is whole, and which 7481b8d also got wrong:
 `(echo x; exec sleep 25) | tail -n 1 | tee log &`; `exec > >(exec tail -n 1 > log); sleep 25 &`; a `tee` under `setsid` that is held up at a FIFO; and a `tee` that is stopped when the rank exits, which probably dies of the `SIGHUP` to an orphaned process group.
@@ -74,7 +74,7 @@ The paused `tee` did die of the kernel's `SIGHUP`. The first process now sends `
 **The cost** is that a monitor under `setsid` which is never ended now keeps the job for `--wait-for-machines` and gives 1, as any other does. So does a shell in a `tmux` that the job has started, or a `cat` that waits for a FIFO.
 Each watched process makes one more system call as it exits.
 
-The tests are `a_tail_that_has_yet_to_write_is_given_the_end_of_its_input`, `one_with_a_session_of_its_own_is_waited_for_like_any_other`, `nor_while_one_with_a_session_of_its_own_has`, `a_helper_that_is_paused_as_the_rank_exits_finishes_its_file`
+The tests are `a_tail_that_has_yet_to_write_is_given_the_end_of_its_input`, `a_helper_with_a_session_of_its_own_is_waited_for_like_any_other`, `a_job_does_not_succeed_while_a_helper_with_its_own_session_has_yet_to_finish_its_file`, `a_helper_that_is_paused_as_the_rank_exits_finishes_its_file`
 and `a_watchdog_is_left_asleep`. `a_helper_that_does_not_end_is_neither_waited_for_nor_killed` ran the very loop that must be waited for, so it now starts a server that listens.
 
 **Still open:**
@@ -93,7 +93,7 @@ So a script that has a process in the background at that `exec` still has the bu
 
 An independent tester read this change, and ran a script that turns into a static wrapper with and without it. That showed no difference.
 
-The tests are `so_does_a_paused_helper_with_protection_off` and `so_does_one_under_a_static_wrapper`. `so_does_one_whose_script_had_started_another_before_that_wrapper` is expected to fail.
+The tests are `a_paused_helper_finishes_its_file_with_protection_off` and `a_paused_helper_finishes_its_file_under_a_static_wrapper`. `so_does_one_whose_script_had_started_another_before_that_wrapper` is expected to fail.
 
 ## A helper that has closed every descriptor
 
@@ -110,8 +110,8 @@ and a `vmstat` now ends the job with 1, as any idle worker does. A helper under 
 ## A helper that outlives the job directory
 
 An independent tester removed the directory of a finished job that had left a server running. The server then killed itself at its next change to a file, with no message, since it could not write its claim.
-A process that is no longer waited for now goes on if the place for its claims is missing. `nor_is_it_killed_for_a_change_once_the_job_directory_has_gone` failed without that.
+A process that is no longer waited for now goes on if the place for its claims is missing. `a_lingering_helper_is_not_killed_for_a_change_once_the_job_directory_has_gone` failed without that.
 
 Another independent tester had a server write, lock, rename and run commands after the job directory had gone, which worked, but it stood still if a new job had taken that directory's name.
 The check of the directory reported an outage, which is waited out for five minutes. To a process that is no longer waited for, it now reports that the directory has gone. That costs nothing.
-`nor_does_it_stand_still_once_another_job_has_taken_that_name` failed without that, and also checks that nothing is made in the new job's directory.
+`a_lingering_helper_does_not_stand_still_once_another_job_has_taken_the_directorys_name` failed without that, and also checks that nothing is made in the new job's directory.

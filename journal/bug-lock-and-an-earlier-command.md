@@ -34,5 +34,5 @@ If such a command has written a file since the lock was taken or the rank was ca
 
 ## Test
 
-`hdf5::a_writer_survives_a_failure_after_a_command_that_cannot_be_watched` and `so_does_one_that_has_not_written_since_that_command`. `so_does_one_that_fails_during_such_a_command` is expected to fail.
-In `unrecorded`, `nor_does_it_after_a_command_that_cannot_be_watched` and `nor_does_it_before_such_a_command` show the lost updates, and `but_such_a_command_may_change_a_file_just_after_a_recovery` that no halt has been added there.
+`hdf5::a_writer_survives_a_failure_after_a_command_that_cannot_be_watched` and `a_writer_that_has_not_written_since_an_unwatched_command_survives_a_failure`. `so_does_one_that_fails_during_such_a_command` is expected to fail.
+In `unrecorded`, `an_outsider_does_not_get_a_ranks_lock_unnoticed_after_an_unwatched_command` and `an_outsider_does_not_get_a_ranks_lock_unnoticed_before_an_unwatched_command` show the lost updates, and `but_such_a_command_may_change_a_file_just_after_a_recovery` that no halt has been added there.

@@ -44,7 +44,7 @@ A rank with a lock makes one more entry among its claims when it syncs writes th
 `locks::a_failure_with_a_lock_halts_the_job_if_a_child_that_cannot_be_watched_may_have_taken_it` and
 `scripts::a_lock_that_the_script_alone_has_halts_the_job_at_a_failure`.
 
-An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes. So does `nor_does_one_that_comes_between_two_of_the_ranks_writes`, which failed without the comparison of stamps. That has not been tried on a file server.
+An independent review tried `flock FILE ./model`, which survives a failure. `unrecorded::an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery` now passes. So does `an_outsiders_update_between_two_of_the_ranks_writes_does_not_go_unnoticed`, which failed without the comparison of stamps. That has not been tried on a file server.
 `an_outsider_that_takes_such_a_lock_does_not_change_what_the_rank_reads` is expected to fail.
 A second review ran scripts that take a lock and prepare a file, which survive a failure unless another rank's script prepares it later. `a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_nothing` shows that halt, and is expected to fail.
 An independent tester killed two ranks 48 times at random while they wrote, synced and mapped files under locks of their own and a shared one. No update was lost, and no job halted.
@@ -52,7 +52,7 @@ An independent tester killed two ranks 48 times at random while they wrote, sync
 ## A file that is read twice
 
 A program that locks an empty file can only mean to guard other files. So the rank now remembers which files it reads under such a lock. If one of them was last written while the lock may have been free, no claim explains that,
-and the rank had not opened that version before it failed, the job halts before the next read. `nor_one_that_changes_a_file_which_the_rank_reads_twice` had been expected to fail, and now passes.
+and the rank had not opened that version before it failed, the job halts before the next read. `an_outsiders_change_to_a_file_that_the_rank_reads_twice_does_not_go_unnoticed` had been expected to fail, and now passes.
 
 That leaves a lock on a file with data, a lock that the program inherits, and a file that is first read after the failure. In each, an ordinary job leaves the same traces: one that is steered while HDF5 holds a lock,
 one that is steered under `flock FILE ./model`, and one whose input arrives as it runs. `a_user_may_steer_a_rank_that_fails_with_a_lock_on_its_data` and the expected failure after it differ only in whether the writer had the lock, which nothing records.

@@ -25,5 +25,5 @@ If the whole job later dies without a farewell, that daemon stays for up to twic
 
 ## Test
 
-`faults::returning::it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited` and the next two. `and_with_its_own_copy_of_the_job_directory` is expected to fail.
+`faults::returning::a_machine_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited` and the next two. `and_with_its_own_copy_of_the_job_directory` is expected to fail.
 A second review read the sign of life against a hung or full directory, a move of rank 0 and calendars that differ. At worst the machine that is cut off leaves, and the job has a spare fewer.

@@ -3,7 +3,7 @@
 ## How it showed
 
 One of the project's own tests found it.
-`faults::hangs::so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing` waited for ever.
+`faults::hangs::a_job_survives_a_loss_before_its_first_checkpoint_while_no_daemon_can_reach_its_directory` waited for ever.
 
 ## Cause
 

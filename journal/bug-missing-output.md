@@ -34,7 +34,7 @@ a torn record waits 3 s first. Speed was not measured.
 
 ## Test
 
-In `crates/cli/tests/command/console.rs`: `output_that_ends_too_soon_is_no_success`, `nor_is_a_stderr_that_cannot_be_written`,
+In `crates/cli/tests/command/console.rs`: `output_that_ends_too_soon_is_no_success`, `a_stderr_that_cannot_be_written_is_no_success`,
 `a_damaged_journal_is_reported_and_kept` and
 `a_console_that_cannot_get_the_lock_prints_what_the_ranks_have_left`. The unit tests of `console/journal.rs`.
 `output::when_the_journal_is_removed` and `output::when_a_second_console_has_a_copy_of_the_directory`.

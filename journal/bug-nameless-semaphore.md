@@ -47,6 +47,6 @@ Receipts of `sem_unlink` and `sem_close` have changed, and an image has a new ki
 ## Test
 
 `semaphores::`, of which six are expected to fail. In those, a descriptor with `O_PATH` stands for an `open` that is held up, and a seccomp filter for a kernel without leases. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.
-`and_the_program_is_not_blamed_if_it_blocks_every_signal` and the test after it failed without the tester's fixes. The inode numbers have only a unit test, in `table.rs`, and were checked by hand with a new mount of `/dev/shm`.
+`a_program_that_blocks_every_signal_is_not_blamed_for_a_semaphores_halt` and the test after it failed without the tester's fixes. The inode numbers have only a unit test, in `table.rs`, and were checked by hand with a new mount of `/dev/shm`.
 
 A second independent tester counted in nameless semaphores and made new ones through kills and resumes, some with a new `/dev/shm`, and every count was right.

@@ -21,5 +21,5 @@ If no machine can connect for that long, some are replaced to no avail, ever mor
 
 ## Test
 
-`faults::network::so_is_one_that_keeps_its_connections_but_can_open_no_new_one`, and `a_host_that_can_reach_too_few_of_its_replicas_is_lost_though_they_are_spares` in `crates/control/tests/rules`.
+`faults::network::a_machine_that_keeps_its_connections_but_can_open_no_new_one_is_the_one_to_go`, and `a_host_that_can_reach_too_few_of_its_replicas_is_lost_though_they_are_spares` in `crates/control/tests/rules`.
 An independent review read it, and ran the case again.

@@ -27,7 +27,7 @@ opens a file of its claims for writing, and any process before it uses the undo 
 ## Test
 
 `what_a_job_that_was_moved_away_writes_is_nothing_to_the_next` in `crates/job/tests/directory.rs`, and `endings::a_job_leaves_when_another_takes_its_directory`.
-`archives::nor_do_ranks_write_claims_into_that_of_another_job` is for the claims. An independent review found that undo records were still written there, where they would have stood for the other job's own (`nor_records_of_how_files_were`).
-`nor_do_scripts_leave_such_records_there` is for scripts, and `records_go_to_the_directory_that_was_checked_whatever_takes_its_name` in `crates/undo` for a swap just after the check.
+`archives::ranks_write_no_claims_into_another_jobs_directory` is for the claims. An independent review found that undo records were still written there, where they would have stood for the other job's own (`ranks_write_no_undo_records_into_another_jobs_directory`).
+`scripts_leave_no_undo_records_in_another_jobs_directory` is for scripts, and `records_go_to_the_directory_that_was_checked_whatever_takes_its_name` in `crates/undo` for a swap just after the check.
 An independent review moved and removed the directory under a running console, and the job still ended with all its output.
 An independent tester had a command append to, cut, rename and delete files after an archive with a limit of 4 to 64 descriptors, and no record was refused.

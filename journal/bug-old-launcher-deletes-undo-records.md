@@ -24,4 +24,4 @@ Unaided, that moment lasts under 0.3 s. To leave the records while that lock is 
 
 ## Test
 
-`archives::nor_can_the_launcher_of_one_that_had_finished_unseen`.
+`archives::the_launcher_of_a_job_that_had_finished_unseen_cannot_harm_the_resumed_one`.

@@ -32,13 +32,13 @@ With the wait cut to 12 s, ten ranks read and wrote through a FUSE mount on each
 An independent tester put a dead FUSE mount over one machine's directory, let its rank move, and killed another machine. The empty machine was chosen before a healthy spare. The successor waited twice for five minutes, took the outage for
 the deletion of its open file, and halted the job. So did one on a spare whose mount was dead.
 
-That machine is now the last choice (`that_machine_is_not_taken_for_a_spare_at_the_next_failure`). And before a successor does anything live, it waits until the path of each open file gives an answer, or else asks to be restarted elsewhere (`await_server`).
+That machine is now the last choice (`a_machine_whose_mount_has_failed_is_not_taken_for_a_spare_at_the_next_failure`). And before a successor does anything live, it waits until the path of each open file gives an answer, or else asks to be restarted elsewhere (`await_server`).
 It has written nothing by then, so that is always safe. The test is `faults::outages::a_successor_moves_on_from_a_spare_whose_mount_is_dead`.
 
 A second independent tester found that this covered only open files. With a dead FUSE mount on the spare, the job still halted if replay read a protected input again, which was said to have changed,
 or if only the rank's script had a file open there. A successor that had mapped a file there had not moved after ten minutes.
 It now waits in the same way for the files of its mappings and of its script, and in replay for an input or a mapped file. That costs one more look at each.
-The test is `so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script`, which needs `/dev/fuse`. A restored script that only looks at such a mount [waits, and then halts the job](bug-script-looks-in-an-outage.md).
+The test is `a_successor_moves_on_from_a_dead_mount_that_it_needs_for_an_input_a_mapping_or_its_script`, which needs `/dev/fuse`. A restored script that only looks at such a mount [waits, and then halts the job](bug-script-looks-in-an-outage.md).
 
 A third independent tester lost a machine whose rank had a protected input, a mapping, or a script with a file open for reading or appending on such a mount. With a healthy mount on the spare, and with an outage of 15 s there,
 each job gave the right result. So did one whose script had its working directory there, in that outage, and one that no longer needed a mount that stayed dead.

@@ -10,4 +10,4 @@ An independent tester saw in the code that `regrow resume` after `regrow resume 
 
 While the daemons of the stopped leg have yet to leave, the second resume is refused, with a line about their different key. It changes nothing, and works once they have gone.
 
-**Tests.** `what_no_console_has_printed_is_not_lost_in_a_leg_that_was_never_started` and `nor_is_that_line_repeated_after_a_leg_that_was_never_started`.
+**Tests.** `what_no_console_has_printed_is_not_lost_in_a_leg_that_was_never_started` and `a_line_flushed_by_a_dying_rank_is_not_repeated_after_a_leg_that_was_never_started`.

@@ -29,6 +29,6 @@ and one of `testany` or `testsome` some five times as long. That is to be expect
 
 `a_poll_that_missed_the_last_time_does_not_wait_for_its_source_after_a_restart`, in `crates/protocol/tests/engine`.
 An independent review added `a_poll_that_was_never_made_before_does_not_wait_for_its_source_after_a_restart`, which now passes.
-So does `nor_does_a_poll_that_succeeded_the_last_time`. That test had restarted the rank from its beginning, where the first poll has to succeed again, and now restores the checkpoint. The tests of polls that hold out went with that code.
+So does `a_poll_that_succeeded_before_the_checkpoint_does_not_block_in_the_successor`. That test had restarted the rank from its beginning, where the first poll has to succeed again, and now restores the checkpoint. The tests of polls that hold out went with that code.
 Another review saw the changed test fail without the fix, and killed ranks that looped on `MPI_Iprobe`, `MPI_Test` and a clock.
 `a_restarted_rank_that_waits_for_any_request_takes_the_one_that_is_complete` and the test after it show that delay, and are expected to fail.

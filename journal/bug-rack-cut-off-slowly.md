@@ -20,5 +20,5 @@ A machine whose only witnesses are in one rack, because its other watcher is dea
 
 ## Test
 
-`busy::nor_does_such_a_rack_with_another_seed` in `crates/control/tests/network`, and `witnesses_do_not_outweigh_a_recent_answer` in `inquest.rs`.
+`busy::a_rack_that_is_cut_off_gradually_takes_no_other_machine_with_a_second_seed` in `crates/control/tests/network`, and `witnesses_do_not_outweigh_a_recent_answer` in `inquest.rs`.
 An independent review lost pairs of machines in 1 to 16 racks, tried other seeds, and added `failures::a_machine_that_has_answered_now_and_then_is_still_lost_within_five_seconds_of_its_end`.

@@ -24,5 +24,5 @@ A reading in a region makes a receipt even if the clock has not moved, and that 
 
 ## Test
 
-`clocks::replay_may_read_a_clock_more_or_less_often_in_a_parallel_region`, which now has a case of thousands and sends its readings in every case, and `clocks::so_it_may_with_a_runtime_like_llvms`.
+`clocks::replay_may_read_a_clock_more_or_less_often_in_a_parallel_region`, which now has a case of thousands and sends its readings in every case, and `clocks::replay_may_read_a_clock_more_or_less_often_in_a_parallel_region_of_a_runtime_like_llvms`.
 An independent review killed programs that read six clocks in a region, spun on one, or called MPI there, under GCC's runtime and LLVM 14's. Only a calendar that ticks made one halt, as `docs/limits.md` says.

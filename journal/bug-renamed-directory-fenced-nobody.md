@@ -19,9 +19,9 @@ A store inside the job directory may still make the old path again, which now do
 The first version also looked before, and read the key three times within the time of a lease. With 0.45 s for each open, ranks then never got one. A look now opens two things again, as it did before the fix.
 That tester also got wrong files, as before the fix, in two further ways. The directory's contents were moved, so that it was still the same directory. Or the job was put back from a backup, and its next leg got the old one's number.
 A daemon now goes by its leg's directory, or by `legs` in the first leg, and leaves if its leg has another key in another such directory.
-A third tester showed that `legs` was not enough if the backup was put back in place (`nor_if_that_was_done_in_place`), and that a resume did not wait for the old leg's leases if the backup said that the job was stopped.
+A third tester showed that `legs` was not enough if the backup was put back in place (`a_paused_job_changes_no_file_after_a_backup_has_been_put_back_in_place`), and that a resume did not wait for the old leg's leases if the backup said that the job was stopped.
 Every resume now waits for them, which costs 2.5 s after a stop. An old leg that is running while its files are put back can still change them within those two seconds, so pause it or end it first.
-The tests are `nor_does_it_after_all_that_was_in_its_directory_has_been_moved`, `nor_after_the_job_has_been_put_back_from_a_backup`, and `a_look_for_a_later_leg_reads_the_key_only_once` in `crates/job/tests/directory.rs`.
+The tests are `a_paused_job_changes_no_file_after_all_that_was_in_its_directory_has_been_moved`, `a_paused_job_changes_no_file_after_it_has_been_put_back_from_a_backup`, and `a_look_for_a_later_leg_reads_the_key_only_once` in `crates/job/tests/directory.rs`.
 
 ## Still open
 

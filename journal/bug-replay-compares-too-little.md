@@ -54,5 +54,5 @@ An independent review tried name lookups, and commands with process ids, times a
 process group or the session halted, until [those were kept](bug-process-group.md). For children of `fork`: `what_a_child_of_fork_runs_is_compared_in_replay`.
 For their copies: `so_is_a_command_that_the_child_puts_together`, `to_compare_those_commands_changes_no_file_and_halts_no_sound_replay` and `nor_does_a_child_whose_call_had_failed_or_which_had_closed_every_descriptor`. `so_is_that_of_a_child_which_first_looks_at_a_file` is expected to fail.
 
-For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `so_do_datagrams_from_two_other_threads`.
+For datagrams: `a_datagram_is_not_sent_again_in_replay`, `a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job` and `a_replay_of_datagrams_from_two_other_threads_halts_the_job`.
 A second review ran commands whose words lay on the heap, in a large array and in a plugin, and sent to `syslog` and to a port. It found [needless halts](bug-marks-halt-needlessly.md) with datagrams.

@@ -37,6 +37,6 @@ An independent review tried name lookups, `syslog`, OpenMP's start and Python's 
 For stores: `a_store_by_a_child_of_vfork_that_could_not_enter_its_directory_is_not_forgotten` and `a_child_of_vfork_that_stores_only_to_the_stack_and_runs_a_command_is_replayed`.
 `a_rank_whose_threads_are_busy_on_the_heap_survives_a_command_that_vfork_could_not_run` guards against a needless halt.
 
-For other signals: `a_hangup_that_had_been_handled_is_not_forgotten`, `nor_is_a_warning_of_a_time_limit_or_a_signal_that_was_waited_for` and
+For other signals: `a_hangup_that_had_been_handled_is_not_forgotten`, `a_warning_of_a_time_limit_or_a_signal_that_was_waited_for_is_not_forgotten` and
 `signals_of_its_own_and_one_that_it_dies_of_do_not_halt_a_replay`.
 A second review left handlers by `siglongjmp`, an exception and `pthread_exit`, and read a `signalfd`. It found [needless halts and a crash](bug-marks-halt-needlessly.md).

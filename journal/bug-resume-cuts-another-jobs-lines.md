@@ -59,7 +59,7 @@ or of `cp`, `tar`, `sed -i`, `tee -a`, `git`, Perl, SQLite and a compiler in a n
 The changed test had stopped checking that a file beside the new directory causes no refusal, and the model had stopped making appends that are not counted. Both are checked again.
 
 A second independent tester found that the loader's mark also stayed if `exec` failed, or if anybody appended meanwhile, so a busy shared log was cut again. The mark now counts only if the 64 KiB after it
-have words of the loader's. The test is `so_it_is_after_a_command_that_was_not_found`.
+have words of the loader's. The test is `another_jobs_line_is_still_noticed_after_a_command_that_was_not_found`.
 
 A third reran those cases, and each resume was refused with the other job's lines intact. The loader's complaints, `ldd` and a missing command caused no needless refusal.
 But a resume leaves the loader's complaint in a log if that was the first thing appended after the archive. That is older.

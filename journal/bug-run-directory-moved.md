@@ -24,5 +24,5 @@ There is one more kind of record, written once after each archive for each direc
 
 ## Test
 
-`tests::care::so_is_a_directory_with_only_new_files_unless_it_was_for_temporary_ones` and `another_directory_in_its_place_does_not_hide_that_it_was_moved` in `crates/undo`.
+`tests::care::a_moved_directory_with_only_new_files_is_refused_unless_it_was_for_temporary_ones` and `another_directory_in_its_place_does_not_hide_that_it_was_moved` in `crates/undo`.
 An independent review tried names that could not be made, directories that the job moved or removed itself, and one that was moved and made again, which was missed.

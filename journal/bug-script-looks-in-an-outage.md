@@ -23,7 +23,7 @@ There is no warning meanwhile, and the rank is not [moved to another machine](bu
 
 ## Test
 
-`faults::outages::a_scripts_look_at_a_file_waits_out_an_outage` and `so_does_a_childs_look`. In each, the first eight calls of four kinds fail.
+`faults::outages::a_scripts_look_at_a_file_waits_out_an_outage` and `a_childs_look_at_a_file_waits_out_an_outage`. In each, the first eight calls of four kinds fail.
 
 An independent tester made thirteen kinds of look during an outage of 4 s, from a script, its last lines and a child, and all found the file. A command that was run by its path still failed at once.
 
@@ -43,7 +43,7 @@ Each change first asks about its file, or about the directory of its name, and w
 **Cost.** A script's or a child's call on a descriptor makes one to three further calls, and a change of a name asks the server once more. This was not measured.
 An error such as `EIO` from a broken disk now halts the job too, at once or after five minutes, even if the command would have coped with it.
 
-**Test.** `so_does_its_read_of_an_open_file`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the three tests after it failed without the fix.
+**Test.** `a_childs_read_of_an_open_file_waits_out_an_outage`, `a_commands_call_that_can_be_repeated_waits_out_an_outage` and the three tests after it failed without the fix.
 
 ## An outage during the checks
 
@@ -57,7 +57,7 @@ It costs nothing while the server answers. `an_outage_during_the_checks_does_not
 
 The same tester found that `mv` from a local directory to the server had begun to halt the job in an outage of 2 s. Only the first name of a call was asked about beforehand.
 Now the other name of a `rename` or a `link` is too, and so is the source of a copy. That costs one more question for each such call, which was not measured.
-`it_waits_for_the_source_of_a_copy_and_for_a_second_name_too` failed without the fix.
+`a_command_waits_for_the_source_of_a_copy_and_for_a_second_name` failed without the fix.
 
 ## A program that was cut short
 

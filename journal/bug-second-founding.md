@@ -28,13 +28,13 @@ With copies of the job directory it halts so if any one founder never comes, or 
 
 ## Test
 
-`wiped_voters_that_are_cut_off_do_not_found_a_second_job` and the next in `crates/control/tests/network/founding.rs`, and `and_none_once_the_job_is_under_way_though_its_mark_is_gone`
-in `crates/job/tests/directory.rs`. With copies, `nor_do_most_of_all_founders` and the next, and `faults::returning::most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory`.
-With a launcher, `nor_do_all_machines_of_a_job_that_had_a_launcher`. Without one, `nor_does_every_one_of_them` is expected to fail.
+`wiped_voters_that_are_cut_off_do_not_found_a_second_job` and the next in `crates/control/tests/network/founding.rs`, and `a_name_has_no_first_life_once_the_job_is_under_way_though_its_mark_is_gone`
+in `crates/job/tests/directory.rs`. With copies, `a_wiped_majority_of_the_founders_founds_no_second_job` and the next, and `faults::returning::most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory`.
+With a launcher, `all_machines_of_a_job_that_had_a_launcher_do_not_start_it_again_from_unused_copies`. Without one, `nor_does_every_one_of_them` is expected to fail.
 An independent review read the first two rules, and ran the simulator with the real control plane on 4,500 new seeds.
 
 An independent tester killed a founder during the start of five daemons. With a shared directory, or once the voters had heard it, the job ran. Otherwise it halted, even if that daemon was started again at once.
 That is the cost above, and is now a known issue (`with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard`). A second mark, made when a daemon first hears of the start, could mend it for a daemon that comes back. That was not tried.
-`nor_do_most_whose_shared_directory_has_been_put_back` is the test that `nor_do_most_of_all_founders` was before it was given copies, and is still expected to fail.
+`nor_do_most_whose_shared_directory_has_been_put_back` is the test that `a_wiped_majority_of_the_founders_founds_no_second_job` was before it was given copies, and is still expected to fail.
 
 An independent tester read the rule for launchers, and resumed a job of the build before it, and found nothing.

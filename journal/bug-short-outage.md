@@ -29,7 +29,7 @@ is given up after five minutes, and not at once.
 
 ## Test
 
-In `faults::outages`: `a_restore_waits_for_the_program_and_its_kept_copy`, `a_stop_waits_for_the_job_directory` and `so_does_the_note_that_the_job_has_ended`.
+In `faults::outages`: `a_restore_waits_for_the_program_and_its_kept_copy`, `a_stop_waits_for_the_job_directory` and `the_note_that_the_job_has_ended_waits_for_the_job_directory`.
 `an_outage_is_not_taken_for_a_file_that_has_gone` in `crates/interpose/src/files/location.rs`.
 An independent review made errors come and go many times a second, during a loss with and without a checkpoint, a stop and the end. That halted a rank with no checkpoint,
 and gave a good job the code 1, which `a_start_waits_for_the_working_directory`, `a_program_that_cannot_be_read_just_now_is_not_taken_for_a_static_one`

@@ -21,4 +21,4 @@ It was not measured. It halts nothing: the deadlines for machines, fetches and d
 
 ## Test
 
-`a_recovery_that_stands_still_says_what_it_waits_for` and `so_does_a_replay` in `crates/protocol/tests/machine/restarts.rs`.
+`a_recovery_that_stands_still_says_what_it_waits_for` and `a_replay_that_stands_still_says_what_it_waits_for` in `crates/protocol/tests/machine/restarts.rs`.

@@ -23,7 +23,7 @@ Where answers really take a quarter of a second while logs are full, more checkp
 
 ## Test
 
-`a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped` and `nor_is_a_commit_waited_for_then` in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
+`a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped` and `a_commit_is_not_waited_for_while_a_sender_is_stopped` in `crates/protocol/tests/machine/checkpoint_replicator.rs`.
 An independent review read the change, and ran the simulator in all its modes with fresh seeds.
 
 ## A rank waited for its own checkpoint

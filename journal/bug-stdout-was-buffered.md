@@ -26,5 +26,5 @@ Both were mended later. See [output that a replay does not repeat](output-that-d
 
 ## Test
 
-`output::what_a_rank_has_printed_and_not_flushed_outlives_the_abort_of_another` and `output::so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own`.
+`output::what_a_rank_has_printed_and_not_flushed_outlives_the_abort_of_another` and `output::what_a_fortran_rank_has_printed_to_a_file_outlives_its_own_abort`.
 `watchdogs.c` now gives stdout a buffer itself, so that the tests of `endings` still show that an abort flushes one.

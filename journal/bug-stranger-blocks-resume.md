@@ -23,5 +23,5 @@ With the wrong directory, a job of which fewer than half the machines answer see
 ## Test
 
 `resume::strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged` in `crates/cli/tests/command`.
-An independent review added `resume::nor_do_strangers_at_half_of_them`. `wrong_job::a_daemon_with_another_key` holds that a later leg still blocks a resume.
+An independent review added `resume::strangers_at_half_of_its_old_addresses_do_not_keep_a_job_from_being_judged`. `wrong_job::a_daemon_with_another_key` holds that a later leg still blocks a resume.
 A second review checked that a resume keeps the job's id, and ran the audit's wrong directories and keys.

@@ -29,6 +29,6 @@ The daemon would have to adopt orphans, and that would not help a script that ha
 
 ## Test
 
-`scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id`, `nor_does_the_script_of_another_rank` and `nor_does_a_helper_that_has_outlived_its_incarnation`.
-An independent review got a stranger's child killed, and added `nor_the_children_of_such_a_process`.
+`scripts::a_restored_script_does_not_kill_whoever_has_its_programs_id`, `the_script_of_another_rank_does_not_kill_whoever_has_a_programs_old_id` and `a_helper_that_has_outlived_its_incarnation_kills_no_stranger`.
+An independent review got a stranger's child killed, and added `a_restored_script_does_not_kill_the_children_of_whoever_has_its_programs_id`.
 `nor_does_a_program_that_cannot_be_watched_kill_a_stranger` is expected to fail.

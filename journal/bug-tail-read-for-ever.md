@@ -24,5 +24,5 @@ A digest that has been worked out leaves the list of reads, and is kept until it
 
 `crates/node/src/log/tests` runs the real log, link and checkpoints under the real protocol and the rules of consensus, in one thread and with a made-up clock. Budgets change, logs spill, ranks die,
 and disks are slow or hang. It has no lanes. Without the fix, `a_restarted_rank_goes_on_when_its_receivers_have_checkpointed_inside_its_inherited_tails` and
-`it_does_so_with_more_tails_than_it_may_read_at_once_from_a_slow_disk` fail.
+`a_restarted_rank_goes_on_with_more_tails_than_it_may_read_at_once_from_a_slow_disk` fail.
 An independent review ran the cases that first showed the bug again and again, and the simulator in all its modes with fresh seeds.

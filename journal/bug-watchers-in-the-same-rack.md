@@ -20,5 +20,5 @@ A machine of a very small rack watches up to twelve others, where it was four. T
 
 ## Test
 
-`busy::so_is_a_rack_whose_machines_are_neighbours` in `crates/control/tests/network`. `SEEDS=24 cargo test -p regrow-control --test network busy::silent -- --nocapture` gives the figures.
-An independent review added `failures::so_they_are_however_many_racks_there_are`.
+`busy::a_silent_rack_whose_machines_are_neighbours_is_lost_within_five_seconds` in `crates/control/tests/network`. `SEEDS=24 cargo test -p regrow-control --test network busy::silent -- --nocapture` gives the figures.
+An independent review added `failures::silent_machines_are_lost_within_five_seconds_however_many_racks_there_are`.

@@ -24,7 +24,7 @@ A receiver has a buffer of up to 32 KiB for each lane. The layout of shared memo
 ## Test
 
 `faults::lanes::a_wild_pointer_damages_no_message_of_a_neighbour`, and `a_wild_store_into_an_inlet_is_not_taken_for_a_mark` in `crates/shm`.
-An independent review overwrote each word of the outlets and inlets, with and without kills. That showed the wait, whose test is `faults::lanes::nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent`.
+An independent review overwrote each word of the outlets and inlets, with and without kills. That showed the wait, whose test is `faults::lanes::a_wild_pointer_makes_no_replay_wait_for_bytes_that_were_never_sent`.
 
 ## Still open
 

@@ -4,7 +4,7 @@ An independent review saw these once, or found them by reading. This is what bec
 
 | Suspicion | Outcome |
 |---|---|
-| A `stat`, a listing or an `open` that changes nothing gave the program an outage's error. A model takes that for "no restart file", and can end with 0 and a wrong result | Fixed for ranks: these are tried again like a read (`interpose/src/outage.rs`). A path that fails for good now costs five minutes and a halt, [unless its mount has never answered](bug-dead-mount.md). `faults::outages::so_do_a_stat_and_an_open_that_changes_nothing` |
+| A `stat`, a listing or an `open` that changes nothing gave the program an outage's error. A model takes that for "no restart file", and can end with 0 and a wrong result | Fixed for ranks: these are tried again like a read (`interpose/src/outage.rs`). A path that fails for good now costs five minutes and a halt, [unless its mount has never answered](bug-dead-mount.md). `faults::outages::a_stat_and_an_open_that_changes_nothing_wait_out_an_outage` |
 | So does a `rename`, an `unlink` or an `open` that may change a file, and any call of a script or a child | Unchanged, and `docs/limits.md` says so. The program is told the truth, as without Regrow. A rank's error is a receipt, so replay agrees, and what an archive needs was kept before the call. To try again could make a change twice |
 | An outage while a resumed leg loads its archive counts as `Unfit`, and three halt it | No longer so: `copy` in `node/src/archivist/desk.rs` waits it out |
 | The batch script moves aside whatever has the job's name | No longer so: it ends with 2. `batch::the_script_does_not_start_again_over_an_attempt_that_has_no_archive` |

@@ -6,7 +6,7 @@ An independent review had these from reading the code.
 |---|---|
 | `is_claimed` takes a log that has been rotated for an empty one | True, and a needless halt. It now reads what is left (`a_part_that_was_dropped_is_not_taken_for_silence`). A lock whose only explanation has been dropped still halts. The children's log, which `has_unwatched_run` reads, is never rotated |
 | A paused machine keeps its locks, so a pause of over five minutes halts the job | True on a computer's own disk and on Lustre. Only the holder can release one, and the halt is honest |
-| A rank that wakes after its look at the lease puts back, or removes, its record of a lock | True. A missing record could have let another rank in at a second failure. The call is now [made under the lease](bug-paused-before-a-call.md) (`leases::so_does_one_that_is_about_to_remove_the_record_of_its_lock`). The records that are written once, at the first capture or a resume, are not, and can only make others wait |
+| A rank that wakes after its look at the lease puts back, or removes, its record of a lock | True. A missing record could have let another rank in at a second failure. The call is now [made under the lease](bug-paused-before-a-call.md) (`leases::a_process_that_is_about_to_remove_the_record_of_its_lock_looks_at_its_lease_again`). The records that are written once, at the first capture or a resume, are not, and can only make others wait |
 | A rank that is archived while its writes are in doubt halts at each resume if another rank has extended the file | True, and the run was lost. [Fixed](bug-stop-after-a-recovery.md) |
 | An error in opening the stored stdin gives rank 0 an empty one | No longer so: `node/src/rank_process/input.rs` waits out an outage, and any other error fails the start |
 | After a restore, `kill(getppid(), ...)` goes to whoever has that id | True, and [fixed](bug-script-watched-by-pid.md) |

@@ -109,3 +109,14 @@ fn the_known_issues_name_each_expected_failure_and_each_has_its_own_words() {
     let named = BTreeSet::from_iter(page.split_whitespace().filter(|word| word.starts_with("known_issue_")));
     assert_eq!(named, BTreeSet::from_iter(tests.iter().map(|(name, _)| name.as_str())));
 }
+
+/// Reports are sorted by the alphabet, so a name cannot lean on the one above it.
+#[test]
+fn no_tests_name_begins_with_a_conjunction_or_a_pronoun() {
+    let tests = ["tests", "crates"].into_iter().flat_map(|it| tests_in(&repository().join(it)));
+    let words = ["so", "nor", "and", "but", "or", "it", "its", "they", "their", "likewise"];
+    let names = tests.map(|(name, _)| name);
+    let leaning =
+        Vec::from_iter(names.filter(|name| name.split_once('_').is_some_and(|it| words.contains(&it.0))));
+    assert!(leaning.is_empty(), "{leaning:#?}");
+}

@@ -81,7 +81,7 @@ fn an_archive_is_cut_without_one_that_computes_and_completed_by_its_next_capture
 }
 
 #[test]
-fn likewise_without_one_that_is_stopped() {
+fn an_archive_is_cut_without_a_rank_that_is_stopped() {
     let mut job = absent("computing", ARCHIVED);
     job.pause_rank(ABSENT).tell("back");
     assert_archived_in_its_absence(job, |job| job.resume_rank(ABSENT));
@@ -110,7 +110,7 @@ fn the_others_go_on_while_a_stop_waits_for_it() {
 }
 
 #[test]
-fn and_while_a_drain_does() {
+fn the_others_go_on_while_a_drain_waits_for_an_absent_rank() {
     let mut job = Job::run(
         "-n 4 --machines 2 --spares 4 --checkpoint-every 200ms",
         &Program::new("absent.c", "computing"),

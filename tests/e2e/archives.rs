@@ -71,7 +71,7 @@ fn a_stop_after_a_recovery_repeats_no_line_and_leaves_no_file_short() {
 }
 
 #[test]
-fn nor_does_it_repeat_a_line_of_stderr() {
+fn a_stop_after_a_recovery_repeats_no_line_of_stderr() {
     let program = Program::new("counting.c", "").through("to_stderr.sh");
     let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1h", &program);
     let steps = |job: &Job| {
@@ -96,7 +96,7 @@ fn a_rank_whose_predecessor_flushed_as_it_died_can_be_stopped_and_repeats_no_lin
 }
 
 #[test]
-fn nor_is_that_line_repeated_after_a_leg_that_was_never_started() {
+fn a_line_flushed_by_a_dying_rank_is_not_repeated_after_a_leg_that_was_never_started() {
     let mut job = Job::run("-n 2 --machines 5", &Program::new("flushing.c", ""));
     job.wait_for_warning("ready").terminate_rank(0).wait_for_line("buffered");
     let mut printed = job.kill_rank(0).stop_with_archive();
@@ -168,7 +168,7 @@ fn nothing_is_archived_in_a_directory_that_has_taken_the_place_of_a_running_jobs
 }
 
 #[test]
-fn nor_do_ranks_write_claims_into_that_of_another_job() {
+fn ranks_write_no_claims_into_another_jobs_directory() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("paused.c", "child"));
     job.wait_for_file("ready");
     assert_leaves_another_job_alone(job, "claims");
@@ -176,7 +176,7 @@ fn nor_do_ranks_write_claims_into_that_of_another_job() {
 
 /// A record that is there first stands, so the other job would one day be taken back by it.
 #[test]
-fn nor_records_of_how_files_were() {
+fn ranks_write_no_undo_records_into_another_jobs_directory() {
     let mut job = Job::run("-n 1 --archive-every 1s", &Program::new("paused.c", "write"));
     // The second archive from here was begun after the rank's last change.
     for _ in 0..2 {
@@ -188,7 +188,7 @@ fn nor_records_of_how_files_were() {
 }
 
 #[test]
-fn nor_do_scripts_leave_such_records_there() {
+fn scripts_leave_no_undo_records_in_another_jobs_directory() {
     let program = Program::new("loose_ends.c", "lingering").through("wrappers.sh");
     let mut job = Job::run("-n 1 --archive-every 1s", &program);
     job.wait_for_file("ready").wait_until("an archive", |status| status.archive.is_some());
@@ -292,7 +292,7 @@ fn a_job_that_was_only_paused_cannot_harm_the_one_that_was_resumed() {
 }
 
 #[test]
-fn nor_can_the_launcher_of_one_that_had_finished_unseen() {
+fn the_launcher_of_a_job_that_had_finished_unseen_cannot_harm_the_resumed_one() {
     let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
     job.wait_for_file("out/shared").wait_for_archive();
     let records = |job: &Job| fs::read_dir(job.path("job/undo")).unwrap().count();
@@ -566,12 +566,12 @@ fn assert_is_fenced(meanwhile: &str, resumed: &str) {
 }
 
 #[test]
-fn nor_does_it_after_all_that_was_in_its_directory_has_been_moved() {
+fn a_paused_job_changes_no_file_after_all_that_was_in_its_directory_has_been_moved() {
     assert_is_fenced("mkdir -m 700 moved && mv job/* moved", "moved");
 }
 
 #[test]
-fn nor_after_the_job_has_been_put_back_from_a_backup() {
+fn a_paused_job_changes_no_file_after_it_has_been_put_back_from_a_backup() {
     assert_is_fenced("rm -r job && mv backup/job . && cat backup/log >log", "job");
 }
 
@@ -590,7 +590,7 @@ fn a_copy_is_refused_while_the_original_has_its_key_and_so_grants_leases() {
 }
 
 #[test]
-fn nor_if_that_was_done_in_place() {
+fn a_paused_job_changes_no_file_after_a_backup_has_been_put_back_in_place() {
     let commands = "find job -mindepth 1 -maxdepth 1 ! -name legs -exec rm -r {} + && rm -r job/legs/* && \
                     cp -a backup/job/. job && cat backup/log >log && sleep 3";
     assert_is_fenced(commands, "job");

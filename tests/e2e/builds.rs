@@ -71,7 +71,7 @@ fn survivors_and_restarted_ranks_keep_their_build_before_and_after_a_checkpoint(
 }
 
 #[test]
-fn so_does_the_script_that_starts_them() {
+fn the_script_that_starts_the_ranks_keeps_its_build() {
     for (interval, checkpoints) in [("1h", 0), ("500ms", 1)] {
         let model = Installation::new();
         let mut job =
@@ -88,7 +88,7 @@ fn so_does_the_script_that_starts_them() {
 }
 
 #[test]
-fn so_does_a_resumed_job_and_a_rank_that_loads_a_plugin_as_it_replays() {
+fn a_resumed_job_and_a_rank_that_loads_a_plugin_as_it_replays_keep_their_build() {
     let model = Installation::new();
     let mut job = Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
     job.wait_for_progress().stop_with_archive();

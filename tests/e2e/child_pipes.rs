@@ -98,12 +98,12 @@ fn a_pipe_that_is_opened_by_name_is_replayed() {
 }
 
 #[test]
-fn so_is_one_whose_name_begins_with_two_slashes() {
+fn a_pipe_whose_name_begins_with_two_slashes_is_replayed() {
     assert_replayed("slashes");
 }
 
 #[test]
-fn so_is_one_that_is_opened_relative_to_the_directory_of_descriptors() {
+fn a_pipe_that_is_opened_relative_to_the_directory_of_descriptors_is_replayed() {
     assert_replayed("relative");
 }
 

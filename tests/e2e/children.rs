@@ -16,7 +16,7 @@ fn children_are_not_run_again_and_what_they_said_is_replayed() {
 }
 
 #[test]
-fn so_are_pythons() {
+fn pythons_children_are_not_run_again_and_what_they_said_is_replayed() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::script("children.py"));
     job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().read("ran"), "once\n");
@@ -35,13 +35,13 @@ fn assert_children_work(options: &str, what: &str) {
 }
 
 #[test]
-fn nor_does_one_that_asks_mpi_for_the_time() {
+fn a_child_of_fork_that_asks_mpi_for_the_time_does_not_wait_for_a_thread_that_it_lacks() {
     assert_children_work("-n 1 --checkpoint-every 1h", "time");
     assert_children_work("-n 1 --protection off", "time");
 }
 
 #[test]
-fn one_that_calls_mpi_beside_a_thread_that_waits_there_ends_with_an_error() {
+fn a_child_of_fork_that_calls_mpi_beside_a_thread_that_waits_there_ends_with_an_error() {
     assert_children_work("-n 2 --machines 3 -k 2 --checkpoint-every 1h", "receive");
 }
 
@@ -56,7 +56,7 @@ fn a_child_has_the_programs_limits_whatever_other_threads_are_doing() {
 }
 
 #[test]
-fn so_has_the_shell_of_system() {
+fn the_shell_of_system_has_the_programs_limits_whatever_other_threads_are_doing() {
     assert_children_work("-n 1 --checkpoint-every 1h", "system");
 }
 
@@ -187,32 +187,32 @@ fn a_childs_change_through_a_descriptor_is_not_written_over() {
 }
 
 #[test]
-fn nor_is_one_by_a_child_that_cannot_be_watched() {
+fn an_unwatched_childs_change_through_a_descriptor_is_not_written_over() {
     assert_halts_for_answer("child_writes.c", "unwatched");
 }
 
 #[test]
-fn nor_is_one_that_such_a_child_makes_by_name() {
+fn an_unwatched_childs_change_by_name_is_not_written_over() {
     assert_halts_for_answer("child_writes.c", "by-name");
 }
 
 #[test]
-fn nor_is_one_by_a_static_interpreter() {
+fn a_static_interpreters_change_is_not_written_over() {
     assert_halts_for_answer("child_writes.c", "interpreted");
 }
 
 #[test]
-fn nor_is_one_through_a_mapping_that_a_child_has_made_writable() {
+fn a_change_through_a_mapping_that_a_child_has_made_writable_is_not_written_over() {
     assert_halts_for_answer("child_writes.c", "protecting");
 }
 
 #[test]
-fn nor_is_one_through_a_childs_mapping() {
+fn a_change_through_a_childs_mapping_is_not_written_over() {
     assert_halts_for_answer("child_writes.c", "mapping");
 }
 
 #[test]
-fn nor_is_one_that_bypasses_the_c_library() {
+fn a_childs_change_that_bypasses_the_c_library_is_not_written_over() {
     for way in ["inherited", "opened"] {
         assert_halts_for_answer("child_writes_directly.c", way);
     }

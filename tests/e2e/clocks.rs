@@ -6,14 +6,14 @@ use std::fs;
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
 
 #[test]
-fn they_are_replayed_from_a_checkpoint() {
+fn readings_are_replayed_from_a_checkpoint() {
     let mut job = Job::run(&format!("{FIVE} 1s"), &Program::new("clocks.c", ""));
     job.wait_for_checkpoints(1).kill_at_random(10, 5);
     job.stop().assert_passed();
 }
 
 #[test]
-fn they_are_replayed_from_the_start_and_through_a_launcher() {
+fn readings_are_replayed_from_the_start_and_through_a_launcher() {
     let program = Program::new("clocks.c", "").through("prepare.py");
     let mut job = Job::run(&format!("{FIVE} 1h"), &program);
     job.wait_for_line("under way").kill_at_random(4, 6);
@@ -25,14 +25,14 @@ fn they_are_replayed_from_the_start_and_through_a_launcher() {
 }
 
 #[test]
-fn so_is_what_cxx_draws_from_its_random_device() {
+fn what_cxx_draws_from_its_random_device_is_replayed() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("random_device.cpp", ""));
     job.wait_for_line("drew").kill_rank(0).wait_for_recovery();
     assert_eq!(job.stop().stdout.lines().count(), 1);
 }
 
 #[test]
-fn so_are_atomic_time_and_the_processor_time_of_a_process_or_a_thread_that_is_named() {
+fn atomic_time_and_the_processor_time_of_a_named_process_or_thread_are_replayed() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("other_clocks.c", ""));
     job.wait_for_line("read").kill_rank(0);
     assert_eq!(job.stop().stdout.lines().count(), 2);
@@ -52,7 +52,7 @@ fn time_goes_on_and_deadlines_hold_on_a_machine_whose_clocks_differ() {
 }
 
 #[test]
-fn so_do_timers_for_an_absolute_time_on_a_machine_whose_clocks_differ() {
+fn timers_for_an_absolute_time_hold_on_a_machine_whose_clocks_differ() {
     let mut job = Job::init(&format!("{FIVE} 1s"), &Program::new("deadlines.c", ""));
     job.start_nodes(5).start_node_elsewhere("m5", 1_000_000).attach().wait_for_checkpoints(1);
     job.wait_until("the spare", |status| status.is_up("m5"));
@@ -108,7 +108,7 @@ fn every_timer_of_a_fast_loop_has_the_right_total_whenever_the_program_asks_for_
 }
 
 #[test]
-fn so_has_each_timer_of_a_loop_in_fortran() {
+fn each_timer_of_a_fast_loop_in_fortran_has_the_right_total() {
     Job::run("-n 2 --machines 3 -k 2", &Program::new("timers.f90", "")).finish().assert_passed();
 }
 
@@ -173,7 +173,7 @@ fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region() {
 }
 
 #[test]
-fn so_it_may_with_a_runtime_like_llvms() {
+fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region_of_a_runtime_like_llvms() {
     replay_team_timers("team_timers_of_llvm.c", "few");
 }
 

@@ -117,7 +117,7 @@ fn a_backup_is_restored_over_the_directories_that_are_there() {
 }
 
 #[test]
-fn so_is_one_that_replaces_only_the_files_that_have_changed() {
+fn a_backup_that_replaces_only_the_files_that_have_changed_is_restored() {
     let mut job = resumed_after("mkdir backup && cp -a job out backup", &doing("own"));
     job.wait_for_growth("out/log1").wait_for_growth("out/log2").stop_with_archive();
     // What `rsync -a --delete` does.

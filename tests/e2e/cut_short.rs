@@ -48,7 +48,7 @@ fn a_command_that_had_changed_nothing_is_run_again_with_the_inputs_that_it_had()
 }
 
 #[test]
-fn so_it_is_however_often_it_is_cut_short() {
+fn a_command_that_had_changed_nothing_is_run_again_however_often_it_is_cut_short() {
     let mut job =
         running("x=$(bash -c 'id -un; ls -l; sort input' 2>/dev/null); WAIT; echo once >>log", "nothing");
     kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
@@ -63,21 +63,21 @@ fn assert_not_run_again(command: &str, reason: &str) {
 }
 
 #[test]
-fn one_that_had_finished_a_file_is_not() {
+fn a_command_that_had_finished_a_file_is_not_run_again() {
     assert_not_run_again("echo result >out; WAIT", "since it had changed");
     assert_not_run_again("cp input out; WAIT", "since it had changed");
     assert_not_run_again("(echo first; WAIT; echo second) >out", "since it had changed");
 }
 
 #[test]
-fn nor_is_one_that_had_changed_what_was_there() {
+fn a_command_that_had_changed_what_was_there_is_not_run_again() {
     for change in ["echo more >>input", "rm input", "mv input moved", "mkdir made", ": >input"] {
         assert_not_run_again(&format!("{change}; WAIT"), "since it had changed");
     }
 }
 
 #[test]
-fn nor_is_one_that_had_reached_another_process() {
+fn a_command_that_had_reached_another_process_is_not_run_again() {
     assert_not_run_again("env -u LD_PRELOAD true; WAIT", "cannot be watched");
     assert_not_run_again("kill -CONT $PPID; WAIT", "sent a signal");
     assert_not_run_again("bash -c ': >/dev/udp/127.0.0.1/9'; WAIT", "used a socket");
@@ -94,14 +94,14 @@ fn a_command_that_had_shared_a_lock_is_not_run_again() {
 
 /// Another rank may have seen it, and to a process that has it open, a second file of that name is no help.
 #[test]
-fn nor_is_one_that_had_begun_a_file() {
+fn a_command_that_had_begun_a_file_is_not_run_again() {
     let mut job = running("(echo first; WAIT; echo second) >out", "open");
     kill(job.tell("meddle").wait_for_file("meddled"));
     job.assert_halts(&["since it had changed"]);
 }
 
 #[test]
-fn nor_is_one_whose_file_was_read_before_it_deleted_that() {
+fn a_command_whose_file_was_read_before_it_deleted_that_is_not_run_again() {
     let mut job =
         running("(echo first; until [ -e meddled ]; do sleep 0.05; done; rm out; WAIT) >out", "early");
     kill(&mut job);
@@ -174,7 +174,7 @@ fn a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again() {
 }
 
 #[test]
-fn it_is_not_if_it_has_changed_a_file_or_another_rank_has_its_id() {
+fn a_child_of_popen_is_not_started_again_if_it_has_changed_a_file_or_another_rank_has_its_id() {
     let changing = "echo once >>log; touch meddled; WAIT";
     for (command, how) in
         [(changing, "popen"), (changing, "spawn-bare"), ("WAIT", "spawn-opening"), ("WAIT", "spawn-told")]

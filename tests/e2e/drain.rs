@@ -65,7 +65,7 @@ fn two_machines_may_fail_in_the_middle_of_a_drain() {
 }
 
 #[test]
-fn it_is_refused_or_called_off_if_too_few_machines_would_be_left() {
+fn a_drain_is_refused_or_called_off_if_too_few_machines_would_be_left() {
     let mut job = writing_files("-n 6 --machines 6 --checkpoint-every 1h");
     job.order("drain job m1 m2").is_refused_for("4 of the 5 machines");
     job.order("drain job m9").is_refused_for("no machine called m9");
@@ -97,7 +97,7 @@ fn a_rank_takes_its_locks_with_it() {
 }
 
 #[test]
-fn it_is_called_off_for_a_rank_that_could_not_be_restored_and_its_neighbour_goes_on() {
+fn a_drain_is_called_off_for_a_rank_that_could_not_be_restored_and_its_neighbour_goes_on() {
     let cases = [("limits.c", "socket", "socket"), ("children.c", "linger", "pipe")];
     for (program, doing, reason) in cases {
         let mut job = Job::run("-n 12 --machines 6 --checkpoint-every 1h", &Program::new(program, doing));

@@ -156,7 +156,7 @@ fn a_handler_does_nothing_before_the_daemon_has_had_its_signal_too() {
 }
 
 #[test]
-fn nor_does_a_trap_that_would_skip_the_last_lines_of_a_script() {
+fn a_trap_that_would_skip_the_last_lines_does_nothing_before_the_daemon_has_had_its_signal() {
     let (mut job, rank, daemon) =
         before_a_shutdown(&Program::new("shutdown.c", "exit 0 0").through("yielding.sh"));
     let script = rank.parent().and_then(Process::find).unwrap();
@@ -188,19 +188,19 @@ fn a_shutdown_that_reaches_the_daemon_after_a_handler_has_run_does_not_finish_th
 }
 
 #[test]
-fn nor_does_one_that_the_program_has_taken_without_a_handler() {
+fn a_shutdown_that_the_program_has_taken_without_a_handler_does_not_finish_the_job() {
     ["take 0 0", "read 0 0", "peek 0 0"].into_iter().for_each(shut_down_too_slowly);
 }
 
 #[test]
-fn nor_does_one_that_a_wrapper_has_passed_on() {
+fn a_shutdown_that_a_wrapper_has_passed_on_does_not_finish_the_job() {
     let (job, rank, _) = before_a_shutdown(&Program::new("shutdown.c", "flag 0 0").through("forwarding.sh"));
     assert!(rank.parent().and_then(Process::find).unwrap().signal(Signal::TERM));
     job.assert_halts(&["rank 2 had been sent SIGTERM"]);
 }
 
 #[test]
-fn nor_does_a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm() {
+fn a_hangup_or_an_interrupt_that_a_wrapper_has_passed_on_as_sigterm_does_not_finish_the_job() {
     for signal in [Signal::HUP, Signal::INT] {
         let program = Program::new("shutdown.c", "flag 0 0").through("converting.sh");
         let (job, rank, _) = before_a_shutdown(&program);
@@ -225,12 +225,12 @@ fn interrupted(how: u32) -> Job {
 }
 
 #[test]
-fn nor_does_it_if_the_wrapper_has_a_trap_for_its_exit() {
+fn a_dropped_interrupt_halts_nothing_if_the_wrapper_has_a_trap_for_its_exit() {
     assert_eq!(interrupted(0).stop().read("log"), "done\n".repeat(5));
 }
 
 #[test]
-fn nor_if_it_has_set_a_trap_and_reset_it() {
+fn a_dropped_interrupt_halts_nothing_if_the_wrapper_has_set_a_trap_and_reset_it() {
     assert_eq!(interrupted(5).stop().read("log"), "done\n".repeat(5));
 }
 
@@ -254,7 +254,7 @@ fn an_interrupt_for_which_a_wrapper_skips_its_last_lines_still_halts_the_job() {
 }
 
 #[test]
-fn so_does_one_that_it_passes_on_under_job_control() {
+fn an_interrupt_that_a_wrapper_passes_on_under_job_control_halts_the_job() {
     interrupted(3).assert_halts(&["rank 2 had been sent SIGTERM"]);
 }
 

@@ -6,7 +6,7 @@ use std::io::Write;
 const THREE: &str = "-n 2 --machines 3 -k 2";
 
 #[test]
-fn it_is_waited_for_by_rank_0_and_by_its_child_and_with_protection_off() {
+fn late_stdin_is_waited_for_by_rank_0_and_by_its_child_and_with_protection_off() {
     for (options, reader) in [(THREE, "itself"), (THREE, "child"), ("-n 2 --protection off", "itself")] {
         let (mut job, mut pipe) = Job::run_with_pipe(options, &Program::new("late_input.c", reader));
         job.wait_for_line("started");
@@ -33,7 +33,7 @@ fn a_job_that_never_reads_it_runs_to_its_end() {
 }
 
 #[test]
-fn one_that_had_not_come_at_a_stop_halts_the_rank_that_reads_it() {
+fn stdin_that_had_not_come_at_a_stop_halts_the_rank_that_reads_it() {
     let (mut job, _pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "itself"));
     job.wait_for_line("started").stop_with_archive();
     job.resume("--machines 3");
@@ -50,7 +50,7 @@ fn a_stored_stdin_that_cannot_be_opened_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
-fn it_is_waited_for_by_a_program_that_cannot_be_watched_and_only_if_that_reads_it() {
+fn late_stdin_is_waited_for_by_an_unwatched_program_and_only_if_that_reads_it() {
     let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "unwatched"));
     job.wait_for_file("began");
     // Time for a reader that does not wait to find it empty.
@@ -107,7 +107,7 @@ fn a_signal_ends_a_poll_that_waits_for_it() {
 }
 
 #[test]
-fn one_that_is_lost_halts_the_rank_that_reads_it_with_protection_off() {
+fn lost_stdin_halts_the_rank_that_reads_it_with_protection_off() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "itself"));
     job.wait_for_line("started");
@@ -135,7 +135,7 @@ fn a_program_that_cannot_be_watched_leaves_what_it_does_not_read_to_the_next_rea
 }
 
 #[test]
-fn so_it_does_to_the_rank_itself() {
+fn an_unwatched_program_leaves_the_stdin_that_it_does_not_read_to_the_rank_itself() {
     let (mut job, mut pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "after"));
     job.wait_for_file("began");
     pipe.write_all(format!("7 7\n{}", "1 2 3\n".repeat(100_000)).as_bytes()).unwrap();
@@ -165,7 +165,7 @@ fn a_poll_beside_it_finds_the_output_of_a_child_and_so_does_its_replay() {
 }
 
 #[test]
-fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
+fn lost_stdin_halts_a_rank_that_polls_it_with_protection_off() {
     for how in ["awaits", "selects"] {
         let (mut job, pipe) = Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", how));
         job.wait_for_line("started");
@@ -176,7 +176,7 @@ fn one_that_is_lost_halts_a_rank_that_polls_it_with_protection_off() {
 }
 
 #[test]
-fn it_does_not_halt_one_that_polls_it_in_a_second_thread_or_until_an_alarm() {
+fn lost_stdin_does_not_halt_a_rank_that_polls_it_in_a_second_thread_or_until_an_alarm() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "watching"));
     job.wait_for_line("started");
@@ -186,7 +186,7 @@ fn it_does_not_halt_one_that_polls_it_in_a_second_thread_or_until_an_alarm() {
 }
 
 #[test]
-fn but_not_one_whose_poll_something_else_will_end() {
+fn lost_stdin_does_not_halt_a_rank_whose_poll_something_else_will_end() {
     let (mut job, pipe) =
         Job::run_with_pipe("-n 2 --protection off", &Program::new("late_input.c", "passing"));
     job.wait_for_line("started");

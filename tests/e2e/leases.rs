@@ -55,7 +55,7 @@ fn a_process_that_is_paused_just_before_a_write_looks_at_its_lease_again() {
 }
 
 #[test]
-fn so_does_one_that_is_about_to_remove_the_record_of_its_lock() {
+fn a_process_that_is_about_to_remove_the_record_of_its_lock_looks_at_its_lease_again() {
     let mut job =
         Job::run("-n 1 --checkpoint-every 1h --failure-timeout 5m", &Program::new("paused.c", "unlock"));
     let (process, mut freeze) = freezer_at(&mut job, "before", "unlink");
@@ -131,7 +131,7 @@ fn assert_halts_or_leaves(mut job: Job, expected: &str) {
 
 /// The test stands for the cache of a file server's client, which keeps the first write for as long as the second.
 #[test]
-fn nor_is_an_earlier_write_overlooked_that_lands_with_the_late_one() {
+fn an_earlier_write_that_lands_with_a_late_one_is_not_overlooked() {
     let mut job = Job::run(FIVE, &Program::new("paused.c", "header"));
     let mut freeze = freezer(&mut job, "inside").1.stdin(Stdio::piped()).spawn().unwrap();
     let log = std::fs::File::create(job.wait_for_file("frozen").path("log")).unwrap();
@@ -150,7 +150,7 @@ fn a_late_write_of_what_the_file_had_already_is_noticed() {
 
 /// Only the process that made the call knows of it.
 #[test]
-fn so_is_one_whose_process_is_killed_as_it_returns() {
+fn a_late_write_whose_process_is_killed_as_it_returns_is_noticed() {
     let mut job = Job::run(FIVE, &Program::new("paused.c", "overwrite"));
     let mut freeze = freezer(&mut job, "last").1.stdin(Stdio::piped()).spawn().unwrap();
     let daemon = pause_daemon(job.wait_for_file("frozen"));
@@ -162,7 +162,7 @@ fn so_is_one_whose_process_is_killed_as_it_returns() {
 
 /// Its note goes among the claims of its own leg, which nobody reads any more.
 #[test]
-fn so_is_one_that_lands_after_a_resume() {
+fn a_late_write_that_lands_after_a_resume_is_noticed() {
     // A launcher would kill the frozen machine as it ends, which it could not do to a real one.
     let mut job = Job::init(FIVE, &Program::new("paused.c", "overwrite"));
     job.start_nodes(5);
@@ -229,7 +229,7 @@ fn a_late_write_that_somebody_has_read_halts_the_job() {
 }
 
 #[test]
-fn so_does_one_that_lands_after_the_successor_has_failed_too() {
+fn a_late_write_that_lands_after_the_successor_has_failed_too_halts_the_job() {
     let fail = |job: &mut Job| {
         job.kill_rank(0).wait_for_recovery();
     };
@@ -260,7 +260,7 @@ fn a_script_that_freezes_inside_a_call_has_raised_its_fence() {
 }
 
 #[test]
-fn one_that_had_landed_before_the_pause_does_not() {
+fn a_write_that_had_landed_before_the_pause_does_not_halt_the_job() {
     for how in ["write", "append"] {
         let mut job = Job::run(FIVE, &Program::new("paused.c", how));
         let (process, mut freeze) = freezer(&mut job, "after");

@@ -30,7 +30,7 @@ fn a_layer_in_a_shared_library_wraps_the_calls() {
 }
 
 #[test]
-fn so_does_one_that_is_preloaded() {
+fn a_layer_that_is_preloaded_wraps_the_calls() {
     assert_size(
         "2",
         &format!("{LAYER}; mpicc.mpich $S/world_size.c -o program"),
@@ -39,7 +39,7 @@ fn so_does_one_that_is_preloaded() {
 }
 
 #[test]
-fn so_does_one_that_names_some_calls_and_looks_others_up() {
+fn a_layer_that_names_some_calls_and_looks_others_up_wraps_them() {
     let build =
         format!("{LAYER} -DBY_NEXT -DNAMES_PMPI -D_GNU_SOURCE; mpicc.mpich $S/world_size.c -o program");
     assert_size("2", &build, "--env LD_PRELOAD=$PWD/liblayer.so");
@@ -52,7 +52,7 @@ fn a_layer_is_given_the_further_arguments_of_pcontrol() {
 }
 
 #[test]
-fn neither_stubs_nor_another_mpi_are_taken_for_a_layer() {
+fn stubs_and_another_mpi_are_not_taken_for_a_layer() {
     let link =
         format!("-lmpich -Wl,--no-as-needed,--disable-new-dtags,-rpath,$PWD:{MPICH} -L. -llayer -o program");
     assert_size("4", &format!("{LAYER} -DSTUBS; mpicc.mpich $S/world_size.c {link}"), "");
@@ -75,7 +75,7 @@ fn a_layer_that_looks_mpi_up_for_itself_wraps_the_calls() {
 }
 
 #[test]
-fn so_does_one_that_is_linked_or_asks_by_a_handle_or_defines_both_names() {
+fn a_layer_that_is_linked_or_asks_by_a_handle_or_defines_both_names_wraps_the_calls() {
     for how in ["BY_NEXT", "BY_HANDLE", "BOTH_NAMES"] {
         for program in ["mpicc.mpich $S/world_size.c", "mpifort.mpich $S/world_size.f90"] {
             assert_size("2", &format!("{LAYER} -D{how} -D_GNU_SOURCE; {program} {LINK} -o program"), "");
@@ -101,7 +101,7 @@ fn a_layer_may_wrap_both_languages() {
 }
 
 #[test]
-fn one_that_is_linked_after_mpich_has_no_effect_as_under_mpich() {
+fn a_layer_that_is_linked_after_mpich_has_no_effect_as_under_mpich() {
     assert_size("4", &format!("{LAYER}; mpicc.mpich $S/world_size.c -lmpich {LINK} -o program"), "");
 }
 

@@ -107,7 +107,7 @@ fn a_helper_that_does_not_end_is_neither_waited_for_nor_killed() {
 }
 
 #[test]
-fn nor_is_it_killed_for_a_change_once_the_job_directory_has_gone() {
+fn a_lingering_helper_is_not_killed_for_a_change_once_the_job_directory_has_gone() {
     let mut job = leaving("-n 1 --wait-for-machines 1h", SERVER);
     let mut connection = std::os::unix::net::UnixStream::connect(job.path("socket")).unwrap();
     std::fs::rename(job.path("job"), job.path("moved")).unwrap();
@@ -119,7 +119,7 @@ fn nor_is_it_killed_for_a_change_once_the_job_directory_has_gone() {
 }
 
 #[test]
-fn nor_does_it_stand_still_once_another_job_has_taken_that_name() {
+fn a_lingering_helper_does_not_stand_still_once_another_job_has_taken_the_directorys_name() {
     let mut job = leaving("-n 1 --wait-for-machines 1h", SERVER);
     std::fs::rename(job.path("job"), job.path("moved")).unwrap();
     job.regrow("init job --store other -n 1 -- /bin/true");
@@ -173,7 +173,7 @@ fn a_detached_server_that_has_yet_to_finish_its_file_is_left_running_as_under_mp
 }
 
 #[test]
-fn nor_is_one_that_has_no_work_of_its_own() {
+fn an_idle_process_with_no_work_of_its_own_is_not_waited_for_or_killed() {
     let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
     std::fs::write(job.path("command"), "tail -f /dev/null & echo $! >pid").unwrap();
     job.start_nodes(1).attach().wait_for_file("ready");
@@ -185,7 +185,7 @@ fn nor_is_one_that_has_no_work_of_its_own() {
 
 /// A wrapper that logs through `tee` and kills its watchdog leaves these two.
 #[test]
-fn nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code() {
+fn a_filter_that_a_sleep_keeps_open_does_not_spoil_the_exit_code() {
     for (source, code) in [("sleep 600", 0), ("cat 0<>tape", 1)] {
         let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
         let command = format!("mkfifo tape; sh -c 'echo $$ >pid; exec {source}' | tee log &");
@@ -203,7 +203,7 @@ fn nor_does_a_filter_that_a_sleep_keeps_open_spoil_the_code() {
 
 /// The first `tee` waits for a reader of `tape`. The second is fed by the errors of a process in another session.
 #[test]
-fn but_a_filter_that_is_held_up_or_has_more_to_come_does() {
+fn a_filter_that_is_held_up_or_has_more_to_come_spoils_the_exit_code() {
     for command in [
         "echo result | sh -c 'echo $$ >pid; exec tee tape log' &",
         "setsid sh -c 'echo $$ >pid; read line <>tape' 2>&1 >/dev/null | tee log &",
@@ -253,7 +253,7 @@ fn a_helper_that_is_paused_as_the_rank_exits_finishes_its_file() {
 }
 
 #[test]
-fn so_does_a_paused_helper_with_protection_off() {
+fn a_paused_helper_finishes_its_file_with_protection_off() {
     assert_paused_helper_finishes("-n 1 --protection off");
 }
 
@@ -273,7 +273,7 @@ fn assert_it_finishes_under_a_wrapper(script: &str) {
 }
 
 #[test]
-fn so_does_one_under_a_static_wrapper() {
+fn a_paused_helper_finishes_its_file_under_a_static_wrapper() {
     assert_it_finishes_under_a_wrapper("#!WRAPPER /bin/sh\nexec \"$@\"");
     assert_it_finishes_under_a_wrapper("#!/bin/sh\nexec WRAPPER \"$@\"");
 }
@@ -337,7 +337,7 @@ fn a_job_does_not_succeed_while_an_idle_helper_has_yet_to_finish_its_file() {
 }
 
 #[test]
-fn nor_while_cat_has() {
+fn a_job_does_not_succeed_while_cat_has_yet_to_finish_its_file() {
     let mut job = Job::init("-n 1 --wait-for-machines 5s", &program("command"));
     std::fs::write(job.path("command"), "mkfifo tape; cat <>tape >copy & echo $! >pid").unwrap();
     job.start_nodes(1).attach().wait_for_file("ready");
@@ -348,7 +348,7 @@ fn nor_while_cat_has() {
 }
 
 #[test]
-fn nor_while_one_with_a_session_of_its_own_has() {
+fn a_job_does_not_succeed_while_a_helper_with_its_own_session_has_yet_to_finish_its_file() {
     let mut job = packing_with("setsid sh", "-n 1 --wait-for-machines 5s", ">/dev/null 2>&1");
     job.tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
     job.tell("more");
@@ -357,7 +357,7 @@ fn nor_while_one_with_a_session_of_its_own_has() {
 
 /// It is idle for longer than a server is given.
 #[test]
-fn one_with_a_session_of_its_own_is_waited_for_like_any_other() {
+fn a_helper_with_a_session_of_its_own_is_waited_for_like_any_other() {
     let job = leaving("-n 1", "setsid sh -c 'sleep 16; echo result >log' >/dev/null 2>&1 &");
     assert!(job.path("log").exists(), "the job has ended without the file");
     job.finish();
@@ -383,7 +383,7 @@ fn a_job_can_be_stopped_after_its_log_has_been_deleted() {
 }
 
 #[test]
-fn so_can_one_whose_ranks_all_append_to_that_log() {
+fn a_job_whose_ranks_all_append_to_its_log_can_be_stopped_after_that_is_deleted() {
     let mut job = Job::run("-n 2 --checkpoint-every 1h", &program("log-appended"));
     std::fs::remove_file(job.wait_for_file("ready").path("log")).unwrap();
     job.stop_with_archive();
@@ -444,7 +444,7 @@ fn a_rank_survives_failures_once_it_has_sent_or_received_after_commands_that_it_
 
 /// Replay would not run the handler.
 #[test]
-fn it_does_not_if_a_handler_of_its_own_has_reaped_one() {
+fn a_failure_halts_the_job_if_a_handler_of_the_ranks_own_has_reaped_a_command() {
     let mut job = Job::run("-n 2 --checkpoint-every 1h", &Program::new("ignored_children.c", "handle"));
     job.wait_for_file("ready").kill_rank(0).tell("stop");
     job.assert_halts(&["rank 0"]);
@@ -573,7 +573,7 @@ fn a_sigterm_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it() 
 }
 
 #[test]
-fn so_is_a_sigquit() {
+fn a_sigquit_that_a_script_passes_on_is_a_failure_of_the_rank_that_dies_of_it() {
     pass_on(Signal::QUIT, &["exec-timed"]);
 }
 

@@ -150,12 +150,12 @@ fn a_vector_of_empty_blocks_has_the_bounds_that_mpich_gives_it() {
 }
 
 #[test]
-fn so_has_a_struct_of_alike_members_that_are_not_aligned() {
+fn a_struct_of_alike_members_that_are_not_aligned_has_mpichs_bounds() {
     assert_bounds_of_mpich("struct 0 9");
 }
 
 #[test]
-fn so_have_empty_indexed_blocks_duplicated_members_and_a_marker_of_length_0() {
+fn empty_indexed_blocks_duplicated_members_and_a_marker_of_length_0_have_mpichs_bounds() {
     ["indexed 8 12", "duplicate 0 9", "marker 0 9"].into_iter().for_each(assert_bounds_of_mpich);
 }
 

@@ -130,7 +130,7 @@ fn what_such_a_rank_has_left_with_the_job_is_carried_into_the_next_leg() {
 }
 
 #[test]
-fn its_replay_is_compared_with_the_first_time_though_there_is_no_console() {
+fn replayed_output_is_compared_with_the_first_time_though_there_is_no_console() {
     let mut job = torrent("unrepeatable");
     job.kill_rank(0);
     job.wait("the job to halt", |job| {
@@ -173,7 +173,7 @@ fn what_a_rank_has_printed_and_not_flushed_outlives_the_abort_of_another() {
 }
 
 #[test]
-fn so_does_what_a_fortran_rank_has_printed_to_a_file_before_its_own() {
+fn what_a_fortran_rank_has_printed_to_a_file_outlives_its_own_abort() {
     let program = Program::new("unflushed.f90", "").through("to_log.sh");
     assert_eq!(Job::run("-n 1", &program).finish_with(3).read("log"), "the model has blown up\n");
 }

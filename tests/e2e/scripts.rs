@@ -145,12 +145,12 @@ fn a_deleted_file_that_two_shells_share_does_not_come_back_as_two() {
 }
 
 #[test]
-fn nor_does_one_that_a_shell_shares_with_the_program() {
+fn a_deleted_file_that_a_shell_shares_with_the_program_does_not_come_back_as_two() {
     assert_halts_for_what_has_no_name("lent");
 }
 
 #[test]
-fn nor_does_a_pipe_that_two_shells_read() {
+fn a_pipe_that_two_shells_read_does_not_come_back_as_two() {
     assert_halts_for_what_has_no_name("piped");
 }
 
@@ -434,7 +434,7 @@ fn a_program_that_has_lost_its_link_does_not_run_alone() {
 }
 
 #[test]
-fn nor_does_a_second_program_of_a_restored_script() {
+fn a_second_program_of_a_restored_script_does_not_run_alone() {
     let mut job = restored_within("twice");
     job.tell("stop");
     job.assert_halts(&["a second MPI program"]);
@@ -637,12 +637,12 @@ fn a_restored_script_does_not_kill_whoever_has_its_programs_id() {
 }
 
 #[test]
-fn nor_the_children_of_such_a_process() {
+fn a_restored_script_does_not_kill_the_children_of_whoever_has_its_programs_id() {
     assert_stranger_is_spared("parent");
 }
 
 #[test]
-fn nor_does_the_script_of_another_rank() {
+fn the_script_of_another_rank_does_not_kill_whoever_has_a_programs_old_id() {
     assert_stranger_is_spared("neighbour");
 }
 
@@ -654,6 +654,6 @@ fn an_unwatched_program_that_may_kill_a_stranger_leaves_a_doubt() {
 }
 
 #[test]
-fn nor_does_a_helper_that_has_outlived_its_incarnation() {
+fn a_helper_that_has_outlived_its_incarnation_kills_no_stranger() {
     assert_stranger_is_spared("orphan");
 }

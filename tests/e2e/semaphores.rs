@@ -36,7 +36,7 @@ fn a_checkpoint_holds_one_and_a_later_child_still_shares_it() {
 }
 
 #[test]
-fn so_does_an_archive_even_if_an_earlier_child_has_had_it() {
+fn an_archive_holds_an_unlinked_semaphore_even_if_an_earlier_child_has_had_it() {
     for (way, count) in [("own", 4), ("child", 5)] {
         let mut job = counting(way, "1h");
         job.stop_with_archive();
@@ -55,7 +55,7 @@ fn a_failure_halts_the_job_if_another_rank_has_it_or_has_changed_it() {
 }
 
 #[test]
-fn and_the_program_is_not_blamed_if_it_blocks_every_signal() {
+fn a_program_that_blocks_every_signal_is_not_blamed_for_a_semaphores_halt() {
     let mut job = counting("masked", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     job.assert_halts(&["through a shared mapping, which cannot be replayed"]);
@@ -69,7 +69,7 @@ fn no_archive_parts_one_from_a_descriptor_of_its_file() {
 }
 
 #[test]
-fn so_it_does_if_replay_comes_to_a_child_that_had_it() {
+fn a_job_halts_if_replay_comes_to_a_child_that_had_a_semaphore() {
     let mut job = counting("child", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     job.assert_halts(&["it shared memory"]);

@@ -74,14 +74,14 @@ fn messages_from_nothing_to_four_times_the_budget_arrive_whole() {
 }
 
 #[test]
-fn they_do_so_within_one_machine() {
+fn messages_of_every_size_arrive_whole_within_one_machine() {
     let _disk = have_the_disk();
     let sizes = Program::new("sizes.c", "64 3");
     Job::run("-n 2 --machines 1 --log-memory 16MiB", &sizes).finish().assert_passed();
 }
 
 #[test]
-fn they_do_so_when_a_machine_dies_among_them() {
+fn messages_of_every_size_arrive_whole_when_a_machine_dies_among_them() {
     let _disk = have_the_disk();
     let mut job = Job::run("-n 6 --machines 6 --log-memory 16MiB", &Program::new("sizes.c", "32 10+"));
     job.wait_for_line("done 10%").kill_machines(&["m1"]).wipe_store("m1");

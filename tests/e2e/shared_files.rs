@@ -138,7 +138,7 @@ fn changes_to_a_mapped_file_that_are_ordered_by_messages_are_replayed() {
 }
 
 #[test]
-fn so_are_those_to_a_private_mapping_after_a_checkpoint() {
+fn changes_to_the_file_of_a_private_mapping_after_a_checkpoint_are_replayed() {
     let mut job = sharing("private", "1s");
     job.wait_for_checkpoints(2);
     assert_survives(job);

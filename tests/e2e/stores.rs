@@ -26,7 +26,7 @@ fn through_any_other_it_halts_the_job() {
 }
 
 #[test]
-fn so_it_does_if_the_stores_went_on_while_it_mapped_the_file() {
+fn a_failure_halts_the_job_if_stores_to_a_file_went_on_while_the_rank_mapped_it() {
     let mut job = storing("busy");
     job.wait_for_line("awaiting stop").kill_rank(1).tell("stop");
     job.assert_halts(&["/box has changed or gone since the rank mapped it"]);

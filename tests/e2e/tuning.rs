@@ -70,7 +70,7 @@ fn a_chosen_budget_fits_the_limits_of_the_daemons() {
 }
 
 #[test]
-fn it_fits_a_limit_that_a_script_sets_and_the_log_fills_up_to_that() {
+fn a_chosen_budget_fits_a_limit_that_a_script_sets_and_the_log_fills_up_to_that() {
     let program = Program::new("flood.c", "ring 600+").through("confine_memory.sh");
     let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &program);
     job.wait_until("the budgets to follow the limit", |status| {

@@ -46,7 +46,7 @@ fn every_kind_of_change_by_a_rank_a_child_or_a_script_is_taken_back() {
 }
 
 #[test]
-fn so_it_is_on_another_file_system_than_the_job_directorys() {
+fn every_kind_of_change_is_taken_back_on_another_file_system_than_the_job_directorys() {
     let apart = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut job = Job::init(FOUR, &rotation());
     std::os::unix::fs::symlink(apart.path(), job.path("out")).unwrap();
@@ -93,7 +93,7 @@ fn a_listing_that_an_archive_has_cut_gives_each_file_that_is_put_back_once() {
 }
 
 #[test]
-fn so_does_one_that_goes_back_to_a_place_that_it_had_noted() {
+fn a_cut_listing_that_goes_back_to_a_place_that_it_had_noted_gives_each_file_once() {
     list_across_resumes("seeks");
 }
 
@@ -274,7 +274,7 @@ fn a_job_can_be_stopped_as_mpi_deletes_a_file_that_it_has_closed() {
 }
 
 #[test]
-fn so_it_can_as_mpi_deletes_the_file_of_a_shared_pointer() {
+fn a_job_can_be_stopped_as_mpi_deletes_the_file_of_a_shared_pointer() {
     stop_after_a_deletion("pointer");
 }
 
@@ -382,7 +382,7 @@ fn another_jobs_line_is_still_noticed_where_the_loader_had_nothing_to_say() {
 }
 
 #[test]
-fn so_it_is_after_a_command_that_was_not_found() {
+fn another_jobs_line_is_still_noticed_after_a_command_that_was_not_found() {
     let mut job = cut_after_command("env missing-command >>data 2>&1; echo own >>data");
     let lines = fs::read_to_string(job.path("data")).unwrap();
     fs::write(job.path("data"), lines + "B\n").unwrap();
@@ -428,18 +428,18 @@ fn what_is_stored_in_a_mapping_that_has_grown_is_taken_back() {
 }
 
 #[test]
-fn so_it_is_if_that_is_made_writable_only_afterwards() {
+fn a_store_in_a_grown_mapping_is_taken_back_if_that_is_made_writable_only_afterwards() {
     assert_stores_are_taken_back("grow-protected", "changed");
 }
 
 #[test]
-fn so_it_is_if_a_child_has_made_it_grow() {
+fn a_store_in_a_mapping_that_a_child_has_grown_is_taken_back() {
     assert_stores_are_taken_back("grow-child", "changed");
     assert_stores_are_taken_back("grow-inherited", "changed");
 }
 
 #[test]
-fn so_it_is_if_a_script_has_made_it_grow() {
+fn a_store_in_a_mapping_that_a_script_has_grown_is_taken_back() {
     assert_stores_are_taken_back("script", "grown");
 }
 
@@ -455,7 +455,7 @@ fn a_program_that_is_started_by_its_descriptor_is_refused_if_it_cannot_be_watche
 }
 
 #[test]
-fn so_is_one_that_the_rank_itself_becomes() {
+fn an_unwatched_program_that_the_rank_becomes_by_its_descriptor_is_refused() {
     let mut job = stopped("-n 1", "exec");
     job.resume("").tell("go").wait_for_line("changed").cut_all_power();
     job.assert_refuses("resume job --check", "/bin/sh, whose changes to files cannot be seen");
@@ -487,7 +487,7 @@ fn a_job_is_resumed_whose_ranks_write_to_a_large_file_that_another_has_mapped() 
 }
 
 #[test]
-fn it_halts_if_somebody_else_has_changed_or_replaced_such_a_file() {
+fn a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_file() {
     for is_replaced in [false, true] {
         let mut job = stopped("-n 1", "input");
         if is_replaced {

@@ -202,7 +202,7 @@ fn a_replay_that_listens_for_an_answer_to_a_datagram_halts_the_job() {
 }
 
 #[test]
-fn so_do_datagrams_from_two_other_threads() {
+fn a_replay_of_datagrams_from_two_other_threads_halts_the_job() {
     with_datagrams("datagram-threads").0.assert_halts(&["datagrams from several threads"]);
 }
 
@@ -280,7 +280,7 @@ fn a_hangup_that_had_been_handled_is_not_forgotten() {
 }
 
 #[test]
-fn nor_is_a_warning_of_a_time_limit_or_a_signal_that_was_waited_for() {
+fn a_warning_of_a_time_limit_or_a_signal_that_was_waited_for_is_not_forgotten() {
     killed_after(Signal::XCPU, "hangup").assert_halts(&["a signal from another process"]);
     killed_after(Signal::USR1, "sigwait").assert_halts(&["a signal from another process"]);
 }
@@ -327,12 +327,12 @@ fn an_outsider_does_not_get_a_ranks_lock_unnoticed_during_a_recovery() {
 }
 
 #[test]
-fn nor_does_it_after_a_command_that_cannot_be_watched() {
+fn an_outsider_does_not_get_a_ranks_lock_unnoticed_after_an_unwatched_command() {
     update_during_a_recovery("counter-after-a-command", 2);
 }
 
 #[test]
-fn nor_does_it_before_such_a_command() {
+fn an_outsider_does_not_get_a_ranks_lock_unnoticed_before_an_unwatched_command() {
     update_during_a_recovery("counter-before-a-command", 2);
 }
 
@@ -360,19 +360,19 @@ fn known_issue_a_file_that_was_changed_while_the_rank_still_had_its_lock_halts_n
 
 /// The rank's own first write must not pass for the cause of the file's new time.
 #[test]
-fn nor_does_one_that_comes_between_two_of_the_ranks_writes() {
+fn an_outsiders_update_between_two_of_the_ranks_writes_does_not_go_unnoticed() {
     update_during_a_recovery("counter-twice", 3);
 }
 
 #[test]
-fn but_two_such_writes_with_a_failure_between_them_halt_nothing() {
+fn two_writes_under_a_lock_with_a_failure_between_them_halt_nothing() {
     let mut job = loose_end("counter-twice");
     job.wait_for_file("ready").kill_rank(0);
     assert_eq!(job.stop().read("count"), "rr");
 }
 
 #[test]
-fn nor_one_that_changes_a_file_which_the_rank_reads_twice() {
+fn an_outsiders_change_to_a_file_that_the_rank_reads_twice_does_not_go_unnoticed() {
     let job = interfere_during_a_recovery("counter-read");
     assert_halts_or(job, "a file changed under the lock", |outcome| outcome.stdout == "0\n");
 }

@@ -177,7 +177,9 @@ fn a_job_that_is_resumed_after_a_halt_and_after_a_power_cut_has_got_past_two_fai
     job.kill_machines(&["m0", "m1", "m2"]).end_leg(70);
     job.resume("--machines 5 --store store").wait_for_recovery();
     // Only a console writes the history down, and the power cut takes that too.
-    let is_on_record = |job: &mut Job| std::fs::read_to_string(job.path("job/history.jsonl")).unwrap().contains("\"resumed\"");
+    let is_on_record = |job: &mut Job| {
+        std::fs::read_to_string(job.path("job/history.jsonl")).unwrap().contains("\"resumed\"")
+    };
     job.wait("the console to have seen this leg", |job| is_on_record(job).then_some(()));
     job.cut_all_power().resume("--machines 5 --store store").wait_for_recovery();
     job.tell("enough");

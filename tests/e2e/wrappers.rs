@@ -169,12 +169,12 @@ fn a_script_may_kill_its_own_pythons() {
 }
 
 #[test]
-fn and_it_may_kill_those_of_another_rank() {
+fn a_script_may_kill_the_pythons_of_another_rank() {
     assert_eq!(run("-n 2", "neighbours").finish().read("result"), "whole\n");
 }
 
 #[test]
-fn and_it_may_end_them_in_ways_that_are_not_seen() {
+fn a_script_may_end_its_pythons_in_ways_that_are_not_seen() {
     assert_eq!(run("-n 1", "unseen").finish().read("log"), "done\n");
 }
 

@@ -105,7 +105,7 @@ fn a_name_has_one_first_life() {
 }
 
 #[test]
-fn and_none_once_the_job_is_under_way_though_its_mark_is_gone() {
+fn a_name_has_no_first_life_once_the_job_is_under_way_though_its_mark_is_gone() {
     use regrow_control::{Event, What};
     let (_scratch, heard) = job();
     let what = What::Started { ranks: 1, machines: 1 };

@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_carries_frames_between_resets_is_not() {
+    fn a_link_that_carries_frames_between_resets_is_not_reported() {
         assert_eq!(after_resets(|second| second % 4 == 0), None);
     }
 }

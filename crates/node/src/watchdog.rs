@@ -116,7 +116,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_is_blocked_or_spins_is_not() {
+    fn an_event_loop_that_is_blocked_or_spins_is_ended() {
         assert!(verdict(0.0, u32::MAX).unwrap().contains("system call"));
         assert!(verdict(1.0, u32::MAX).unwrap().contains("loop"));
     }

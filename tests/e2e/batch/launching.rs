@@ -81,7 +81,7 @@ fn a_node_that_died_before_the_start_is_left_out() {
 
 /// Slurm takes the node out of the allocation after Regrow has asked for its nodes, and refuses any step that names it.
 #[test]
-fn so_is_one_that_slurm_gives_up_on_during_the_start() {
+fn a_node_that_slurm_gives_up_on_during_the_start_is_left_out() {
     let slurm = Slurm::start(3);
     let job = slurm.prepare(2);
     Program::coast("").copy_to(&job.path("coast"));

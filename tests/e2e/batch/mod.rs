@@ -135,7 +135,7 @@ fn a_first_leg_whose_launcher_was_killed_before_any_daemon_had_started_is_starte
 }
 
 #[test]
-fn one_whose_daemons_are_coming_is_left_to_them() {
+fn a_first_leg_whose_daemons_are_coming_is_left_to_them() {
     assert_eq!(after_a_first_launcher("mv made job; touch job/started/m0"), "attach\n");
 }
 

@@ -97,7 +97,7 @@ fn with_other_library_on_spares(machines: &str) -> Cluster {
 }
 
 #[test]
-fn but_a_machine_with_other_libraries_takes_over_with_those_that_the_job_began_with() {
+fn a_machine_with_other_libraries_takes_over_with_those_that_the_job_began_with() {
     for (interval, checkpoints) in [("500ms", 1), ("1h", 0)] {
         let options = format!("-n 2 -k 2 --machines 1 --checkpoint-every {interval}");
         let mut cluster = with_other_library_on_spares(&options);

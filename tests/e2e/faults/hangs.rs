@@ -34,7 +34,7 @@ fn a_rank_moves_if_its_own_checkpoint_cannot_read_what_it_has_spilled() {
 }
 
 #[test]
-fn it_waits_for_its_store_if_there_is_no_other_machine() {
+fn a_rank_waits_for_its_hung_store_if_there_is_no_other_machine() {
     let mut cluster = at("spilled", &format!("{SPILLING} --machines 1"));
     cluster.hang_disk("m0", &[DiskCall::Read]).tell("capture");
     cluster.wait_for_hang(&["m0"], DiskCall::Read);
@@ -86,7 +86,7 @@ fn a_job_survives_a_loss_while_no_daemon_can_reach_the_job_directory() {
 }
 
 #[test]
-fn so_it_does_before_the_first_checkpoint_when_ranks_start_from_nothing() {
+fn a_job_survives_a_loss_before_its_first_checkpoint_while_no_daemon_can_reach_its_directory() {
     let options = "-n 3 --machines 3 --spares 1 -k 2 --checkpoint-every 1h";
     let mut cluster = Cluster::run(options, &Program::new("orphans.c", "0"));
     cluster.wait_for_progress().wait_to_see("the spare", |status| status.is_up("m3"));

@@ -50,7 +50,7 @@ fn a_rank_that_is_frozen_with_the_lock_on_a_lane_holds_up_no_neighbour() {
 }
 
 #[test]
-fn nor_does_one_that_is_killed_with_it() {
+fn a_rank_that_is_killed_with_the_lock_on_a_lane_holds_up_no_neighbour() {
     killed_in(InLane::Read, 2000);
 }
 
@@ -105,7 +105,7 @@ fn zombies_that_keep_their_lanes_change_no_message() {
 }
 
 #[test]
-fn nor_do_they_leave_orphans_where_timing_decides_the_messages() {
+fn zombies_that_keep_their_lanes_leave_no_orphans_where_timing_decides_the_messages() {
     let mut cluster = Cluster::run_orphans(PAIRS);
     outlive_their_daemon(&mut cluster, false);
     cluster.end_orphans();
@@ -296,7 +296,7 @@ fn a_wild_pointer_damages_no_message_of_a_neighbour() {
 }
 
 #[test]
-fn nor_does_it_make_a_replay_wait_for_bytes_that_were_never_sent() {
+fn a_wild_pointer_makes_no_replay_wait_for_bytes_that_were_never_sent() {
     let mut cluster = Cluster::run(
         "-n 3 --machines 3 --slots 3 -k 2 --checkpoint-every 1h",
         &Program::new("wild_outlet.c", ""),

@@ -27,17 +27,17 @@ fn machines_that_are_cut_off_are_replaced_and_come_back() {
 }
 
 #[test]
-fn so_are_machines_that_can_hear_but_not_send() {
+fn machines_that_can_hear_but_not_send_are_replaced_and_come_back() {
     replaced_and_back(|cluster, names| _ = cluster.isolate(names, Way::Out));
 }
 
 #[test]
-fn so_are_machines_that_can_send_but_not_hear() {
+fn machines_that_can_send_but_not_hear_are_replaced_and_come_back() {
     replaced_and_back(|cluster, names| _ = cluster.isolate(names, Way::In));
 }
 
 #[test]
-fn so_are_machines_that_still_reach_each_other_and_the_console() {
+fn cut_off_machines_that_still_reach_each_other_and_the_console_are_replaced_and_come_back() {
     replaced_and_back(|cluster, names| _ = cluster.cut_between(names, &["m1", "m2", "m4", "m5", "m6"]));
 }
 
@@ -100,12 +100,12 @@ fn one_end_of_a_link_that_stays_bad_is_replaced() {
 }
 
 #[test]
-fn so_is_one_end_of_a_link_that_loses_only_large_packets() {
+fn one_end_of_a_link_that_loses_only_large_packets_is_replaced() {
     assert_eq!(bad_links(&["m6"], "meta length > 1400").len(), 1);
 }
 
 #[test]
-fn so_is_one_end_of_a_link_that_every_large_packet_resets() {
+fn one_end_of_a_link_that_every_large_packet_resets_is_replaced() {
     let mut cluster = Cluster::init(SEVEN, &Program::new("flood.c", "ring 20+"));
     cluster.boot_all().wait_for_line("done 10%");
     cluster.endanger(&["m5", "m6"]).reset_large_between("m5", "m6");
@@ -133,7 +133,7 @@ fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
 }
 
 #[test]
-fn so_is_one_that_keeps_its_connections_but_can_open_no_new_one() {
+fn a_machine_that_keeps_its_connections_but_can_open_no_new_one_is_the_one_to_go() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --spares 1 --wait-for-machines 30s");
     cluster.expect_to_lose(&["m2"]).forbid_calls("m2");
     cluster.wait_until("its rank to move", |status| status.ranks[2].incarnation > 0);
@@ -167,7 +167,7 @@ fn under_slurm_it_stays_for_as_long_as_the_job_shows_signs_of_life() {
 }
 
 #[test]
-fn and_for_as_long_as_it_cannot_see_the_job_directory_either() {
+fn under_slurm_a_console_that_is_cut_off_stays_while_it_cannot_see_the_job_directory() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 5s");
     cluster.lose_console().attach_under_slurm().wait_for_progress();
     cluster.shell_on_console("mount -t tmpfs none job");

@@ -16,7 +16,7 @@ fn writes_that_a_failed_sync_has_dropped_are_made_again() {
 }
 
 #[test]
-fn so_are_those_that_a_failed_write_has_dropped() {
+fn writes_that_a_failed_write_has_dropped_are_made_again() {
     with_outage_in("write").finish().assert_passed();
 }
 
@@ -26,7 +26,7 @@ fn a_read_of_a_scratch_file_waits() {
 }
 
 #[test]
-fn so_do_a_stat_and_an_open_that_changes_nothing() {
+fn a_stat_and_an_open_that_changes_nothing_wait_out_an_outage() {
     for what in ["stat", "open"] {
         with_outage_in(what).finish().assert_passed();
     }
@@ -53,12 +53,12 @@ fn a_scripts_look_at_a_file_waits_out_an_outage() {
 }
 
 #[test]
-fn so_does_a_childs_look() {
+fn a_childs_look_at_a_file_waits_out_an_outage() {
     assert_looks_wait(&Program::new("outage.c", "children"));
 }
 
 #[test]
-fn so_does_its_read_of_an_open_file() {
+fn a_childs_read_of_an_open_file_waits_out_an_outage() {
     let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("outage.c", "children"));
     cluster.boot_all();
     assert!(cluster.finish().stdout.contains("read has found it"), "the outage has reached the child");
@@ -92,17 +92,17 @@ fn a_commands_call_that_can_be_repeated_waits_out_an_outage() {
 }
 
 #[test]
-fn one_that_cannot_waits_before_it_is_made() {
+fn a_commands_call_that_cannot_be_repeated_waits_before_it_is_made() {
     assert_changes_wait("mkdir-away write-away append-away", "line\nline\n");
 }
 
 #[test]
-fn it_waits_for_the_source_of_a_copy_and_for_a_second_name_too() {
+fn a_command_waits_for_the_source_of_a_copy_and_for_a_second_name() {
     assert_changes_wait("write-away copy-away rename-away", "line\n");
 }
 
 #[test]
-fn and_halts_the_job_if_it_fails_all_the_same() {
+fn a_commands_call_that_cannot_be_repeated_halts_the_job_if_it_fails() {
     for how in ["mkdir", "write", "append-synced", "close"] {
         for cluster in in_a_child_and_a_script(&format!(r#""$0" change {how}"#)) {
             let stderr = cluster.finish_with(70).stderr;
@@ -265,7 +265,7 @@ fn assert_moves_on(every: &str, program: Program) {
 
 /// The four jobs wait for their five minutes together.
 #[test]
-fn so_does_one_that_needs_it_only_for_an_input_a_mapping_or_its_script() {
+fn a_successor_moves_on_from_a_dead_mount_that_it_needs_for_an_input_a_mapping_or_its_script() {
     if std::fs::File::options().write(true).open("/dev/fuse").is_err() {
         return eprintln!("skipped: /dev/fuse cannot be opened");
     }
@@ -326,7 +326,7 @@ fn a_failed_write_to_a_scratch_file_halts_the_job() {
 }
 
 #[test]
-fn so_does_a_failed_sync_of_an_append() {
+fn a_failed_sync_of_an_append_halts_the_job() {
     let stderr = with_outage_in("append").finish_with(70).stderr;
     assert!(stderr.contains("server/file could not be stored"), "{stderr}");
 }
@@ -372,7 +372,7 @@ fn a_stop_waits_for_the_job_directory() {
 }
 
 #[test]
-fn so_does_the_note_that_the_job_has_ended() {
+fn the_note_that_the_job_has_ended_waits_for_the_job_directory() {
     let mut cluster = Cluster::init("-n 1 --machines 1", &Program::new("chatter.c", "10"));
     cluster.fail_opens("m0", "job/views/").boot("m0");
     let farewells = cluster.path("job/farewells");

@@ -27,7 +27,7 @@ fn a_rank_that_always_runs_out_of_memory_ends_the_job() {
 }
 
 #[test]
-fn so_does_one_that_is_always_killed_at_one_point_of_its_program() {
+fn a_rank_that_is_always_killed_at_one_point_of_its_program_ends_the_job() {
     let outcome = Cluster::run("-n 5 --machines 5", &Program::new("endings.c", "kill")).finish_with(KILLED);
     assert!(outcome.stderr.contains("rank 2 was killed by SIGKILL 50 times"), "{}", outcome.stderr);
 }

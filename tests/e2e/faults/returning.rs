@@ -29,7 +29,7 @@ fn a_machine_that_was_given_up_waits_for_its_job_directory_and_its_store() {
 }
 
 #[test]
-fn it_returns_though_regrow_itself_was_out_of_reach() {
+fn a_machine_returns_though_regrow_itself_was_out_of_reach() {
     let mut cluster = Cluster::run_orphans(WITH_A_SPARE);
     let programs = staged_build().join("bin").display().to_string();
     return_without(&mut cluster, &programs);
@@ -39,7 +39,7 @@ fn it_returns_though_regrow_itself_was_out_of_reach() {
 }
 
 #[test]
-fn it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited() {
+fn a_machine_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
     cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 3);
     cluster.heal("m1").wait_for_repair();
@@ -47,7 +47,7 @@ fn it_returns_after_a_cut_that_is_longer_than_the_job_would_have_waited() {
 }
 
 #[test]
-fn so_it_does_with_no_console() {
+fn a_machine_returns_after_a_long_cut_with_no_console() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 15s"));
     cluster.lose_console().expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
     cluster.heal("m1").attach();
@@ -57,7 +57,7 @@ fn so_it_does_with_no_console() {
 
 /// For as long as it stays, `regrow resume` takes the job for one that is running.
 #[test]
-fn but_it_leaves_once_the_job_has_died_without_a_word() {
+fn a_machine_that_is_cut_off_leaves_once_the_job_has_died_without_a_word() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 8s"));
     cluster.expect_to_lose(&["m1"]).isolate(&["m1"], Way::Both).wait_for_log("m1", UP, 2);
     cluster.lose_console().crash(&["m0", "m2", "m3", "m4", "m5"]).heal("m1");
@@ -100,7 +100,7 @@ fn most_machines_do_not_start_the_job_again_from_unused_copies_of_its_directory(
 }
 
 #[test]
-fn nor_do_all_machines_of_a_job_that_had_a_launcher() {
+fn all_machines_of_a_job_that_had_a_launcher_do_not_start_it_again_from_unused_copies() {
     let mut job = Job::run("-n 5 --machines 5 --wait-for-machines 8s", &Program::new("orphans.c", "0"));
     job.wait_for_progress().cut_all_power();
     for entry in std::fs::read_dir(job.path("job")).unwrap().flatten() {
@@ -123,7 +123,7 @@ fn with_a_shared_one_most_are_enough_for_the_first_start() {
 }
 
 #[test]
-fn it_gives_up_as_a_machine_that_is_cut_off_does() {
+fn a_machine_that_cannot_start_again_gives_up_as_one_that_is_cut_off_does() {
     let mut cluster = Cluster::run_orphans(&format!("{WITH_A_SPARE} --wait-for-machines 20s"));
     return_without(&mut cluster, "job");
     let (code, log) = (cluster.wait_for_exit("m1"), cluster.log_of("m1"));

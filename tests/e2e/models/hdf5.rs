@@ -30,7 +30,7 @@ fn checked_contents(outcome: Outcome) -> String {
 }
 
 #[test]
-fn it_writes_what_it_writes_under_mpich() {
+fn hdf5_writes_what_it_writes_under_mpich() {
     let user = User::with_regrow();
     let series = series(&user, "3");
     user.run_under_mpich(3, &series, user.home());
@@ -39,7 +39,7 @@ fn it_writes_what_it_writes_under_mpich() {
 }
 
 #[test]
-fn its_file_is_the_same_after_losing_two_machines() {
+fn an_hdf5_file_is_the_same_after_losing_two_machines() {
     let user = User::with_regrow();
     let series = series(&user, "100+");
     let mut job = user.run(OPTIONS, &series, &[]);
@@ -69,7 +69,7 @@ fn a_parallel_hdf5_file_is_the_same_after_a_power_cut() {
 }
 
 #[test]
-fn its_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed() {
+fn hdf5s_lock_keeps_a_second_writer_out_even_after_the_holder_has_failed() {
     let user = User::with_regrow();
     let mut job = user.run(OPTIONS, &built(&user, "hdf5_turns.c", ""), &[]);
     job.wait_for_line("open").wait_for_checkpoints(2).kill_machines(&["m1"]).wait_for_recovery();
@@ -125,7 +125,7 @@ fn a_writer_survives_a_failure_after_a_command_that_cannot_be_watched() {
 }
 
 #[test]
-fn so_does_one_that_has_not_written_since_that_command() {
+fn a_writer_that_has_not_written_since_an_unwatched_command_survives_a_failure() {
     assert_survives_beside_command("idle");
 }
 

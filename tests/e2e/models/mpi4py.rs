@@ -4,7 +4,7 @@ use super::{THREE_MACHINES, check_each, left_out_of, names_in, source};
 use regrow_tests::{Program, User};
 
 #[test]
-fn its_suite_passes_in_every_supported_area() {
+fn mpi4pys_suite_passes_in_every_supported_area() {
     let user = User::with_regrow();
     let (python, driver) = (user.install_python(), user.copy(&source("mpi4py_suite.py")));
     let (suite, left_out) = (python.join("mpi4py/test"), left_out_of("mpi4py"));

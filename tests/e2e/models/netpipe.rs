@@ -4,7 +4,7 @@ use super::THREE_MACHINES;
 use regrow_tests::{Program, User};
 
 #[test]
-fn its_integrity_test_passes() {
+fn netpipes_integrity_test_passes() {
     let user = User::with_regrow();
     for receives in ["", "-a", "-S"] {
         let netpipe = Program { path: "/usr/bin/NPmpich2".into(), args: format!("-i -n 10 {receives}") };

@@ -83,12 +83,12 @@ fn run_three_ways(mode: &str) -> Fields {
 }
 
 #[test]
-fn it_gives_the_same_bits_after_losing_three_machines() {
+fn veros_gives_the_same_bits_after_losing_three_machines() {
     assert_eq!(run_three_ways("diskless").len(), 7);
 }
 
 #[test]
-fn its_netcdf_files_hold_the_same_bits_after_losing_three_machines() {
+fn the_netcdf_files_of_veros_hold_the_same_bits_after_losing_three_machines() {
     let fields = run_three_ways("files");
     for wanted in
         ["temp in acc_basic.snapshot.nc", "u in acc_basic.averages.nc", "trans in acc_basic.overturning.nc"]

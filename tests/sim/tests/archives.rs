@@ -44,7 +44,7 @@ fn a_rank_that_computes_holds_nobody_and_its_capture_completes_the_archive() {
 }
 
 #[test]
-fn one_that_runs_a_child_holds_nobody_either_and_there_is_no_archive_until_that_ends() {
+fn a_rank_that_runs_a_child_holds_nobody_and_there_is_no_archive_until_that_ends() {
     let mut job = ring_beside(Op::Child(40 * SECOND));
     assert!(slowest_second(&mut job) > 80);
     assert_eq!(["isolated ranks", "archives"].map(|what| job.count(what)), [0, 0]);

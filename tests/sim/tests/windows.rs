@@ -69,7 +69,7 @@ fn wide_windows_that_were_had_in_turn_cannot_all_be_used_at_once() {
 }
 
 #[test]
-fn nor_do_sources_that_come_one_by_one_each_leave_a_wide_window_unmatched() {
+fn sources_that_come_one_by_one_do_not_each_leave_a_wide_window_unmatched() {
     let root = (1..=SOURCES).rev().flat_map(receive).collect();
     let acks = acks_of_root(root, |rank| vec![Op::Compute(QUIET * rank), Op::send(0, 0, LONG)]);
     let unexpected: u64 = (1..SOURCES).map(|rank| resting_point(&acks, rank)).sum();

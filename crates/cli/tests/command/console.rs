@@ -261,7 +261,7 @@ fn left_output_that_joins_in_the_middle_of_a_race_to_print_is_no_success() {
 }
 
 #[test]
-fn nor_is_a_stderr_that_cannot_be_written() {
+fn a_stderr_that_cannot_be_written_is_no_success() {
     let (sandbox, job) = init();
     write_exit_record(&job, 0);
     let code = || {

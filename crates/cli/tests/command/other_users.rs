@@ -37,7 +37,7 @@ fn nothing_is_run_from_a_job_directory_that_others_may_write_in() {
 }
 
 #[test]
-fn nor_is_a_store_used_that_they_may_write_in() {
+fn a_store_that_others_may_write_in_is_not_used() {
     let sandbox = Sandbox::new();
     sandbox.shell("mkdir -m 770 store");
     assert_refused(&sandbox, "init refused --store store -- true", "chmod go-w");

@@ -45,7 +45,7 @@ fn strangers_at_a_few_of_its_old_addresses_do_not_keep_a_job_from_being_judged()
 
 /// These are of another job.
 #[test]
-fn nor_do_strangers_at_half_of_them() {
+fn strangers_at_half_of_its_old_addresses_do_not_keep_a_job_from_being_judged() {
     use regrow_transport::{Credentials, Key, Listener};
     let sandbox = Sandbox::new();
     assert_eq!(sandbox.run("regrow init job --machines 2 -k 1 -- true").code, Some(0));

@@ -78,7 +78,7 @@ fn silent_machines_are_lost_within_five_seconds_and_no_others() {
 
 /// With these seeds, the machines just before one of the rack in the order of ids are mostly of that rack too.
 #[test]
-fn so_is_a_rack_whose_machines_are_neighbours() {
+fn a_silent_rack_whose_machines_are_neighbours_is_lost_within_five_seconds() {
     [1, 5, 7].into_iter().for_each(lose_silent_machines);
 }
 
@@ -108,6 +108,6 @@ fn a_rack_that_is_cut_off_little_by_little_takes_no_other_machine_with_it() {
 
 /// With this seed the leader is in that rack, and so are the witnesses against machines that it can no longer reach.
 #[test]
-fn nor_does_such_a_rack_with_another_seed() {
+fn a_rack_that_is_cut_off_gradually_takes_no_other_machine_with_a_second_seed() {
     cut_off_little_by_little(10);
 }

@@ -27,7 +27,7 @@ fn silent_machines_are_lost_within_five_seconds_even_if_one_led() {
 }
 
 #[test]
-fn so_they_are_however_many_racks_there_are() {
+fn silent_machines_are_lost_within_five_seconds_however_many_racks_there_are() {
     for_seeds(5, |seed| {
         for (machines, racks) in [(16, 1), (16, 2), (7, 3), (16, 3), (16, 16)] {
             let mut cluster = Cluster::new(seed, machines, racks, 3).started();

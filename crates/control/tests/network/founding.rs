@@ -95,7 +95,7 @@ fn wiped_voters_that_are_cut_off_do_not_found_a_second_job() {
 }
 
 #[test]
-fn nor_do_they_after_a_power_cut_that_has_left_the_others_their_disks() {
+fn wiped_voters_found_no_second_job_after_a_power_cut_that_left_the_others_their_disks() {
     let mut cluster = Cluster::new(1, 9, 1, 3).started();
     (0..9).for_each(|machine| cluster.power_off(machine));
     (0..9).for_each(|machine| cluster.boot_as(machine, machine < 4));
@@ -106,7 +106,7 @@ fn nor_do_they_after_a_power_cut_that_has_left_the_others_their_disks() {
 
 /// These know exactly what they would know at a first start to which two machines never came.
 #[test]
-fn nor_do_most_of_all_founders() {
+fn a_wiped_majority_of_the_founders_founds_no_second_job() {
     let mut cluster = with_copies().started();
     cluster.isolate(&[0, 1, 2]);
     (0..3).for_each(|machine| cluster.boot_as(machine, true));
@@ -115,7 +115,7 @@ fn nor_do_most_of_all_founders() {
 }
 
 #[test]
-fn nor_all_but_one_after_a_power_cut() {
+fn founders_that_are_all_wiped_but_one_found_no_second_job_after_a_power_cut() {
     let mut cluster = with_copies().started();
     (0..5).for_each(|machine| cluster.power_off(machine));
     (0..5).for_each(|machine| cluster.boot_as(machine, machine < 4));
@@ -144,7 +144,7 @@ fn known_issue_founders_whose_shared_directory_is_put_back_start_the_job_again()
     cluster.run(70 * SECOND);
 }
 
-/// A known issue. The others know exactly what they do in `nor_all_but_one_after_a_power_cut`.
+/// A known issue. The others know exactly what they do in `founders_that_are_all_wiped_but_one_found_no_second_job_after_a_power_cut`.
 #[test]
 #[should_panic(expected = "the job has not started")]
 fn known_issue_with_copies_the_start_survives_a_founder_that_is_killed_before_it_is_heard() {

@@ -112,7 +112,7 @@ fn a_machine_that_loses_large_packets_gets_its_complaints_through() {
 }
 
 #[test]
-fn so_does_one_that_leads() {
+fn a_leader_that_loses_large_packets_gets_its_complaints_through() {
     for_seeds(1, |seed| assert_hub_is_replaced(seed, Cluster::leader));
 }
 

@@ -84,7 +84,7 @@ fn ranks_leave_one_machine_whose_mount_fails_and_a_second_halts_the_job() {
 }
 
 #[test]
-fn that_machine_is_not_taken_for_a_spare_at_the_next_failure() {
+fn a_machine_whose_mount_has_failed_is_not_taken_for_a_spare_at_the_next_failure() {
     let mut job = Job::on(7);
     let reason = format!("it could not read{}", regrow_protocol::roster::SEE_TO_SERVER);
     let bad = job.rank(0).machine;

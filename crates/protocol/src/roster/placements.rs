@@ -129,7 +129,7 @@ mod tests {
     }
 
     #[test]
-    fn it_is_empty_until_a_rank_is_placed() {
+    fn placements_are_empty_until_a_rank_is_placed() {
         assert!(Placements::default().is_empty());
         assert!(!Placements::from_iter([on(0)]).is_empty());
     }
@@ -149,7 +149,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn it_reads_like_a_list_and_has_the_fewest_runs(moves in prop::collection::vec((0..12u32, 0..3u64), 0..40)) {
+        fn placements_read_like_a_list_and_have_the_fewest_runs(moves in prop::collection::vec((0..12u32, 0..3u64), 0..40)) {
             let mut list = vec![on(0); 12];
             let mut placements = Placements::from_iter(list.clone());
             for (rank, machine) in moves {

@@ -29,7 +29,7 @@ fn no_byte_of_a_message_can_change_unnoticed() {
 }
 
 #[test]
-fn it_sends_to_another_rank_or_another_length_or_in_another_mode() {
+fn replay_diverges_if_it_sends_to_another_rank_or_another_length_or_in_another_mode() {
     let mut first = Solo::plain();
     for to in [1, 2] {
         first.send(to);
@@ -48,7 +48,7 @@ fn it_sends_to_another_rank_or_another_length_or_in_another_mode() {
 }
 
 #[test]
-fn it_sends_elsewhere_while_replay_lags_behind_its_sends() {
+fn replay_diverges_if_it_sends_elsewhere_while_replay_lags_behind_its_sends() {
     let mut first = Solo::plain();
     first.post(from(3));
     first.hear_from([3]);
@@ -66,7 +66,7 @@ fn it_sends_elsewhere_while_replay_lags_behind_its_sends() {
 }
 
 #[test]
-fn it_waits_for_a_message_that_is_not_sent_again() {
+fn replay_diverges_if_it_waits_for_a_message_that_is_not_sent_again() {
     let mut first = Solo::plain();
     first.hear_from([1]);
     first.receive(ANY);
@@ -79,7 +79,7 @@ fn it_waits_for_a_message_that_is_not_sent_again() {
 }
 
 #[test]
-fn it_waits_for_an_acknowledgement_that_is_not_sent_again() {
+fn replay_diverges_if_it_waits_for_an_acknowledgement_that_is_not_sent_again() {
     let mut first = Solo::plain();
     let request = first.send_synchronously(1);
     first.hear(1, &acknowledgement());
@@ -94,7 +94,7 @@ fn it_waits_for_an_acknowledgement_that_is_not_sent_again() {
 }
 
 #[test]
-fn it_waits_for_a_synchronous_send_where_it_received() {
+fn replay_diverges_if_it_waits_for_a_synchronous_send_where_it_received() {
     let mut first = Solo::plain();
     first.hear_from([2]);
     first.receive(ANY);
@@ -105,7 +105,7 @@ fn it_waits_for_a_synchronous_send_where_it_received() {
 }
 
 #[test]
-fn it_polls_where_it_received() {
+fn replay_diverges_if_it_polls_where_it_received() {
     let mut first = Solo::plain();
     first.hear_from([1]);
     first.receive(ANY);
@@ -116,7 +116,7 @@ fn it_polls_where_it_received() {
 }
 
 #[test]
-fn it_waits_where_it_tested() {
+fn replay_diverges_if_it_waits_where_it_tested() {
     let mut first = Solo::plain();
     first.hear_from([1]);
     let request = first.post(ANY);
@@ -129,7 +129,7 @@ fn it_waits_where_it_tested() {
 }
 
 #[test]
-fn it_waits_for_any_where_a_test_missed() {
+fn replay_diverges_if_it_waits_for_any_where_a_test_missed() {
     let mut first = Solo::plain();
     let request = first.post(ANY);
     assert_eq!(first.ask(test_any(&[request])), Ok(Answer::Missed));
@@ -141,7 +141,7 @@ fn it_waits_for_any_where_a_test_missed() {
 }
 
 #[test]
-fn it_tests_where_it_probed() {
+fn replay_diverges_if_it_tests_where_it_probed() {
     let mut first = Solo::plain();
     first.hear_from([1]);
     first.ask(probe(ANY)).unwrap();
@@ -153,7 +153,7 @@ fn it_tests_where_it_probed() {
 }
 
 #[test]
-fn it_tests_fewer_requests_than_the_answer_needs() {
+fn replay_diverges_if_it_tests_fewer_requests_than_the_answer_needs() {
     let mut first = Solo::plain();
     first.hear_from([2]);
     let requests = [1, 2].map(|source| first.post(from(source)));
@@ -166,7 +166,7 @@ fn it_tests_fewer_requests_than_the_answer_needs() {
 }
 
 #[test]
-fn it_leaves_out_a_receive_that_a_foreseen_choice_acknowledged() {
+fn replay_diverges_if_it_leaves_out_a_receive_that_a_foreseen_choice_acknowledged() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Choices { count: 1 });
     first.forecast(ORIGIN, Outcomes::Named { count: 1 });

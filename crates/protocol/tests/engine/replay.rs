@@ -103,7 +103,7 @@ fn new_ground_is_not_reported_before_such_an_acknowledgement_is_in_the_log() {
 
 /// A wait-for probe would come round, if the source is in replay too and waits for that acknowledgement.
 #[test]
-fn nor_is_a_wait_for_the_message_that_has_followed_it() {
+fn a_wait_for_a_message_is_not_reported_before_an_owed_acknowledgement_is_in_the_log() {
     let mut first = owing(Solo::plain(), None);
     first.post(from(2));
     first.hear_from([2]);
@@ -237,7 +237,7 @@ fn a_poll_is_known_again_whenever_a_forgotten_receive_completes() {
 }
 
 #[test]
-fn nor_does_a_poll_that_succeeded_the_last_time() {
+fn a_poll_that_succeeded_before_the_checkpoint_does_not_block_in_the_successor() {
     let mut first = Solo::plain();
     first.forecast(ORIGIN, Outcomes::Named { count: 100 });
     first.forecast(ORIGIN, Outcomes::Choices { count: 100 });

@@ -81,7 +81,7 @@ fn a_stop_asks_for_one_as_soon_as_no_rank_is_recovering() {
 }
 
 #[test]
-fn one_that_was_given_up_is_deleted_and_tried_again_after_a_rest_that_grows() {
+fn an_archive_that_was_given_up_is_deleted_and_tried_again_after_a_rest_that_grows() {
     let (mut root, mut leaf) = (root(), leaf());
     for archive in [1, 2] {
         for (lone, all) in [(&mut root, true), (&mut leaf, false)] {

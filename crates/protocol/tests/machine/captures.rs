@@ -29,7 +29,7 @@ fn a_capture_that_claims_what_the_rank_never_had_counts_as_a_crash() {
 }
 
 #[test]
-fn so_does_one_that_could_not_be_stored_now() {
+fn a_capture_that_could_not_be_stored_now_counts_as_a_crash() {
     assert_disowned(&capture(&mut running(Config { protected: false, ..config() }), 0));
 
     let mut checkpoint_replicator = running(config());

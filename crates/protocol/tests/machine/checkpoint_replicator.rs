@@ -185,7 +185,7 @@ fn a_silent_vault_is_passed_over_at_once_while_a_sender_is_stopped() {
 }
 
 #[test]
-fn nor_is_a_commit_waited_for_then() {
+fn a_commit_is_not_waited_for_while_a_sender_is_stopped() {
     let falls_back = |does_c_answer: bool| {
         let mut lone = running(config());
         // A tail that is worth waiting a second for.

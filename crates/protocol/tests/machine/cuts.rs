@@ -67,7 +67,7 @@ fn a_rank_is_not_prepared_until_its_earlier_checkpoint_is_over() {
 }
 
 #[test]
-fn nor_until_its_replay_is() {
+fn a_rank_is_not_prepared_until_its_replay_is_over() {
     let mut lone = restarted(config(), &[]);
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Preparing)), []);
     assert!(
@@ -131,7 +131,7 @@ fn an_isolated_rank_is_given_nothing_and_frees_nothing_until_it_captures() {
 }
 
 #[test]
-fn it_is_given_its_messages_if_the_archive_is_given_up() {
+fn an_isolated_rank_is_given_its_messages_if_the_archive_is_given_up() {
     let mut lone = isolated();
     receive(&mut lone, 10);
     assert!(delivers(&lone.decide(|roster| roster.archives.attempt = None)));

@@ -37,14 +37,14 @@ fn a_daemon_that_ends_leaves_the_output_that_no_console_has_taken() {
 }
 
 #[test]
-fn it_waits_for_output_whose_receipts_are_still_being_saved() {
+fn a_daemon_that_ends_waits_for_output_whose_receipts_are_still_being_saved() {
     let mut lone = running(config());
     append(&mut lone, Stdout, 10);
     assert!(lone.machine.has_output());
 }
 
 #[test]
-fn it_neither_waits_for_nor_leaves_the_output_of_a_rank_that_has_halted() {
+fn a_daemon_that_ends_neither_waits_for_nor_leaves_the_output_of_a_halted_rank() {
     let mut lone = printed();
     lone.rank(0, RankEvent::Halt("its replay diverged".into()));
     assert!(!lone.machine.has_output());

@@ -41,7 +41,7 @@ fn with_a_new_set_it_is_movable_only_once_that_has_its_checkpoint() {
 }
 
 #[test]
-fn it_captures_again_if_the_vaults_lose_the_checkpoint_at_which_it_waits() {
+fn a_moving_rank_captures_again_if_the_vaults_lose_the_checkpoint_at_which_it_waits() {
     let mut lone = ready();
     for vault in [ME, B, C] {
         lone.hear(

@@ -159,7 +159,7 @@ fn a_recovery_that_stands_still_says_what_it_waits_for() {
 }
 
 #[test]
-fn so_does_a_replay() {
+fn a_replay_that_stands_still_says_what_it_waits_for() {
     let mut lone = restarted(config(), &[Receipt::Missed { through: 5 }]);
     assert!(warning(&mut lone).ends_with("for 2 machines to save its receipts"));
     save(&mut lone);

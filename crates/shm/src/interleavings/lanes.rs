@@ -49,7 +49,7 @@ fn a_closed_outlet_shows_every_claim_that_succeeds() {
 }
 
 #[test]
-fn so_it_does_when_the_rank_goes_on_from_where_the_daemon_has_shipped() {
+fn a_closed_outlet_shows_every_claim_when_the_rank_goes_on_from_where_the_daemon_has_shipped() {
     race(
         |outlet: &Outlet| outlet.open(OPENED_AT),
         ship_twice,

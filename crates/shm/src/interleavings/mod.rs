@@ -218,7 +218,7 @@ fn a_rank_that_has_been_isolated_cannot_go_on_with_its_old_lease() {
 }
 
 #[test]
-fn one_that_cannot_be_isolated_keeps_the_lease_that_it_needs_to_finish_its_call() {
+fn a_rank_that_cannot_be_isolated_keeps_the_lease_that_it_needs_to_finish_its_call() {
     check(
         Some(3),
         |daemon| {

@@ -271,7 +271,7 @@ fn a_file_is_the_jobs_own_if_its_directory_was_made_at_the_last_moment() {
 }
 
 #[test]
-fn so_is_what_a_file_held_when_an_earlier_resume_made_it_again() {
+fn what_a_file_held_when_an_earlier_resume_made_it_again_is_the_jobs_own() {
     for passes_cut in [false, true] {
         let (mut world, at_cut) = model(false);
         world.run(&[Remove("a")]);
@@ -310,7 +310,7 @@ fn output_that_was_moved_away_is_refused_and_not_touched() {
 }
 
 #[test]
-fn so_is_a_directory_with_only_new_files_unless_it_was_for_temporary_ones() {
+fn a_moved_directory_with_only_new_files_is_refused_unless_it_was_for_temporary_ones() {
     let (mut world, _) = model(false);
     world.run(&[Write("d/e/new", 0, 10)]);
     fs::rename(world.path("d/e"), world.path("moved")).unwrap();
@@ -472,7 +472,7 @@ fn any_record_that_is_damaged_or_missing_is_refused() {
 }
 
 #[test]
-fn so_is_the_loss_of_them_all() {
+fn the_loss_of_all_records_is_refused() {
     let (mut world, _) = model(false);
     world.run(&[Append("a", 10)]);
     fs::remove_dir_all(world.undo().directory()).unwrap();
@@ -555,7 +555,7 @@ fn one_in_which_somebody_else_has_made_a_file_does_not() {
 }
 
 #[test]
-fn nor_does_one_in_which_somebody_else_has_replaced_a_file() {
+fn a_directory_in_which_somebody_else_has_replaced_a_file_does_not_get_its_time_back() {
     let mut world = World::new(false);
     fs::create_dir(world.path("d")).unwrap();
     fs::write(world.path("d/input"), "old").unwrap();

@@ -37,7 +37,7 @@ fn a_restarted_rank_goes_on_when_its_receivers_have_checkpointed_inside_its_inhe
 }
 
 #[test]
-fn it_does_so_with_more_tails_than_it_may_read_at_once_from_a_slow_disk() {
+fn a_restarted_rank_goes_on_with_more_tails_than_it_may_read_at_once_from_a_slow_disk() {
     let shape = Shape { ranks: 24, page_size: 4096, budget: 8192 * KIB, longest: 12 * KIB };
     assert!(kill_ranks(shape, 0, 2, |job| job.disks = Disks::Slow).reads > 2 * 16);
 }
