@@ -6,10 +6,12 @@ each crate. Seven second versions are allowed by name. Six come with `raft`, and
 
 The first check removed two dependencies that nothing used, and second versions of `getrandom` and `object`.
 
-## Advisories have not been checked
+## Advisories
 
-`make advisories` needs RustSec's database, which the computer that Regrow was built on could not reach. **It has never run to the end.**
-One advisory was known to us without it.
+Against RustSec's database of 2027-01-01, `cargo deny check advisories` finds two, and both come with `raft`. It missed the first until `deny.toml` asked for
+unmaintained crates at any depth.
+
+`fxhash` is unmaintained (RUSTSEC-2025-0057), with no known fault. We keep it, since `raft` hashes only its voters' ids with it.
 
 `raft` 0.7 needs `protobuf` 2.28, which RUSTSEC-2024-0437 lists: unknown groups, nested deeply, overflow the parser's stack. We keep it:
 
