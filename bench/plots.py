@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md, from the results.json in the directory that it is given, into that directory."""
+"""Draws the plots of journal/earlier-measurements.md, from the results.json in the directory that it is given, into that directory."""
 
 import json
 import sys

@@ -1,4 +1,4 @@
-"""The tables of docs/performance.md. Each is written between `<!-- table NAME -->` and `<!-- end -->`."""
+"""The tables of journal/earlier-measurements.md. Each is written between `<!-- table NAME -->` and `<!-- end -->`."""
 
 import re
 from statistics import median

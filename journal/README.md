@@ -70,6 +70,7 @@ The [bugs](#bugs) follow the decisions.
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
 | [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
 | [Dependencies](dependencies.md) | one version of each crate, under permissive licences; `protobuf` 2 stays, since only holders of the key reach it |
+| [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
 | [Packaging](packaging.md) | one layout for the tarball, the wheel and Spack; what stands in a wheel for links |
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
 | [Output](output.md) | stdout is a logged stream whose receiver is the console |

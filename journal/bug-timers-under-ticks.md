@@ -21,7 +21,7 @@ The guess at a reading's place had also been [broken by an unrelated change](bug
 ## Cost
 
 **Each send that follows a reading waits for the loggers.** Earlier runs on a loaded computer had fast loops [2.5 to 5 times as slow](ticking-clocks.md) for that. In two short turns of the halo benchmark, with three
-machines on four cores of a heavily loaded computer, it took 2.86 and 2.85 s, against 1.47 and 2.53 s with `--clock-slack 10s`. On a quiet one it has since taken [3.05 times as long as under Open MPI](../docs/performance.md#on-the-same-cores), with all the other fixes, where 7481b8d took 0.99.
+machines on four cores of a heavily loaded computer, it took 2.86 and 2.85 s, against 1.47 and 2.53 s with `--clock-slack 10s`. On a quiet one it has since taken [3.05 times as long as under Open MPI](earlier-measurements.md#on-the-same-cores), with all the other fixes, where 7481b8d took 0.99.
 A program that seldom reads a clock loses nothing. No option buys that speed back, and the halo benchmark times every step.
 
 ## Test

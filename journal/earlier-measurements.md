@@ -1,0 +1,276 @@
+# Measurements of earlier builds
+
+[Performance](../docs/performance.md) has today's. These are kept for the trade-offs that they decided.
+
+## On the same cores
+
+**This section is of the earlier commit a19602e,** whose clocks were not exact, and whose messages had no checksums of their own.
+
+`bench/same-cores` runs Regrow and a *peer* by turns, with a core for each rank and none to spare. [bench/README.md](../bench/README.md#on-the-same-cores)
+describes each row. Most are 20 ranks as 5 machines of 4 on one computer, and their peer is Open MPI with shared memory within a machine and TCP
+between machines. Regrow has its store on tmpfs and the default settings of that commit: k = 3, 1 GiB of log a rank, and a checkpoint at least every 30 s.
+The computers were two quiet virtual machines with 32 AMD EPYC cores. Every run gave the peer's answer, and none was dropped or repeated.
+
+| Row | Figure | Target | Measured | | Turns | Checkpoints a run |
+|---|---|--:|--:|---|--:|--:|
+| `named` | time over the peer's | 0.90 | 1.31 | **missed** | 3 | 3 |
+| `named` | messages a second per rank | 40,000 | 27,410 | **missed** | 3 | 3 |
+| `slowest` | 99th percentile of steps over the peer's | 1.5 | 3.50 | **missed** | 3 | 3 |
+| `named-6` | time over the peer's | 0.95 | 1.38 | **missed** | 1 | 2 |
+| `wildcard` | the same | 1.00 | 1.19 | **missed** | 1 | 2 |
+| `waitany` | the same | 1.00 | 1.21 | **missed** | 1 | 2 |
+| `waitsome` | the same | 1.00 | 1.11 | **missed** | 1 | 2 |
+| `coast` | the same | 1.00 | 1.08 | **missed** | 1 | 2 |
+| `zipf` | the same | 1.00 | 1.99 | **missed** | 1 | 5 |
+| `reduce` | the same | 1.05 | 1.21 | **missed** | 1 | 1 |
+| `timers` | the same | 1.05 | 2.18 | **missed** | 1 | 3 |
+| `one-machine` | time over MPICH's in shared memory | 1.10 | 1.51 | **missed** | 1 | 3 |
+| `collector` | time with protection on over off | 1.20 | 1.14, 1.08 | met | 2 | 0 |
+| `master` | the same | 1.20 | 2.53, 2.43 | **missed** | 2 | 0 |
+| `testall` | the same | 1.20 | 3.83, 3.93 | **missed** | 2 | 0 |
+| `server` | the same | 1.20 | 1.22, 1.59 | **missed** | 2 | 0 |
+| `latency` | 8 B one way within a machine | 1 us | 0.95 us | met | 3 | 0 |
+| `pingpong` | time over the peer's, at the worst size | 1.15 | 4.58 | **missed** | 3 | 3 |
+| `allreduce` | the same | 1.15 | 1.77 | **missed** | 3 | 1 |
+| `stall` | the worst of ten silent machines | 12 s | 13.3 s | **missed** | 1 | every 10 s |
+
+A figure of three turns is their median. **Rows with one turn have no measure of their spread.** The targets ask for three checkpoints a run, and
+**rows with fewer probably flatter Regrow**, the two that are met among them: `named` itself took 1.18 in a short run with none.
+
+### The yardstick
+
+    bench/same-cores build named --seconds 80 --turns 1      # three times, the first also with a build of 7d0a127
+
+| Row | Peer, s | Regrow, s | Ratio | Peer's p99, us | Regrow's | Ratio | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `named` | 79.14 | 104.60 | 1.32 | 349 | 1236 | 3.54 | 27,303 | 3 |
+| `named`, 7d0a127 | 79.14 | 119.25 | 1.51 | 349 | 809 | 2.32 | 23,972 | 4 |
+| `named` | 79.28 | 104.25 | 1.31 | 348 | 1216 | 3.50 | 27,410 | 3 |
+| `named` | 78.93 | 100.10 | 1.27 | 348 | 1176 | 3.38 | 28,567 | 3 |
+
+Times are from launch to exit, and p99 is the 99th percentile of steps. In their one turn together, 7d0a127 took 1.14 times as long as a19602e, but its
+slowest steps were better. The next runs, on the other computer, are of `--seconds 10`, which is too short for a checkpoint.
+`bench/BASELINE` took 1.84 times as long as a19602e. With protection off Regrow beat Open MPI, so what it loses is the cost of protection.
+
+| Row | Peer, s | Regrow, s | Ratio | Peer's p99, us | Regrow's | Ratio | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `named` | 10.43 | 12.27 | 1.18 | 356 | 988 | 2.78 | 31,065 | 0 |
+| `named`, `bench/BASELINE` | 10.43 | 22.53 | 2.16 | 356 | 1008 | 2.83 | 16,424 | 0 |
+| `named`, protection off | 10.05 | 8.65 | 0.86 | 312 | 391 | 1.25 | 43,489 | 0 |
+
+### Other workloads
+
+    bench/same-cores build wildcard coast zipf reduce timers named-6 one-machine waitany waitsome --seconds 50 --turns 1
+
+| Row | Peer, s | Regrow, s | Ratio | Peer's p99, us | Regrow's | Ratio | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `wildcard` | 47.10 | 55.92 | 1.19 | 332 | 1008 | 3.03 | 32,247 | 2 |
+| `coast` | 58.97 | 63.63 | 1.08 | 420 | 652 | 1.55 |  | 2 |
+| `zipf` | 52.60 | 104.54 | 1.99 | 975 | 2673 | 2.74 |  | 5 |
+| `reduce` | 42.67 | 51.43 | 1.21 | 379 | 1136 | 2.99 | 25,514 | 1 |
+| `timers` | 44.68 | 97.31 | 2.18 | 1223 | 6070 | 4.96 | 18,746 | 3 |
+| `named-6` | 48.92 | 67.65 | 1.38 | 410 | 1343 | 3.28 | 24,284 | 2 |
+| `one-machine` | 53.13 | 80.12 | 1.51 | 245 | 955 | 3.89 | 36,858 | 3 |
+| `waitany` | 45.78 | 55.22 | 1.21 | 312 | 1002 | 3.21 | 32,667 | 2 |
+| `waitsome` | 48.34 | 53.71 | 1.11 | 342 | 955 | 2.79 | 33,622 | 2 |
+
+In `timers`, rank 0's timers of computation added up to 24.30 s against the peer's 23.84 s, and those of exchanges to 65.56 s against 19.91 s.
+The peer of the next rows is Regrow with protection off.
+
+    bench/same-cores build collector master testall server --seconds 4 --turns 2
+
+| Row | Peer, s | Regrow, s | Ratio | Peer's p99, us | Regrow's | Ratio | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `collector` | 3.55 | 4.06 | 1.14 | 220 | 1842 | 8.36 |  | 0 |
+| `collector` | 3.53 | 3.83 | 1.08 | 211 | 1491 | 7.08 |  | 0 |
+| `master` | 5.19 | 13.15 | 2.53 | 344 | 1491 | 4.33 |  | 0 |
+| `master` | 5.25 | 12.75 | 2.43 | 332 | 1518 | 4.56 |  | 0 |
+| `testall` | 3.97 | 15.20 | 3.83 | 548 | 1685 | 3.08 | 9,801 | 0 |
+| `testall` | 3.92 | 15.37 | 3.93 | 548 | 1789 | 3.27 | 9,692 | 0 |
+| `server` | 7.20 | 8.80 | 1.22 | 648 | 1015 | 1.57 |  | 0 |
+| `server` | 5.65 | 8.97 | 1.59 | 408 | 961 | 2.36 |  | 0 |
+
+### Latency and bandwidth
+
+    bench/same-cores build latency --seconds 3 --turns 3      # also with a build of 7d0a127
+    bench/same-cores build pingpong allreduce --seconds 3 --turns 3 --regrow= --regrow='--protection off'
+
+Within a machine, 8 B took 0.92, 0.96 and 0.95 us one way. Open MPI took 0.42, 0.41 and 0.43 us, and 7d0a127 took 3.89, 3.84 and 4.25 us.
+
+These are one-way times between machines, which here means TCP within one computer. Open MPI was slower in its first turn, which flatters that turn's ratios.
+
+| Turn | us | 8 B | 64 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB | Worst ratio | Checkpoints |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | Open MPI | 9.03 | 9.09 | 9.73 | 13.42 | 58.76 | 101.40 | 308.73 | 1163.79 |  |  |
+| 1 | Regrow | 10.83 | 10.73 | 10.54 | 22.51 | 108.98 | 160.28 | 695.40 | 1970.70 | 2.25 | 3 |
+| 1 | protection off | 7.71 | 8.24 | 7.50 | 11.00 | 38.57 | 121.73 | 489.88 | 2166.92 | 1.86 |  |
+| 2 | Open MPI | 6.74 | 6.74 | 6.88 | 8.84 | 36.69 | 55.21 | 145.13 | 762.99 |  |  |
+| 2 | Regrow | 7.73 | 7.80 | 7.76 | 19.72 | 98.93 | 157.64 | 697.14 | 2010.69 | 4.80 | 3 |
+| 2 | protection off | 7.65 | 7.84 | 7.42 | 11.29 | 41.04 | 121.58 | 498.68 | 1892.15 | 3.44 |  |
+| 3 | Open MPI | 6.90 | 7.10 | 6.91 | 8.98 | 38.60 | 60.82 | 150.51 | 819.38 |  |  |
+| 3 | Regrow | 8.14 | 8.31 | 8.17 | 20.36 | 96.97 | 166.18 | 689.54 | 1956.70 | 4.58 | 3 |
+| 3 | protection off | 8.20 | 8.17 | 7.81 | 11.38 | 38.67 | 121.77 | 494.71 | 1953.17 | 3.29 |  |
+
+These are the times of `MPI_Allreduce` on 20 ranks. Regrow is the faster up to 8 KiB, and the slower from 64 KiB.
+
+| Turn | us | 8 B | 64 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB | Worst ratio | Checkpoints |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | Open MPI | 58.14 | 57.37 | 65.37 | 165.91 | 284.95 | 819.80 | 2894.86 | 12301.85 |  |  |
+| 1 | Regrow | 38.78 | 34.52 | 63.20 | 163.40 | 538.03 | 1481.35 | 4408.43 | 22637.82 | 1.89 | 1 |
+| 1 | protection off | 35.42 | 29.44 | 50.87 | 102.66 | 346.08 | 766.95 | 4087.87 | 21719.36 | 1.77 |  |
+| 2 | Open MPI | 55.94 | 59.18 | 65.15 | 187.30 | 329.81 | 925.46 | 3158.95 | 12863.67 |  |  |
+| 2 | Regrow | 38.74 | 31.38 | 56.46 | 143.28 | 462.01 | 1364.36 | 3494.37 | 20967.62 | 1.63 | 1 |
+| 2 | protection off | 37.74 | 29.90 | 52.67 | 109.74 | 295.91 | 847.62 | 3778.55 | 18502.80 | 1.44 |  |
+| 3 | Open MPI | 56.46 | 56.11 | 59.99 | 165.69 | 277.81 | 780.64 | 2684.72 | 11621.45 |  |  |
+| 3 | Regrow | 36.37 | 35.16 | 55.46 | 157.36 | 464.19 | 1310.79 | 4060.85 | 20583.04 | 1.77 | 1 |
+| 3 | protection off | 38.21 | 29.43 | 47.87 | 98.56 | 304.56 | 831.14 | 3559.32 | 18194.70 | 1.57 |  |
+
+### Failures
+
+    bench/same-cores build stall --seconds 200 --turns 1
+
+A machine falls silent at full load, with a spare, at `--checkpoint-every 10s`. One failure falls at random in each tenth of
+the interval. The *stall* lasts until rank 0 takes a new step. *Detection* lasts until the machine is declared lost, and
+*restore* until its ranks' checkpoints and receipts are on the spare. *Replay* includes loading them.
+
+Two stalls of the ten were over 12 s. Replay took 0.87 of the time that the same work first took. Just after each recovery a step took about 500 us,
+against about 290 us in the runs of `named` above, which is not counted as stall.
+
+| Failure | stall s | detection | restore | replay | the replayed work first took |
+|---|--:|--:|--:|--:|--:|
+| 1 | 7.38 | 3.43 | 0.08 | 3.88 | 4.14 |
+| 2 | 8.95 | 3.38 | 0.55 | 5.02 | 6.40 |
+| 3 | 4.50 | 3.40 | 0.37 | 0.73 | 1.35 |
+| 4 | 13.27 | 3.40 | 0.63 | 9.24 | 10.02 |
+| 5 | 5.11 | 3.37 | 0.31 | 1.43 | 2.06 |
+| 6 | 8.60 | 3.32 | 0.27 | 5.00 | 5.52 |
+| 7 | 6.11 | 3.30 | 0.41 | 2.40 | 3.19 |
+| 8 | 12.27 | 3.31 | 0.67 | 8.29 | 9.12 |
+| 9 | 10.90 | 3.37 | 0.85 | 6.68 | 7.37 |
+| 10 | 11.28 | 3.33 | 0.97 | 6.97 | 7.91 |
+
+## Earlier measurements
+
+**The rest of this page is older**, from when every message passed through daemons, and has not been measured again. Unless another commit is named,
+it is of f5a0eb5, with 20 ranks as 5 machines on **32 cores**, 256 MiB of state a rank, the store on tmpfs and a checkpoint every 10 s.
+`defaults` is `named` with no `--checkpoint-every`. `bench/all` writes these tables, and [bench/results.txt](../bench/results.txt) has every run.
+
+With those spare cores the yardstick took 0.92 to 1.04 times as long as under Open MPI over TCP. At 9ebaab8 it took 1.43 times as long with none to
+spare, and 1.24 times with spare cores but all five machines' stores on one disk, where only one or two checkpoints became durable.
+
+### What protection costs
+
+Bytes that daemons sent to other machines, over the bytes of all messages between ranks. *Receipts* includes the loggers'
+answers. *Notices* are all other messages between daemons that carry no payload, flow control among them. *Images* are the
+copies of the ranks' own memory, which depend on the interval and not on the traffic.
+
+<!-- table traffic -->
+| Over payload bytes | receipts | notices | tails | those three | images |
+| --- | --: | --: | --: | --: | --: |
+| `named` | 0.9% | 0.0% | 0.0% | 1.0% | 139.6% |
+| `defaults` | 0.9% | 0.0% | 0.0% | 1.0% | 69.8% |
+| `wildcard` | 1.0% | 0.0% | 0.0% | 1.0% | 139.6% |
+| `waitany` | 0.8% | 0.0% | 0.0% | 0.9% | 139.5% |
+| `waitsome` | 0.8% | 0.0% | 0.0% | 0.9% | 139.5% |
+| `coast` | 4.1% | 0.0% | 0.0% | 4.2% | 270.6% |
+| `zipf` | 9.1% | 0.1% | 0.0% | 9.2% | 320.7% |
+| `deep` | 1.3% | 0.0% | 0.0% | 1.3% | 107.4% |
+<!-- end -->
+
+Memory is the peak beyond the program's 256 MiB, daemons included, averaged over the ranks. Each kind peaks at its own
+moment. The bare copy is of 23062d1. A store on tmpfs comes on top. In `zipf` the busiest ranks were not measured apart.
+What is neither log nor staging is within its allowance of 32 MiB in every workload.
+
+<!-- table memory -->
+|  | extra MiB | of it log | staging | the rest | mean pause ms, each run | longest ms |
+| --- | --: | --: | --: | --: | --: | --: |
+| `named` | 625 | 358 | 258 | 9 | 94, 87, 89 | 130 |
+| `defaults` | 1,080 | 810 | 258 | 13 | 91, 87, 91 | 125 |
+| `wildcard` | 616 | 350 | 258 | 9 | 87, 89, 91 | 131 |
+| `waitany` | 648 | 380 | 258 | 9 | 89, 86, 85 | 130 |
+| `waitsome` | 641 | 374 | 258 | 9 | 87, 87, 89 | 127 |
+| `coast` | 468 | 189 | 260 | 18 | 93, 93, 92 | 138 |
+| `zipf` | 488 | 202 | 258 | 28 | 87, 87, 93 | 136 |
+| `deep` | 736 | 462 | 258 | 17 | 92 | 145 |
+
+A bare copy of 256 MiB takes 78 ms on all ranks at once, and 17 ms on one alone.
+<!-- end -->
+
+### Against checkpoints and a relaunch
+
+The real rival is plain MPI and a program with checkpoint code of its own. [Ours](../bench/programs/rival.c) pauses only for
+one copy within memory, and ships two more to other machines in the background. After a failure the whole job starts again
+from the last checkpoint. It is struck at the same points of the
+same interval as Regrow. Each was struck only once for each kind of fault, early in the interval. The stalls are of 3020344.
+
+<!-- table relaunch -->
+|  | stall s, each failure | detection | restore | replay or redo | that work first took |
+| --- | --: | --: | --: | --: | --: |
+| Regrow, killed | 2.0 | 0.3 | 0.1 | 1.6 | 3.1 |
+| Regrow, silent | 5.0 | 3.2 | 0.1 | 1.7 | 3.3 |
+| Relaunch, killed | 4.5 | 0.3 | 1.8 | 2.4 | 2.2 |
+| Relaunch, silent | 7.8 | 3.0 | 2.3 | 2.4 | 2.1 |
+<!-- end -->
+
+<!-- table verdict -->
+- Time with no failure: Regrow wins, by a factor of 1.05. Regrow takes 37.7 s, and the rival 39.6 s.
+- CPU time with no failure: **the rival wins**, by a factor of 1.16. Regrow takes 967.8 s, and the rival 835.2 s.
+- The stall at a killed machine: Regrow wins, by a factor of 2.28. Regrow takes 2.0 s, and the rival 4.5 s.
+- The stall at a silent machine: Regrow wins, by a factor of 1.54. Regrow takes 5.0 s, and the rival 7.8 s.
+<!-- end -->
+
+The rival is given every advantage. Plain MPI never notices a silent machine, so a watchdog ends the job after 3 s without
+progress, which is Regrow's own timeout; that would also end a healthy job that took 3 s to write a file. The relaunch is
+immediate, with no scheduler's queue, and starts 20 ranks and not thousands. Its checkpoints are not synced to any disk.
+
+The times with no failure are a draw: the ranges of the runs overlap. The rival wins on CPU time and on the slowest 1% of steps.
+It was not run on 20 cores, where it would very likely win on time too.
+
+Whatever the figures, the rival keeps no log, needs no daemon, and allows a program that does not repeat itself. But the
+program needs checkpoint code that is exact to the bit, and must itself cope with the output that it writes twice.
+
+### Eight real machines
+
+`bench/machines` makes these, and `bench/all` does not. They are medians of three runs by turns, of 64 ranks on eight virtual
+machines of 8 cores, at commit 3377473. [The journal](../journal/real-machines.md#against-mpich-on-eight-machines-of-8-cores) has every run.
+
+| | | Seconds | CPU s | Messages a second per rank | Over MPICH (target 1.00) | Over protection off (target 1.10) |
+|---|---|--:|--:|--:|--:|--:|
+| `named` | Regrow | 211 | 5,823 | 1,892 | 0.88 | **2.46, missed** |
+| | protection off | 86 | 2,355 | 4,650 | 0.36 | |
+| | MPICH | 241 | 14,608 | 1,660 | | |
+| `deep` | Regrow | 146 | 4,947 | 7,961 | 0.63 | **1.72, missed** |
+| | protection off | 85 | 2,682 | 13,677 | 0.37 | |
+| | MPICH | 232 | 13,873 | 4,993 | | |
+
+The network is slow: a tunnel on the machines' own cores, with a round trip of up to 2 ms. That is hard on MPICH, which spins, so
+do not expect its ratio on a fast one. A round of checkpoints takes most of a minute there, and one was nearly always under way.
+With none due, protection costs 1.85 and 1.54 times, mostly because the yardstick reads `MPI_Wtime` in every step. These figures are from a build that
+[predicted `MPI_Wtime`](../journal/forecast-clock.md). Clocks are now [exact](../docs/limits.md#clocks), which has not been measured there.
+
+### Giving up cores
+
+These figures are of 23062d1.
+
+<!-- table cores -->
+| Share of a core | a waiting rank | an idle daemon |
+| --- | --: | --: |
+| Regrow | 0.0% | 0.4% |
+| Open MPI | 100.1% |  |
+| MPICH | 100.0% |  |
+
+With 24 ranks of 32 MiB and their 6 daemons on 3 cores, 6,000 steps of `named` took 13.7 s and 41 CPU s, with 1 checkpoint(s). The median step took 1.9 ms, the 99th percentile 6.2 ms and the longest 94 ms. The worst second had 43% of the median second's steps.
+<!-- end -->
+
+### What was measured
+
+`relaunch` had one turn. `git show a19602e:docs/performance.md` has the tables of times that the present ones replaced.
+
+<!-- table commits -->
+| Commit | Parts |
+| --- | --: |
+| 23062d1 | `cores` |
+| 3020344 | `sizes`, `relaunch` |
+| 9ebaab8 | `waitany`, `waitsome`, `deep`, `confined` |
+| f5a0eb5 | `named`, `defaults`, `wildcard`, `coast`, `zipf`, `stall` |
+<!-- end -->
