@@ -2,7 +2,7 @@
 
 use crate::Past;
 use regrow_protocol::roster::Machine;
-use regrow_protocol::{MachineId, Rank};
+use regrow_protocol::{Copies, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -28,6 +28,7 @@ pub struct Config {
     pub protected: bool,
     /// Whether ranks may hand each other receipts that are not saved.
     pub carries: bool,
+    pub copies: Copies,
     pub keep_archives: u32,
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,
@@ -54,6 +55,7 @@ impl Config {
             contacts: Vec::new(),
             protected: true,
             carries: false,
+            copies: Copies::Whole,
             keep_archives: crate::LEAST_ARCHIVES_KEPT,
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(17),

@@ -202,6 +202,7 @@ impl Description {
             first_life,
             protected: self.protection,
             carries: self.carries(),
+            copies: Default::default(),
             keep_archives: self.keep_archives,
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,

@@ -25,7 +25,9 @@ use regrow_protocol::machine::{
 };
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{Proposal, Roster};
-use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_protocol::{
+    CheckpointId, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, Rank, Time,
+};
 use regrow_transport::{DataNetwork, Frame, Haste, Mesh};
 use regrow_vault::{Place, Vault};
 use std::collections::{BTreeMap, BTreeSet};
@@ -414,7 +416,7 @@ impl Vaults for DaemonIo<'_> {
         self.state.vault.cancel(rank);
     }
 
-    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+    fn deposit(&mut self, CopyId { checkpoint: id, .. }: CopyId, to: MachineId) {
         let state = &mut *self.state;
         if let Some(RankProcess { pinned: Some(pinned), .. }) = state.rank_processes.get(&id.rank)
             && let Some(place) = state.place(to)
@@ -429,18 +431,22 @@ impl Vaults for DaemonIo<'_> {
         }
     }
 
-    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
-        if let Some(place) = self.state.place(from) {
+    fn rebuild(&mut self, _: CopyId, _: &[Holder], _: MachineId) {
+        unreachable!("all copies are whole")
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
+        if let Some(place) = self.state.place(from[0].machine) {
             self.state.vault.fetch(id, place);
         }
     }
 
-    fn is_in_doubt(&mut self, id: CheckpointId) -> bool {
-        self.state.vault.is_in_doubt(id)
+    fn is_in_doubt(&mut self, id: CopyId) -> bool {
+        self.state.vault.is_in_doubt(id.checkpoint)
     }
 
-    fn remove(&mut self, id: CheckpointId) {
-        self.state.vault.remove(id);
+    fn remove(&mut self, id: CopyId) {
+        self.state.vault.remove(id.checkpoint);
     }
 }
 
@@ -467,7 +473,7 @@ impl ArchiveStore for DaemonIo<'_> {
                 let is_last =
                     state.roster.archives.attempt.is_some_and(|it| it.number == archive && it.is_last);
                 state.archivist.expect(id, crate::archivist::Part { archive, is_last, open_files });
-                self.fetch(id, from);
+                self.fetch(id, &from);
             }
             Task::Publish { archive } => state.archivist.publish(archive, &state.member.view()),
             Task::Discard { archive, all } => state.archivist.discard(archive, all),

@@ -4,7 +4,9 @@
 //! one repairs the damage. A frame is one encoded [`Message`] followed by its body, if it has one.
 
 use crate::roster::Committed;
-use crate::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Round, Time};
+use crate::{
+    CheckpointId, CopyId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Round, Time,
+};
 use serde::{Deserialize, Serialize};
 
 /// Nearly every frame is a payload for a rank. Those begin with this, which no other does, and have fixed fields.
@@ -60,7 +62,7 @@ pub enum Message {
     },
     Holding {
         writer: Writer,
-        checkpoints: Vec<CheckpointId>,
+        copies: Vec<CopyId>,
         /// The recount of this vault that it knows to be under way, or 0.
         recount: u64,
     },
@@ -98,7 +100,8 @@ pub enum Message {
     Sealed {
         by: IncarnationId,
         receipts: Option<ReceiptLog>,
-        checkpoint: Option<CheckpointId>,
+        /// All that recovery may use, even those that have been damaged.
+        copies: Vec<CopyId>,
         /// The latest that it has been told is durable. This is only for counting.
         durable: Option<CheckpointId>,
     },

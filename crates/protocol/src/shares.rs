@@ -26,6 +26,11 @@ impl Copies {
     pub fn most_shares(self, k: usize) -> usize {
         if self == Copies::Whole { 0 } else { ((DATA_PER_PARITY + 1) * (k - 1)).min(u8::MAX.into()) }
     }
+
+    /// The most members that a replica set has: its 2k-1 loggers, or a vault for each share and one to stand in.
+    pub fn widest_set(self, k: usize) -> usize {
+        (2 * k - 1).max(self.most_shares(k) + 1)
+    }
 }
 
 /// One of the `data + parity` shares of a Reed-Solomon code, of which any `data` give the checkpoint back.

@@ -12,7 +12,9 @@ use regrow_protocol::message::{GatherId, Message, Part, Pressure, Wait, Want, Wr
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
-use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{
+    CheckpointId, Copies, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time,
+};
 use regrow_shm::lane::FURTHEST;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -278,6 +280,7 @@ fn start(carries: bool) -> (Machine, Alone) {
         replicas: 1,
         protected: true,
         carries,
+        copies: Copies::Whole,
         checkpoint_every: CHECKPOINT_EVERY,
         archive_every: None,
         wait_for_machines: Duration::from_secs(300),
@@ -320,7 +323,7 @@ impl Alone {
                 Some(Answer::Message(message, body)) => {
                     machine.handle_message(Peer::Machine(ME), &message, &body, now, self)
                 }
-                Some(Answer::Arrived(id)) => machine.handle_vault(VaultEvent::Arrived(id), now, self),
+                Some(Answer::Arrived(id)) => machine.handle_vault(VaultEvent::Arrived(id.into()), now, self),
                 Some(Answer::Fetched(id)) => {
                     machine.handle_fetched(id, &self.vault[&id]);
                     self.fetched.insert(id.rank, self.vault[&id].clone());
@@ -410,11 +413,15 @@ impl Vaults for Alone {
         self.pin(id, manifest);
     }
 
-    fn deposit(&mut self, id: CheckpointId, _: MachineId) {
+    fn deposit(&mut self, CopyId { checkpoint: id, .. }: CopyId, _: MachineId) {
         self.answers.push_back(Answer::Arrived(id));
     }
 
-    fn fetch(&mut self, id: CheckpointId, _: MachineId) {
+    fn rebuild(&mut self, _: CopyId, _: &[Holder], _: MachineId) {
+        unreachable!("all copies are whole")
+    }
+
+    fn fetch(&mut self, id: CheckpointId, _: &[Holder]) {
         self.answers.push_back(Answer::Fetched(id));
     }
 
@@ -422,7 +429,7 @@ impl Vaults for Alone {
 
     fn forward(&mut self, _: CheckpointId, _: MachineId) {}
 
-    fn remove(&mut self, _: CheckpointId) {}
+    fn remove(&mut self, _: CopyId) {}
 }
 
 impl ArchiveStore for Alone {

@@ -17,6 +17,12 @@ pub enum Bug {
     DurableEarly,
     /// A restarted rank takes the checkpoint that it found to be durable, without storing it again.
     TrustWhatWasFound,
+    /// A share counts for as much as a whole copy.
+    CountShareAsWhole,
+    /// Recovery overlooks one of the shares.
+    OverlookShare,
+    /// Nothing is made again from shares.
+    NeverRebuild,
     /// A replica answers a seal, and goes on listening to the old incarnation.
     SkipTheSeal,
     /// Recovery takes the first answer for everyone's.
@@ -88,10 +94,16 @@ impl Bug {
             (Bug::ReleaseEarly, Message::Saved { .. })
             | (Bug::DurableEarly, Message::Holding { .. })
             | (Bug::ReadTooFew, Message::Sealed { .. }) => speaks_for_all = true,
-            (Bug::TrustWhatWasFound, Message::Holding { writer, checkpoints, .. }) => {
+            (Bug::TrustWhatWasFound, Message::Holding { writer, copies, .. }) => {
                 let incarnation = writer.incarnation_id.incarnation;
-                checkpoints.iter_mut().for_each(|id| id.incarnation = incarnation);
+                copies.iter_mut().for_each(|id| id.checkpoint.incarnation = incarnation);
                 speaks_for_all = incarnation > 0;
+            }
+            (Bug::CountShareAsWhole, Message::Holding { copies, .. }) => {
+                copies.iter_mut().for_each(|copy| copy.share = None)
+            }
+            (Bug::OverlookShare, Message::Sealed { copies, .. }) => {
+                copies.retain(|copy| copy.share.is_none_or(|share| share.index > 0))
             }
             (Bug::TrustPartialCopy, Message::Receipts { span, .. }) => span.inherited = span.base,
             (Bug::TrimEarly, Message::Ack(ack)) => ack.covered = ack.received,

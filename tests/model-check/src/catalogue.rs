@@ -4,6 +4,7 @@ use crate::Fault::*;
 use crate::Scenario;
 use crate::Step::{self, *};
 use crate::Victim::*;
+use regrow_protocol::Copies::*;
 
 /// Names each scenario after its constant.
 macro_rules! catalogue {
@@ -59,6 +60,23 @@ catalogue! {
     CYCLE =
         Scenario::new(&[&[Send, Receive, Checkpoint], &[Send, Receive, Checkpoint]], &[Crash(0)])
             .calm(2).replicas(1, 2).in_rounds();
+
+    /// A zombie stores shares, or whole copies in place of one that fails, while its successor looks for them.
+    ZOMBIE_SHARES = ZOMBIE_CHECKPOINT.calm(1).replicas(2, 3).storing(Coded);
+    /// One recovery may find enough shares of a checkpoint that is not durable, and the next may not.
+    STRAY_SHARES = Scenario { faults: &[Crash(0), Die(HomeOf(0))], ..ZOMBIE_SHARES }.mishaps(0);
+    /// The second checkpoint deletes the first one's shares, of which a stale one may still arrive.
+    STALE_SHARES = Scenario { programs: &[&[Choose, Checkpoint, Choose, Checkpoint]], faults: &[Die(HomeOf(0))], ..ZOMBIE_SHARES }.calm(3);
+    /// Shares are late, and come all the same.
+    SLOW_SHARES = Scenario { faults: &[Impatience(0), Die(HomeOf(0))], ..STRAY_SHARES };
+    DAMAGED_SHARE = Scenario { faults: &[Damage, Crash(0)], ..STRAY_SHARES };
+    /// That is two failures, so the job may halt.
+    DAMAGED_SHARE_AND_LOSS = Scenario { faults: &[Damage, Die(HomeOf(0))], ..ZOMBIE_SHARES }.may_halt();
+    /// A partner dies, the set is then too small for the shares, and the rank's own machine dies.
+    SHARES_MADE_WHOLE = Scenario { faults: &[Die(Bystander), Die(HomeOf(0))], ..ZOMBIE_SHARES }.calm(2).replicas(2, 4);
+    /// Here the set has a member to stand in.
+    SHARE_REBUILT = SHARES_MADE_WHOLE.replicas(2, 5);
+    SHARES_AND_WHOLE_COPY = ZOMBIE_SHARES.storing(WholeAtHome);
 
     /// A rank dies before or after its forecast, or the correction, is saved.
     FORECAST_LOST = Scenario::new(&[ANSWERER, ASKER], &[Die(HomeOf(0))]).replicas(2, 3).brisk();
@@ -150,6 +168,9 @@ catalogue! {
         Scenario::new(&[&[Choose, Checkpoint]], &[Replace(HomeOf(0)), Die(HomeOf(0))]).replicas(3, 6);
     LARGE_BOTH_LOST =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive]], &[Die(HomeOf(1)), Crash(0)]).calm(3);
+    /// A 3+2 code loses two machines, at any stage.
+    LARGE_FIVE_SHARES = SHARES_MADE_WHOLE.calm(1).replicas(3, 5);
+    LARGE_STRAY_SHARES = STRAY_SHARES.mishaps(1);
     LARGE_TRIMMING = Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Die(HomeOf(1)), Crash(0)]).calm(1);
     LARGE_BOTH_CHECKPOINT =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive, Checkpoint]], &[Crash(1), Crash(0)])

@@ -11,6 +11,7 @@ mod bug;
 mod carrying;
 pub mod catalogue;
 mod engine;
+mod fetches;
 mod guesses;
 mod lanes;
 mod node;

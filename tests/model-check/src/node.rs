@@ -1,8 +1,9 @@
 //! One daemon: the real [`Machine`], in a `World` that is plain data.
 
 use crate::carrying::{ASKER, Carrying, Records, stretch};
+use crate::fetches::Fetches;
 use crate::lanes::{Duty, Inlet, Whim};
-use crate::packet::{Content, Packet};
+use crate::packet::{Content, Packet, Purpose};
 use crate::process::{Checkpoint, Process, offset, peer_of};
 use crate::{Bug, Scenario, bug};
 use regrow_protocol::carry::{Entry, Mode, entries_of};
@@ -14,7 +15,9 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::{Ack, Message};
 use regrow_protocol::rank::Report;
 use regrow_protocol::roster::{Proposal, Roster};
-use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{
+    Basis, CheckpointId, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time,
+};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -35,7 +38,7 @@ pub enum Input {
     Step(Rank),
     Duty(Rank, Duty),
     Whim(Rank, Whim),
-    Rot(CheckpointId),
+    Rot(CopyId),
     Timeout,
 }
 
@@ -51,8 +54,9 @@ pub struct DaemonState {
     me: MachineId,
     pub processes: BTreeMap<Rank, Process>,
     /// `None` for a copy that has rotted.
-    pub vault: BTreeMap<CheckpointId, Option<Checkpoint>>,
+    pub vault: BTreeMap<CopyId, Option<Checkpoint>>,
     pinned: BTreeMap<Rank, Checkpoint>,
+    fetches: Fetches,
     fetched: BTreeMap<Rank, Checkpoint>,
     /// The frames of the asks that it has answered.
     logged: Records,
@@ -79,7 +83,7 @@ impl Node {
     pub fn new(me: MachineId, scenario: &Scenario) -> Node {
         let never = Duration::from_secs(1 << 30);
         // A receipt takes four bytes, so a log of two is copied in two batches that split one.
-        let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, ..Limits::default() };
+        let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, least_coded: 0, ..Limits::default() };
         limits.between_rounds = never;
         limits.between_sweeps = if scenario.sweeps { Duration::ZERO } else { never };
         if scenario.in_rounds {
@@ -93,6 +97,7 @@ impl Node {
             replicas: scenario.k,
             protected: true,
             carries: scenario.mode != Mode::Daemon,
+            copies: scenario.copies,
             checkpoint_every: never,
             archive_every: None,
             wait_for_machines: never,
@@ -103,6 +108,7 @@ impl Node {
             processes: BTreeMap::new(),
             vault: BTreeMap::new(),
             pinned: BTreeMap::new(),
+            fetches: Fetches::default(),
             fetched: BTreeMap::new(),
             logged: Records::default(),
         };
@@ -310,26 +316,50 @@ impl DaemonIo<'_> {
                 machine.handle_vault(VaultEvent::Arrived(id), now, self);
             }
             Content::DepositFailed(id) => {
-                machine.handle_vault(VaultEvent::DepositFailed { id, to: from, reason }, now, self);
+                machine.handle_vault(VaultEvent::DepositFailed { copy: id, to: from, reason }, now, self);
             }
-            Content::Fetch(id) => {
+            Content::Fetch(id, purpose) => {
                 let copy = self.state.vault.get(&id).cloned();
                 if copy == Some(None) {
                     machine.handle_vault(VaultEvent::Damaged(id), now, self);
                 }
-                self.post(from, Content::Fetched(id, copy.flatten()));
+                self.post(from, Content::Fetched(id, purpose, copy.flatten()));
             }
-            Content::Fetched(id, Some(checkpoint)) => {
-                if machine.handle_fetched(id, &checkpoint.manifest) {
-                    self.state.fetched.insert(id.rank, checkpoint);
+            Content::Fetched(CopyId { checkpoint: id, share }, purpose, outcome) => {
+                if !self.state.fetches.ends_with(
+                    id,
+                    purpose,
+                    Holder { machine: from, share },
+                    outcome.is_some(),
+                ) {
+                    return;
+                }
+                let rebuilt = purpose.map(|to| (CopyId { checkpoint: id, share: to.share }, to.machine));
+                match (rebuilt, outcome) {
+                    (None, Some(checkpoint)) => {
+                        if machine.handle_fetched(id, &checkpoint.manifest) {
+                            self.state.fetched.insert(id.rank, checkpoint);
+                        }
+                    }
+                    (None, None) => {
+                        machine.handle_vault(VaultEvent::FetchFailed { id, from, reason }, now, self)
+                    }
+                    (Some((copy, to)), Some(checkpoint)) => self.post(to, Content::Deposit(copy, checkpoint)),
+                    (Some((copy, to)), None) => {
+                        machine.handle_vault(VaultEvent::DepositFailed { copy, to, reason }, now, self)
+                    }
                 }
             }
             Content::Lane(_) | Content::Ask(..) | Content::Answer(_) => {
                 unreachable!("no daemon reads a lane")
             }
-            Content::Fetched(id, None) => {
-                machine.handle_vault(VaultEvent::FetchFailed { id, from, reason }, now, self);
-            }
+        }
+    }
+
+    fn ask_holders(&mut self, checkpoint: CheckpointId, from: &[Holder], purpose: Purpose) {
+        self.state.fetches.begin(checkpoint, purpose, from);
+        for &Holder { machine, share } in from {
+            self.post(machine, Content::Fetch(CopyId { checkpoint, share }, purpose));
         }
     }
 
@@ -424,9 +454,8 @@ impl Network for DaemonIo<'_> {
             self.process(*rank).ends.iter_mut().for_each(|ends| ends.note_ack(ack));
         }
         let mut message = message.clone();
-        if let (Some(Bug::HideDamage), Message::Sealed { checkpoint, .. }) = (self.scenario.bug, &mut message)
-        {
-            checkpoint.take_if(|id| self.state.vault.get(id) == Some(&None));
+        if let (Some(Bug::HideDamage), Message::Sealed { copies, .. }) = (self.scenario.bug, &mut message) {
+            copies.retain(|id| self.state.vault.get(id) != Some(&None));
         }
         self.post(to, Content::Message(message, body.to_vec()));
     }
@@ -514,21 +543,27 @@ impl Vaults for DaemonIo<'_> {
         self.output.durable.push((incarnation_id, checkpoint.memory.step));
     }
 
-    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
-        self.post(to, Content::Deposit(id, self.state.pinned[&id.rank].clone()));
+    fn deposit(&mut self, id: CopyId, to: MachineId) {
+        self.post(to, Content::Deposit(id, self.state.pinned[&id.checkpoint.rank].clone()));
     }
 
     fn forward(&mut self, id: CheckpointId, to: MachineId) {
-        if let Some(Some(checkpoint)) = self.state.vault.get(&id).cloned() {
-            self.post(to, Content::Deposit(id, checkpoint));
+        if let Some(Some(checkpoint)) = self.state.vault.get(&id.into()).cloned() {
+            self.post(to, Content::Deposit(id.into(), checkpoint));
         }
     }
 
-    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
-        self.post(from, Content::Fetch(id));
+    fn rebuild(&mut self, copy: CopyId, from: &[Holder], to: MachineId) {
+        if self.scenario.bug != Some(Bug::NeverRebuild) {
+            self.ask_holders(copy.checkpoint, from, Some(Holder { machine: to, share: copy.share }));
+        }
     }
 
-    fn remove(&mut self, id: CheckpointId) {
+    fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
+        self.ask_holders(id, from, None);
+    }
+
+    fn remove(&mut self, id: CopyId) {
         self.state.vault.remove(&id);
     }
 }

@@ -3,7 +3,7 @@
 use crate::lanes::LanePiece;
 use crate::process::Checkpoint;
 use regrow_protocol::message::Message;
-use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Rank};
+use regrow_protocol::{CopyId, Destination, Holder, IncarnationId, MachineId, Rank};
 use std::mem::{Discriminant, discriminant};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,16 +17,19 @@ pub struct Packet {
 pub enum Content {
     Message(Message, Vec<u8>),
     /// It is written and synced when it arrives.
-    Deposit(CheckpointId, Checkpoint),
-    DepositFailed(CheckpointId),
-    Fetch(CheckpointId),
-    Fetched(CheckpointId, Option<Checkpoint>),
+    Deposit(CopyId, Checkpoint),
+    DepositFailed(CopyId),
+    Fetch(CopyId, Purpose),
+    Fetched(CopyId, Purpose, Option<Checkpoint>),
     /// It goes from rank to rank, and no daemon sees it.
     Lane(LanePiece),
     /// On the logger lane, with its number.
     Ask(u64, Vec<u8>),
     Answer(u64),
 }
+
+/// Where what is fetched is to be deposited, and as what. `None` for a restore.
+pub type Purpose = Option<Holder>;
 
 /// Packets of one kind between two machines. They keep their order among themselves, barring mishaps.
 /// Each question of a wait-for probe has a flow to itself, where it may wait for its answer. So has each lane.

@@ -2,8 +2,8 @@
 
 use crate::Bug;
 use crate::process::MOST_RANKS;
-use regrow_protocol::Rank;
 use regrow_protocol::carry::Mode;
+use regrow_protocol::{Copies, Rank};
 
 /// One step of a rank's program.
 ///
@@ -86,6 +86,7 @@ pub struct Scenario {
     /// How often a driver may open or close an end, lose a piece on a lane, or leave a rank's bytes to its daemon.
     pub whims: u8,
     pub mode: Mode,
+    pub copies: Copies,
     /// The machine to which the first incarnation of rank 0 has a logger lane. Then k must be 2.
     pub logger: Option<usize>,
     /// Whether each sweep follows the last at once while anything is held. Otherwise there are only those of a repair.
@@ -117,6 +118,7 @@ impl Scenario {
             lanes: &[],
             whims: 0,
             mode: Mode::Daemon,
+            copies: Copies::Whole,
             logger: None,
             sweeps: false,
             bystanders_learn: false,
@@ -131,6 +133,10 @@ impl Scenario {
 
     pub const fn replicas(self, k: usize, machines: usize) -> Scenario {
         Scenario { k, machines, ..self }
+    }
+
+    pub const fn storing(self, copies: Copies) -> Scenario {
+        Scenario { copies, ..self }
     }
 
     pub const fn calm(self, calm: usize) -> Scenario {

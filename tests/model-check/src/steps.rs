@@ -94,7 +94,9 @@ impl Steps {
             Berth { name, ranks, machine: Some((machine_id(index), machine)), voter: None }
         };
         let start = self.commands.id(Command::Start((0..self.scenario.machines).map(berth).collect()));
-        let ledger = Ledger::new(self.scenario.k, true).carrying(self.scenario.mode != Mode::Daemon);
+        let ledger = Ledger::new(self.scenario.k, true)
+            .carrying(self.scenario.mode != Mode::Daemon)
+            .storing(self.scenario.copies);
         let empty = self.consensus.id(Consensus { ledger, rosters: Vec::new() });
         self.decide(empty, start)
     }

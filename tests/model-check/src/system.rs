@@ -421,7 +421,7 @@ impl System {
 fn failure_of(packet: &Packet) -> Option<Packet> {
     let content = match packet.content {
         Content::Deposit(id, _) => Content::DepositFailed(id),
-        Content::Fetch(id) => Content::Fetched(id, None),
+        Content::Fetch(id, purpose) => Content::Fetched(id, purpose, None),
         _ => return None,
     };
     Some(Packet { from: packet.to, to: packet.from, content })

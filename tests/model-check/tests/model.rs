@@ -41,6 +41,15 @@ holds! {
     a_round_counts_for_both_ranks_or_for_neither: ROUND;
     a_rank_may_fall_back_from_a_round_that_is_committed: IMPATIENT_ROUND;
     checkpoints_may_depend_on_each_other: CYCLE;
+    a_zombie_makes_no_shares_durable_that_its_successor_lacks: ZOMBIE_SHARES;
+    too_few_shares_may_come_and_go: STRAY_SHARES;
+    a_stale_share_does_no_harm: STALE_SHARES;
+    a_slow_share_may_come_after_all: SLOW_SHARES;
+    a_damaged_share_is_passed_over: DAMAGED_SHARE;
+    too_few_intact_shares_never_lead_to_an_older_state: DAMAGED_SHARE_AND_LOSS;
+    a_set_that_is_too_small_for_its_shares_settles_on_whole_copies: SHARES_MADE_WHOLE;
+    a_settled_set_has_every_share: SHARE_REBUILT;
+    a_whole_copy_stands_in_for_one_share: SHARES_AND_WHOLE_COPY;
     any_forecast_may_be_lost_or_lose_its_correction: FORECAST_LOST;
     a_zombie_ships_nothing_by_forecast_that_its_successor_does_not_retrace: FORECAST_ZOMBIE;
     forecasts_never_wait_for_each_other_for_ever: FORECAST_CYCLE;
@@ -72,6 +81,12 @@ caught! {
     calling_a_checkpoint_durable_early_is_caught: ZOMBIE_CHECKPOINT, DurableEarly breaks DurableIsKept;
     trusting_what_recovery_found_is_caught: STRAY_CHECKPOINT, TrustWhatWasFound breaks DurableIsKept;
     hiding_damage_is_caught: DAMAGE_AND_LOSS, HideDamage breaks DurableIsKept;
+    counting_a_share_as_a_whole_copy_is_caught: ZOMBIE_SHARES, CountShareAsWhole breaks DurableIsKept;
+    overlooking_a_share_is_caught: ZOMBIE_SHARES.may_halt(), OverlookShare breaks DurableIsKept;
+    hiding_a_damaged_share_is_caught: DAMAGED_SHARE_AND_LOSS, HideDamage breaks DurableIsKept;
+    skipping_the_seal_on_shares_is_caught: ZOMBIE_SHARES, SkipTheSeal breaks DurableIsKept;
+    a_share_that_is_never_rebuilt_is_caught: SHARE_REBUILT, NeverRebuild breaks RecoveryIsPossible;
+    settling_before_a_share_is_rebuilt_is_caught: SHARE_REBUILT, SettleEarly breaks RecoveryIsPossible;
     skipping_the_sync_is_caught: TRIMMED_RECEIPTS, SkipTheSync breaks RecoveryIsPossible;
     settling_before_receipts_are_copied_is_caught: STALE_ROSTERS, SettleEarly breaks SavedIsKept;
     settling_before_a_checkpoint_is_copied_is_caught: NEW_SET, SettleEarly breaks RecoveryIsPossible;

@@ -76,6 +76,21 @@ pub enum Bug {
     InletLosesDigest,
     /// What a rank sends after a capture takes a lane at once.
     CaptureIsNoHold,
+    // From here on they are bugs of coded checkpoints.
+    /// A share counts for as much as a whole copy.
+    CountShareAsWhole,
+    /// Two vaults have the same share, and both count.
+    CountTwinShares,
+    /// Recovery overlooks one of the shares, and so passes over a checkpoint that was durable.
+    OverlookShare,
+    /// Recovery waits for a checkpoint of which too few shares were ever stored.
+    InsistOnStrayShares,
+    /// Nothing is made again from shares.
+    NeverRebuild,
+    /// A checkpoint gets no whole copies when its set has become too small for its shares.
+    NeverMakeWhole,
+    /// Several lost shares are reported as one.
+    UnderstateLostShares,
     // From here on they are bugs of carrying and of logger lanes, but for the last two.
     /// A rank carries only its own receipts.
     PassNothingOn,
@@ -184,6 +199,9 @@ impl Bug {
             Bug::CutEarly | Bug::IsolateChild | Bug::CaptureIsNoHold | Bug::AskAcrossCapture => {
                 Promise::OneCut
             }
+            Bug::CountShareAsWhole | Bug::CountTwinShares | Bug::OverlookShare => Promise::FreedAfterDurable,
+            Bug::InsistOnStrayShares => Promise::HaltsOnlyBeyondLimits,
+            Bug::NeverRebuild | Bug::NeverMakeWhole | Bug::UnderstateLostShares => Promise::RedundancyReturns,
             Bug::HoldForLaggard => Promise::CutsAreBrief,
         }
     }
@@ -214,15 +232,25 @@ impl Bug {
                 it.ring_safe = it.ring_end
             }
             (Bug::NeverPassOn, Message::Awaited { of, hops: 1.., .. }) => *of = u32::MAX,
-            (Bug::WipedReplica, Message::Sealed { receipts, checkpoint, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>
+            (Bug::WipedReplica, Message::Sealed { receipts, copies, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>
             {
-                (*receipts, *checkpoint) = (None, None);
+                (*receipts, *copies) = (None, Vec::new());
             }
             (Bug::TrimEarly, Message::Ack(ack)) if matches!(ack.by, Destination::Rank(_)) => {
                 ack.covered = ack.received;
             }
             (Bug::TrustProvisional, Message::Seal { committed, .. }) => committed.round = u64::MAX,
             (Bug::ForgetCommit, Message::Seal { committed, .. }) => committed.round = 0,
+            (Bug::CountShareAsWhole, Message::Holding { copies, .. }) => {
+                copies.iter_mut().for_each(|copy| copy.share = None)
+            }
+            (Bug::OverlookShare, Message::Sealed { copies, .. }) => {
+                copies.retain(|copy| copy.share.is_none_or(|share| share.index > 0))
+            }
+            (Bug::InsistOnStrayShares, Message::Sealed { copies, durable, .. }) => copies
+                .iter_mut()
+                .filter(|copy| Some(copy.checkpoint) > *durable)
+                .for_each(|copy| copy.share = None),
             (Bug::CommitEarly, Message::Round { ready, .. }) => *ready = true,
             (Bug::CryWolf, Message::Ack(ack)) => ack.received.digest ^= 1,
             (Bug::NeverRewind, Message::Ack(ack)) => ack.rewind = false,

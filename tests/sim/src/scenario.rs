@@ -5,6 +5,7 @@ use crate::rng::Rng;
 use crate::workload::{Op, Workload};
 use crate::{Bug, Fault, Trigger, Weather, faults};
 use regrow_control::Founder;
+use regrow_protocol::Copies;
 use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::{Exit, Limits};
 use std::net::SocketAddr;
@@ -29,6 +30,7 @@ pub struct Scenario {
     pub real_control: bool,
     pub workload: Workload,
 
+    pub copies: Copies,
     pub limits: Limits,
     pub inbox_size: usize,
     pub log_size: usize,
@@ -108,6 +110,9 @@ pub struct Focus {
     /// Write archives in every run, with ranks that are away for seconds. Stop some, and go on from an archive in a second run
     #[arg(long)]
     pub archives: bool,
+    /// Store checkpoints as shares, often on more machines, and aim more failures of disks and machines at them
+    #[arg(long)]
+    pub shares: bool,
     /// Leave every payload to the daemons, rather than in one run of five
     #[arg(long)]
     pub no_lanes: bool,
@@ -138,6 +143,7 @@ impl Scenario {
             replaced: 0,
             real_control: false,
             workload,
+            copies: Copies::Whole,
             limits: Limits::default(),
             inbox_size: 1 << 20,
             log_size: 1 << 20,
@@ -201,7 +207,22 @@ impl Scenario {
         if rng.one_in(4) {
             scenario.limits.parcel = rng.scale(64, 4096) as u64;
         }
+        if focus.shares {
+            scenario.draw_shares(&mut Rng::new(seed.rotate_left(24) ^ 3));
+        }
         scenario
+    }
+
+    fn draw_shares(&mut self, rng: &mut Rng) {
+        self.copies = if rng.one_in(4) { Copies::WholeAtHome } else { Copies::Coded };
+        // Just above the image's size, a rank's checkpoints are whole or coded as their tails fall.
+        self.limits.least_coded = if rng.one_in(5) { self.image_len + 64 } else { 0 };
+        let more = rng.pick(&[0, 0, 1, 2, 2 * self.replicas]);
+        (self.machines, self.spares) = (self.machines + more, self.spares + more);
+        for _ in 0..if self.protected { rng.below(3) } else { 0 } {
+            let at = rng.between(0, self.faults.len());
+            self.faults.splice(at..at, faults::among_shares(rng));
+        }
     }
 
     fn draw_without_lanes(seed: u64, focus: Focus) -> Scenario {

@@ -1,6 +1,6 @@
 //! The simulation's main loop: starts daemons, hands out events, and sees the job to its end.
 
-use crate::checkers::{Fact, Promise, Survey, Violation, weigh};
+use crate::checkers::{Fact, Promise, Survey, Violation, fatal_losses, weigh};
 use crate::consensus::member::{self, Member};
 use crate::consensus::model::{self, Model};
 use crate::console::Console;
@@ -202,6 +202,7 @@ impl Sim {
                 contacts: self.daemons.iter().map(|daemon| daemon.description.address).collect(),
                 protected: scenario.protected,
                 carries: scenario.carries(),
+                copies: scenario.copies,
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),
                 failure_timeout: scenario.failure_timeout,
@@ -327,7 +328,8 @@ impl Sim {
             return;
         };
         let present = || self.daemons.iter().filter(|daemon| !self.env.network.is_dead(daemon.here.node));
-        let copies = |rank| present().filter(|it| it.here.vault.intact().any(|id| id.rank == rank)).count();
+        let held = || present().flat_map(|daemon| daemon.here.intact_copies());
+        let copies = |rank| fatal_losses(held().filter(|(_, copy)| copy.checkpoint.rank == rank));
         let durable = ledger.shortages().filter(|(_, shortage)| !shortage.kept_on.is_empty());
         let Some(copies) = durable.map(|(incarnation_id, _)| copies(incarnation_id.rank)).min() else {
             return;

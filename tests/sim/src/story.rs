@@ -61,7 +61,9 @@ impl Story {
             .iter()
             .map(|daemon| &daemon.here)
             .filter(|here| !self.0.env.network.is_dead(here.node));
-        up.filter(|here| here.vault.copies.keys().any(|id| id.rank == rank)).map(|here| here.id).collect()
+        up.filter(|here| here.vault.copies.keys().any(|id| id.checkpoint.rank == rank))
+            .map(|here| here.id)
+            .collect()
     }
 
     /// How many steps the rank's present incarnation has behind it.
@@ -77,6 +79,17 @@ impl Story {
 
     pub fn can_lose(&self) -> usize {
         self.0.budget()
+    }
+
+    /// What `regrow status` would show, which takes no account of failures that the job has not noticed.
+    pub fn claims_to_lose(&self) -> u32 {
+        self.0.ledger().map_or(0, |ledger| ledger.can_lose(ledger.suspects()))
+    }
+
+    /// All the machines in the same rack.
+    pub fn rack_of(&self, machine: MachineId) -> Vec<MachineId> {
+        let rack = &self.0.daemons[node(machine)].description.rack;
+        self.0.daemons.iter().filter(|it| it.description.rack == *rack).map(|it| it.here.id).collect()
     }
 
     /// How often something in the simulator's tally has happened.
@@ -182,6 +195,12 @@ impl Story {
         self
     }
 
+    /// It neither reads nor writes until `heal`.
+    pub fn hang_disk_of(&mut self, machine: MachineId) -> &mut Story {
+        self.0.daemons[node(machine)].here.vault.is_slow = true;
+        self
+    }
+
     pub fn notice_store_of(&mut self, machine: MachineId) -> &mut Story {
         self.0.report_store(node(machine));
         self
@@ -230,12 +249,13 @@ impl Story {
         self.process(rank).is_some_and(|process| process.ends.sockets_being_read().next().is_some())
     }
 
-    /// Ends every pause, cut and loss of messages, empties full disks, and brings the console back.
+    /// Ends every pause, cut and loss of messages, mends disks, and brings the console back.
     pub fn heal(&mut self) -> &mut Story {
         (self.0.env.censor, self.0.env.uninformed, self.0.env.neglected) = (None, None, None);
         self.0.console.revive(&mut self.0.env);
         for node in 0..self.0.daemons.len() {
-            self.0.daemons[node].here.vault.is_full = false;
+            let vault = &mut self.0.daemons[node].here.vault;
+            (vault.is_full, vault.is_slow) = (false, false);
             if self.0.env.network.is_silent(node) && !self.0.env.network.is_dead(node) {
                 self.0.release(node);
             }

@@ -10,6 +10,7 @@ fn assert_caught(bug: Bug) {
         forecasts: bug == Bug::NeverPassOn,
         readings: bug >= Bug::PassNothingOn,
         archives,
+        shares: (Bug::CountShareAsWhole..Bug::PassNothingOn).contains(&bug),
         races: bug == Bug::TrustJoin,
         ..Focus::default()
     };
@@ -75,6 +76,13 @@ caught! {
     committing_at_a_closed_inlet_is_caught: CommitAfterClose,
     an_inlet_that_loses_the_digest_is_caught: InletLosesDigest,
     a_lane_that_crosses_a_cut_is_caught: CaptureIsNoHold,
+    counting_a_share_as_a_whole_copy_is_caught: CountShareAsWhole,
+    counting_one_share_twice_is_caught: CountTwinShares,
+    a_recovery_that_overlooks_a_share_is_caught: OverlookShare,
+    a_recovery_that_insists_on_stray_shares_is_caught: InsistOnStrayShares,
+    a_share_that_is_never_rebuilt_is_caught: NeverRebuild,
+    shares_that_stay_in_too_small_a_set_are_caught: NeverMakeWhole,
+    understating_lost_shares_is_caught: UnderstateLostShares,
     carrying_only_a_ranks_own_receipts_is_caught: PassNothingOn,
     carrying_nothing_within_a_machine_is_caught: CarryNothingWithinMachine,
     counting_too_few_holders_is_caught: CountTooFewHolders,

@@ -154,6 +154,33 @@ fn every_promise_holds_while_machines_are_drained() {
 }
 
 #[test]
+fn every_promise_holds_when_shares_are_lost_damaged_stale_or_slow() {
+    let focus = |seed| Focus {
+        shares: true,
+        drains: seed % 4 == 0,
+        archives: seed % 5 == 0,
+        readings: seed % 7 == 0,
+        ..Focus::default()
+    };
+    let summary = run(0..2000, |seed| Scenario::draw_with(seed, focus(seed)));
+    for what in [
+        "restores from shares",
+        "archives from shares",
+        "shares rebuilt from shares",
+        "whole copies rebuilt from shares",
+        "whole copies in place of shares",
+        "damaged shares read",
+        "stale shares stored",
+        "fetches that got too few shares",
+        "fault: rack lost",
+        "machines drained",
+        "resumed runs that finished",
+    ] {
+        assert!(summary.tally.contains_key(what), "no seed had: {what}");
+    }
+}
+
+#[test]
 fn raft_and_gossip_outlast_long_successions_of_losses() {
     run(0..20, |seed| {
         Scenario::draw_with(seed, Focus { real_control: true, marathon: true, ..Focus::default() })

@@ -89,6 +89,7 @@ impl Control {
                 config.past.iter().fold(
                     Ledger::new(config.k, config.protected)
                         .carrying(config.carries)
+                        .storing(config.copies)
                         .keeping_archives(config.keep_archives),
                     Ledger::going_on_from,
                 ),

@@ -6,11 +6,17 @@
 use super::Ledger;
 use crate::What;
 use regrow_protocol::roster::Shortage;
-use regrow_protocol::{IncarnationId, MachineId, Rank};
+use regrow_protocol::{Copies, IncarnationId, MachineId, Rank, redundancy};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl Ledger {
+    /// Says how the job stores checkpoints, which decides how wide its replica sets are.
+    #[must_use]
+    pub fn storing(self, copies: Copies) -> Ledger {
+        Ledger { copies, ..self }
+    }
+
     pub(super) fn is_shortage_news(&self, incarnation_id: IncarnationId, report: u64) -> bool {
         self.shortages.get(&incarnation_id).is_none_or(|&(latest, _)| report > latest)
     }
@@ -84,11 +90,15 @@ impl Ledger {
         (self.k - 1).saturating_sub(used.max().unwrap_or(0))
     }
 
-    /// Whether the `silent` have all the copies that are left of some checkpoint.
+    /// Whether the `silent` have copies without which some checkpoint cannot be read.
     pub(super) fn have_last_copies(&self, silent: &BTreeSet<MachineId>) -> bool {
         self.shortages().any(|(_, Shortage { kept_on, .. })| {
-            !kept_on.is_disjoint(silent)
-                && kept_on.iter().all(|&id| silent.contains(&id) || self.roster.is_lost(id))
+            let is_readable = |without: &BTreeSet<MachineId>| {
+                let left =
+                    kept_on.iter().filter(|&(id, _)| !self.roster.is_lost(*id) && !without.contains(id));
+                redundancy(left.map(|(_, &share)| share)) > 0
+            };
+            is_readable(&BTreeSet::new()) && !is_readable(silent)
         })
     }
 }

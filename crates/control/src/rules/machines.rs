@@ -61,7 +61,7 @@ impl Ledger {
             exit: None,
         };
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
-        self.partners = partners::found(self.k, &self.seats);
+        self.partners = partners::found(self.copies.widest_set(self.k), &self.seats);
         self.repair_partners();
         self.append_sets();
         // Nothing has been carried yet, so there is nothing to sweep.
@@ -219,7 +219,13 @@ impl Ledger {
     }
 
     pub(super) fn repair_partners(&mut self) {
-        partners::repair(self.k, &self.roster, &self.doubted(), &mut self.partners);
+        partners::repair(
+            self.k,
+            self.copies.widest_set(self.k),
+            &self.roster,
+            &self.doubted(),
+            &mut self.partners,
+        );
     }
 
     /// Gives a new set to each rank whose last is not its incarnation's, or not its machine's.

@@ -23,7 +23,7 @@ use crate::{Event, JobState, What};
 use links::Links;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Finish, Machine, Proposal, Roster, Shortage};
-use regrow_protocol::{IncarnationId, MachineId, Rank};
+use regrow_protocol::{Copies, IncarnationId, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -96,6 +96,7 @@ impl Silence {
 pub struct Ledger {
     k: usize,
     protected: bool,
+    copies: Copies,
     keep_archives: u32,
     /// The first machine of the start. It tells this job from a second start of the same job directory.
     lineage: Option<MachineId>,
@@ -140,6 +141,7 @@ impl Ledger {
         Ledger {
             k,
             protected,
+            copies: Copies::Whole,
             keep_archives: LEAST_ARCHIVES_KEPT,
             lineage: None,
             roster: Arc::default(),

@@ -1,16 +1,12 @@
 //! Each machine's replica set: itself, then its partners in order of preference.
 //!
-//! At the start the machines form disjoint groups of 2k-1 that cut across racks, because few distinct
+//! At the start the machines form disjoint groups, each as wide as a set, that cut across racks, because few distinct
 //! sets lose least to random failures. After that a set changes only when it must, and keeps what it can.
 
 use regrow_protocol::MachineId;
-use regrow_protocol::roster::{ENOUGH_RACKS, Roster};
+use regrow_protocol::roster::{ENOUGH_RACKS, MOST_LOAD, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-
-/// A machine is full once it is in this many times the usual number of sets. It then comes last in a set that cannot
-/// do without it, as a stand-in, or the few machines of a small rack would log and store for the whole job.
-const MOST_LOAD: usize = 2;
 
 pub(super) type Sets = BTreeMap<MachineId, Arc<[MachineId]>>;
 
@@ -28,8 +24,7 @@ pub(super) fn interleave(roster: &Roster, machines: &[MachineId]) -> Vec<Machine
 }
 
 /// The first sets. Where racks are uneven, [`repair`] must still enforce their limits.
-pub(super) fn found(k: usize, line: &[MachineId]) -> Sets {
-    let width = 2 * k - 1;
+pub(super) fn found(width: usize, line: &[MachineId]) -> Sets {
     let mut sets = Sets::new();
     let mut rest = line;
     while !rest.is_empty() {
@@ -45,9 +40,15 @@ pub(super) fn found(k: usize, line: &[MachineId]) -> Sets {
 }
 
 /// Gives every machine that stays a set of those that stay, as large and as spread as the racks allow.
-pub(super) fn repair(k: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &mut Sets) {
+pub(super) fn repair(
+    k: usize,
+    widest: usize,
+    roster: &Roster,
+    doubted: &BTreeSet<MachineId>,
+    sets: &mut Sets,
+) {
     sets.retain(|&owner, _| !roster.is_lost(owner) && !roster.is_leaving(owner));
-    let mut pool = Pool::new(k, roster, doubted, sets);
+    let mut pool = Pool::new(k, widest, roster, doubted, sets);
     for owner in 0..pool.machines.len() {
         let id = pool.machines[owner].id;
         let old = sets.get(&id).map_or(&[][..], |set| set);
@@ -79,7 +80,7 @@ struct Candidate {
 }
 
 impl Pool {
-    fn new(k: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
+    fn new(k: usize, widest: usize, roster: &Roster, doubted: &BTreeSet<MachineId>, sets: &Sets) -> Pool {
         let mut numbers = BTreeMap::new();
         let mut sizes = Vec::new();
         let mut machines = Vec::new();
@@ -92,7 +93,7 @@ impl Pool {
         }
         // A set is readable while fewer than k members are gone, so k-1 in a rack survive its loss.
         let rack_limit = if sizes.len() >= ENOUGH_RACKS && k > 1 { k - 1 } else { usize::MAX };
-        let width = sizes.iter().map(|&size: &usize| size.min(rack_limit)).sum::<usize>().min(2 * k - 1);
+        let width = sizes.iter().map(|&size: &usize| size.min(rack_limit)).sum::<usize>().min(widest);
         let mut pool = Pool { k, machines, racks: sizes.len(), rack_limit, width };
         for &member in sets.values().flat_map(|set| set.iter()) {
             if let Some(member) = pool.find(member) {
@@ -111,7 +112,7 @@ impl Pool {
     }
 
     fn most_load(&self) -> usize {
-        MOST_LOAD * (2 * self.k - 1)
+        MOST_LOAD * self.width.max(2 * self.k - 1)
     }
 
     fn is_ideal(&self, set: &[usize]) -> bool {

@@ -11,7 +11,12 @@ impl Job {
         lost: [u64; N],
         kept: [u64; M],
     ) -> &mut Job {
-        let shortage = Shortage { lacking: N as u32, lost_on: ids(lost), kept_on: ids(kept), recounted: 0 };
+        let shortage = Shortage {
+            lacking: N as u32,
+            lost_on: ids(lost),
+            kept_on: kept.map(|id| (MachineId(id), None)).into(),
+            recounted: 0,
+        };
         self.propose(0, |incarnation_id| Proposal::Copies {
             incarnation_id,
             report,

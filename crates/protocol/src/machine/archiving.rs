@@ -10,7 +10,7 @@
 
 use super::{Context, RankSlot, World};
 use crate::roster::{Attempt, Phase, Proposal, Step};
-use crate::{CheckpointId, IncarnationId, MachineId, Rank, Time};
+use crate::{CheckpointId, Holder, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -30,10 +30,10 @@ const FIRST_WITHIN: Duration = Duration::from_secs(60);
 const REST: u32 = 4;
 
 /// What [`ArchiveStore::archive`](super::ArchiveStore::archive) is asked to do in the job directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
-    /// Copies a durable checkpoint from a vault. Answered by `Machine::handle_copy`, or by proposing to give up.
-    Copy { archive: u64, id: CheckpointId, from: MachineId },
+    /// Copies a durable checkpoint from the vaults. Answered by `Machine::handle_copy`, or by proposing to give up.
+    Copy { archive: u64, id: CheckpointId, from: Vec<Holder> },
     /// Makes an archive valid, if all of it is there. Answered by a proposal.
     Publish { archive: u64 },
     /// Stops copying, and deletes this machine's copies, or `all` of them.

@@ -1,34 +1,33 @@
-//! Makes one rank's latest checkpoint durable, and keeps it on k vaults of the current replica set.
+//! Makes one rank's latest checkpoint durable, and keeps it so on the current replica set: whichever k-1 members are lost,
+//! the others have a whole copy or enough shares.
 //!
 //! A copy that a vault has lost is made again from another. The consensus group is told while any is lacking, so that
 //! the job never claims more redundancy than it has.
 
+mod placing;
+mod stored;
+
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, Writer};
 use crate::roster::{Proposal, ReplicaSet, Shortage};
-use crate::{Basis, CheckpointId, IncarnationId, MachineId, Mark, Rank, Round, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::{Basis, CheckpointId, CopyId, Holder, IncarnationId, MachineId, Mark, Rank, Round, Time};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use stored::{Attempt, Form, Stage, Stored};
 
 /// How often vaults are asked what they hold, while copies are missing and while they are not.
 const URGENTLY: Duration = Duration::from_millis(500);
 const ROUTINELY: Duration = Duration::from_secs(5);
-/// The least time that a vault gets before another is tried as well.
-const PATIENCE: Duration = Duration::from_secs(3);
 /// A daemon answers an inquiry from memory. One that has not after this long is silent, and not merely slow.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
-/// The rate that is expected of a deposit, in bytes a second, until one has been timed. All of a
-/// machine's ranks deposit at once, over one link, and give way to payloads.
-const MODEST_RATE: u64 = 4 << 20;
-const RETRY: Duration = Duration::from_secs(1);
 /// How long a vault that was slow or failed stays at the back of the queue.
 const DISGRACE: Duration = Duration::from_secs(60);
 /// The same for one that has lost a copy. It doubles with each that it loses.
 const DISGRACE_AFTER_LOSS: Duration = Duration::from_secs(600);
 
-/// Proof that a checkpoint is written and synced on k machines, and that its round is committed if it
-/// is provisional. Only [`CheckpointReplicator`] can make one.
+/// Proof that a checkpoint is written and synced so that it outlasts any k-1 machines, and that its round is committed
+/// if it is provisional. Only [`CheckpointReplicator`] can make one.
 pub struct DurableCheckpoint(Arc<Manifest>);
 
 impl DurableCheckpoint {
@@ -38,73 +37,6 @@ impl DurableCheckpoint {
 
     pub fn receipts(&self) -> u64 {
         self.0.receipts
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Stage {
-    /// It depends on receipts that are not saved, so it may not leave this machine.
-    Held,
-    Depositing {
-        since: Time,
-    },
-    /// It is provisional, and on k vaults.
-    Uncommitted {
-        since: Time,
-    },
-    Durable,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Attempt {
-    at: Time,
-    failed: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Stored {
-    id: CheckpointId,
-    manifest: Arc<Manifest>,
-    /// The same capture with its whole tails, while it is provisional.
-    whole: Option<Arc<Manifest>>,
-    /// It has been provisional, and is now stored with its whole tails.
-    has_fallen_back: bool,
-    stage: Stage,
-    /// The members of the current set that have it.
-    holders: BTreeSet<MachineId>,
-    /// The members of the current set that have said whether they have it.
-    answered: BTreeSet<MachineId>,
-    attempts: BTreeMap<MachineId, Attempt>,
-    /// The vaults of any set that had it when they last spoke, and those that have lost it, since it last had k holders.
-    kept_on: BTreeSet<MachineId>,
-    lost_on: BTreeSet<MachineId>,
-}
-
-impl Stored {
-    /// Notes what a vault has said, and says whether it is news of a loss.
-    fn note(&mut self, vault: MachineId, is_member: bool, checkpoints: &[CheckpointId], k: usize) -> bool {
-        self.answered.extend(is_member.then_some(vault));
-        if !checkpoints.contains(&self.id) {
-            self.holders.remove(&vault);
-            return self.kept_on.remove(&vault) && self.lost_on.insert(vault);
-        }
-        if is_member {
-            self.holders.insert(vault);
-            self.attempts.remove(&vault);
-            self.kept_on.insert(vault);
-            self.lost_on.remove(&vault);
-        }
-        if self.holders.len() >= k {
-            self.kept_on.clone_from(&self.holders);
-            self.lost_on.clear();
-        }
-        false
-    }
-
-    /// A lost copy counts even if the checkpoint is not durable yet. Its vault still owns up to it, so a recovery
-    /// that has to start from the one before cannot count that vault's answer.
-    fn lacking(&self, k: usize) -> usize {
-        self.lost_on.len().min(k.saturating_sub(self.kept_on.len()))
     }
 }
 
@@ -122,13 +54,13 @@ pub struct CheckpointReplicator {
     durable: Option<CheckpointId>,
     /// How many of its predecessors' checkpoints became durable.
     inherited: u64,
-    /// The number of the latest checkpoint that has been on k vaults, in either form.
+    /// The number of the latest checkpoint that has had all its redundancy, with either basis.
     stored: u64,
     inquired: Option<Time>,
     /// When each member was sent the first inquiry that it has not answered.
     unanswered: BTreeMap<MachineId, Time>,
     turn: usize,
-    /// How long the deposit took that gave the last checkpoint its k-th copy. Time lost on silent vaults is
+    /// How long the deposit took that gave the last checkpoint its last copy. Time lost on silent vaults is
     /// left out, or each wait for one would lengthen the next.
     took: Option<Duration>,
     /// A sender is stopped for want of this checkpoint, so a silent vault is not waited for.
@@ -183,10 +115,10 @@ impl CheckpointReplicator {
         self.latest.as_ref().is_some_and(|latest| latest.stage != Stage::Durable)
     }
 
-    /// The latest checkpoint if it is durable, and a vault that has it: that of `near` if possible.
-    pub fn durable_copy(&self, near: MachineId) -> Option<(CheckpointId, MachineId)> {
-        let latest = self.latest.as_ref().filter(|latest| latest.stage == Stage::Durable)?;
-        Some((latest.id, *latest.holders.get(&near).or(latest.holders.first())?))
+    /// The latest checkpoint if it is durable, and where to read it.
+    pub fn durable_copy(&self, cx: &Context<impl World>) -> Option<(CheckpointId, Vec<Holder>)> {
+        let latest = self.latest.as_ref().filter(|it| it.stage == Stage::Durable && it.redundancy() > 0)?;
+        Some((latest.id, latest.sources(cx.config.me, |machine| cx.roster.is_lost(machine))?))
     }
 
     pub fn has_stored(&self, number: u64) -> bool {
@@ -217,14 +149,14 @@ impl CheckpointReplicator {
     }
 
     pub fn is_settled(&self, k: usize) -> bool {
-        self.latest.as_ref().is_none_or(|latest| latest.holders.len() >= k)
+        self.latest.as_ref().is_none_or(|latest| latest.redundancy() >= k)
     }
 
-    /// Whether no member of the current set has a copy to make others from.
+    /// Whether the members of the current set have too little to make more copies from.
     pub fn needs_fresh(&self) -> bool {
         self.latest.as_ref().is_some_and(|latest| {
             latest.stage == Stage::Durable
-                && latest.holders.is_empty()
+                && latest.redundancy() == 0
                 && latest.answered.len() == self.members.len()
         })
     }
@@ -248,18 +180,7 @@ impl CheckpointReplicator {
     /// Takes charge of a pinned checkpoint. It stays here until `release`.
     pub fn hold(&mut self, id: CheckpointId, manifest: Manifest) {
         assert!(!self.is_busy(), "two checkpoints at once");
-        self.previous = self.latest.replace(Stored {
-            id,
-            manifest: Arc::new(manifest),
-            whole: None,
-            has_fallen_back: false,
-            stage: Stage::Held,
-            holders: BTreeSet::new(),
-            answered: self.members.iter().copied().collect(),
-            attempts: BTreeMap::new(),
-            kept_on: BTreeSet::new(),
-            lost_on: BTreeSet::new(),
-        });
+        self.previous = self.latest.replace(Stored::held(id, manifest, &self.members));
     }
 
     /// Makes the checkpoint that is held a provisional one, with the tails of `short`.
@@ -276,6 +197,7 @@ impl CheckpointReplicator {
         let Some(latest) = &mut self.latest else { return };
         let Some(whole) = latest.whole.take() else { return };
         (latest.id.basis, latest.manifest, latest.has_fallen_back) = (Basis::SelfContained, whole, true);
+        latest.form = Form::Undecided;
         latest.holders.clear();
         latest.attempts.clear();
         latest.kept_on.clear();
@@ -312,7 +234,7 @@ impl CheckpointReplicator {
         for stored in self.latest.iter_mut().chain(&mut self.previous) {
             stored.holders.clear();
             stored.answered.clear();
-            stored.attempts.retain(|machine, _| set.members.contains(machine));
+            stored.attempts.retain(|to, _| set.members.contains(&to.machine));
         }
     }
 
@@ -327,46 +249,50 @@ impl CheckpointReplicator {
         &mut self,
         from: MachineId,
         writer: Writer,
-        checkpoints: &[CheckpointId],
+        copies: &[CopyId],
         cx: &mut Context<impl World>,
     ) -> Option<DurableCheckpoint> {
         self.unanswered.remove(&from);
         let latest = self.latest.as_mut().filter(|_| writer.incarnation_id == self.writer.incarnation_id)?;
-        let attempt = latest.attempts.get(&from).copied();
+        let attempts = latest.attempts.iter().filter(|(to, _)| to.machine == from);
+        let asked = attempts.map(|(_, attempt)| attempt.since.unwrap_or(attempt.at)).max();
         // A member of an earlier set gives no new copy, but may have lost one that is still counted on.
         let is_member = writer == self.writer && self.members.contains(&from);
         for stored in self.previous.iter_mut().chain([&mut *latest]) {
-            let is_heard = is_member || !stored.holders.contains(&from);
-            if is_heard && stored.note(from, is_member, checkpoints, cx.config.replicas) {
+            let is_heard = is_member || !stored.holders.contains_key(&from);
+            if is_heard && stored.note(from, is_member, copies, cx.config.replicas, cx.now) {
                 let losses = self.losses.entry(from).or_default();
                 self.disgraced.insert(from, cx.now + DISGRACE_AFTER_LOSS * (1 << (*losses).min(12)));
                 *losses += 1;
             }
         }
         let Stage::Depositing { since } = latest.stage else { return None };
-        if latest.holders.len() < cx.config.replicas {
+        if latest.redundancy() < cx.config.replicas {
             return None;
         }
-        for slow in std::mem::take(&mut latest.attempts).into_keys() {
+        let unfinished = std::mem::take(&mut latest.attempts).into_keys().map(|to| to.machine);
+        for slow in unfinished.filter(|vault| !latest.holders.contains_key(vault)) {
             let until = self.disgraced.entry(slow).or_default();
             *until = (cx.now + DISGRACE).max(*until);
         }
         latest.stage = Stage::Uncommitted { since: cx.now };
-        let took = cx.now - attempt.map_or(since, |attempt| attempt.at);
+        let took = cx.now - asked.unwrap_or(since);
         (self.stored, self.took, self.trouble) = (latest.id.number, Some(took), None);
         (latest.id.basis == Basis::SelfContained).then(|| self.conclude(cx))
     }
 
     pub fn handle_failure(
         &mut self,
-        id: CheckpointId,
+        copy: CopyId,
         to: MachineId,
         reason: &str,
         cx: &mut Context<impl World>,
     ) {
-        let Some(latest) = self.latest.as_mut().filter(|latest| latest.id == id) else { return };
-        let Some(attempt) = latest.attempts.get_mut(&to) else { return };
-        *attempt = Attempt { at: cx.now, failed: true };
+        let Some(latest) = self.latest.as_mut().filter(|latest| latest.id == copy.checkpoint) else { return };
+        let Some(attempt) = latest.attempts.get_mut(&Holder { machine: to, share: copy.share }) else {
+            return;
+        };
+        *attempt = Attempt { at: cx.now, failed: true, since: None };
         if latest.stage != Stage::Durable {
             let since = self.trouble.as_ref().map_or(cx.now, |&(since, _)| since);
             self.trouble = Some((since, format!("{}: {reason}", cx.roster.name(to))));
@@ -383,7 +309,10 @@ impl CheckpointReplicator {
         let answered = recounts.map(|(_, &recount)| recount).max().filter(|_| !is_recounting);
         self.report_shortage(answered.unwrap_or(0).max(self.reported.1.recounted), cx);
         let k = cx.config.replicas;
-        let latest = self.latest.take_if(|latest| latest.stage != Stage::Held && latest.holders.len() < k);
+        let mut latest = self.latest.take_if(|latest| latest.stage != Stage::Held && latest.redundancy() < k);
+        if let Some(latest) = latest.as_mut().filter(|latest| latest.form == Form::Undecided) {
+            latest.form = self.choose_form(&latest.manifest, cx);
+        }
         // That a new set lacks a checkpoint which is about to be superseded is no reason to copy it.
         let previous = self.previous.take_if(|previous| previous.lacking(k) > 0);
         let is_short = latest.is_some() || previous.is_some();
@@ -404,7 +333,7 @@ impl CheckpointReplicator {
     fn report_shortage(&mut self, recounted: u64, cx: &mut Context<impl World>) {
         let (k, mut shortage) = (cx.config.replicas, Shortage { recounted, ..Shortage::default() });
         for stored in self.previous.iter().chain(&self.latest).filter(|stored| stored.lacking(k) > 0) {
-            shortage.lost_on.extend(&stored.lost_on);
+            shortage.lost_on.extend(stored.lost_on.keys());
             shortage.lacking =
                 (shortage.lacking + stored.lacking(k) as u32).min(shortage.lost_on.len() as u32);
             if stored.stage == Stage::Durable {
@@ -442,46 +371,6 @@ impl CheckpointReplicator {
                 &Message::Inquire { writer: self.writer, durable: self.durable },
                 &[],
             );
-        }
-    }
-
-    /// Keeps the missing copies under way, to the members that are most likely to finish.
-    fn make_copies(&mut self, stored: &mut Stored, cx: &mut Context<impl World>) {
-        let missing = cx.config.replicas.saturating_sub(stored.holders.len());
-        let untimed = Duration::from_secs(stored.manifest.bytes() / MODEST_RATE);
-        let patience = PATIENCE + self.took.map_or(untimed, |took| took * 2);
-        let is_fresh =
-            |attempt: &Attempt| cx.now < attempt.at + if attempt.failed { RETRY } else { patience };
-        self.disgraced.retain(|_, &mut until| cx.now < until);
-        let is_passed_over = |member: &MachineId| self.is_urgent && self.is_silent(member, cx.now);
-        let is_awaited =
-            |&(to, attempt): &(_, &Attempt)| !attempt.failed && is_fresh(attempt) && !is_passed_over(to);
-        let under_way = stored.attempts.iter().filter(is_awaited).count();
-
-        let mut candidates: Vec<MachineId> = self.members.to_vec();
-        candidates.retain(|member| {
-            stored.answered.contains(member)
-                && !stored.holders.contains(member)
-                && !stored.attempts.get(member).is_some_and(is_fresh)
-        });
-        candidates.sort_by_key(|member| {
-            (
-                is_passed_over(member),
-                stored.attempts.get(member).map(|a| a.at),
-                cx.roster.full_stores.contains(member),
-                self.disgraced.get(member).copied(),
-            )
-        });
-        for to in candidates.into_iter().take(missing.saturating_sub(under_way)) {
-            if stored.stage == Stage::Durable {
-                // Taking turns gets past a holder that is slow, and spreads the reading.
-                let Some(&holder) = stored.holders.iter().cycle().nth(self.turn) else { return };
-                self.turn = (self.turn + 1) % stored.holders.len();
-                cx.world.send(Peer::Machine(holder), &Message::Forward { checkpoint: stored.id, to }, &[]);
-            } else {
-                cx.world.deposit(stored.id, to);
-            }
-            stored.attempts.insert(to, Attempt { at: cx.now, failed: false });
         }
     }
 }

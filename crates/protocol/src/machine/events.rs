@@ -4,7 +4,7 @@ use super::Exit;
 use crate::message::Pressure;
 use crate::rank::{Capture, Report};
 use crate::receipt::{Deliveries, Receipt};
-use crate::{CheckpointId, Destination, IncarnationId, MachineId};
+use crate::{CheckpointId, CopyId, Destination, IncarnationId, MachineId};
 
 /// What a hosted rank did, or what happened to it. These must be passed on in the order they happened.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,14 +50,15 @@ pub enum RankEvent {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum VaultEvent {
     /// A copy has been written and synced on this machine.
-    Arrived(CheckpointId),
+    Arrived(CopyId),
     /// This machine's copy has turned out to be missing or wrong.
-    Damaged(CheckpointId),
+    Damaged(CopyId),
     DepositFailed {
-        id: CheckpointId,
+        copy: CopyId,
         to: MachineId,
         reason: String,
     },
+    /// `from` is any one of the fetch's holders that did not deliver.
     FetchFailed {
         id: CheckpointId,
         from: MachineId,

@@ -3,6 +3,7 @@
 use super::Unrepeated;
 use crate::{Destination, Mark, Rank};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Manifest {
@@ -47,6 +48,12 @@ impl Tail {
 }
 
 impl Manifest {
+    /// How many bytes of its tails an earlier checkpoint has too.
+    pub fn tails_shared_with(&self, earlier: &Manifest) -> u64 {
+        let ends = BTreeMap::from_iter(earlier.tails.iter().map(|tail| (tail.stream, tail.end)));
+        self.tails.iter().filter_map(|tail| ends.get(&tail.stream)?.checked_sub(tail.base.position)).sum()
+    }
+
     /// The size of the image and the tails.
     pub fn bytes(&self) -> u64 {
         self.image_len + self.tails.iter().map(Tail::bytes).sum::<u64>()

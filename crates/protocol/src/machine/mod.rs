@@ -284,11 +284,15 @@ impl Machine {
     pub fn handle_vault(&mut self, event: VaultEvent, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
         match event {
-            VaultEvent::Arrived(id) => self.replicas.entry(id.rank).or_default().handle_arrival(id, cx),
-            VaultEvent::Damaged(id) => self.replicas.entry(id.rank).or_default().handle_damage(id, cx),
-            VaultEvent::DepositFailed { id, to, reason } => {
-                if let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&id.rank) {
-                    hosted_rank.handle_deposit_failure(id, to, &reason, cx);
+            VaultEvent::Arrived(id) => {
+                self.replicas.entry(id.checkpoint.rank).or_default().handle_arrival(id, cx)
+            }
+            VaultEvent::Damaged(id) => {
+                self.replicas.entry(id.checkpoint.rank).or_default().handle_damage(id, cx)
+            }
+            VaultEvent::DepositFailed { copy, to, reason } => {
+                if let Some((_, RankSlot::Hosted(hosted_rank))) = self.slots.get_mut(&copy.checkpoint.rank) {
+                    hosted_rank.handle_deposit_failure(copy, to, &reason, cx);
                 }
             }
             VaultEvent::FetchFailed { id, from, reason } => {

@@ -249,7 +249,7 @@ impl ReceiptReplicator {
     }
 
     /// From now on only this set's acknowledgements count. What is saved stays saved.
-    pub fn move_to(&mut self, set: &ReplicaSet) {
+    pub fn move_to(&mut self, set: &ReplicaSet, k: usize) {
         self.writer.set = set.version;
         let logger = |&machine: &MachineId| {
             let sent = self.loggers.iter().find(|old| old.machine == machine).map_or(0, |old| old.sent);
@@ -267,7 +267,7 @@ impl ReceiptReplicator {
                 rewound: None,
             }
         };
-        self.loggers = set.members.iter().map(logger).collect();
+        self.loggers = set.loggers(k).iter().map(logger).collect();
     }
 
     /// Sends what is due.

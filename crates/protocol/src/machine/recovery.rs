@@ -3,26 +3,28 @@
 //!
 //! Any k members of a replica set may have acknowledged something. So recovery needs answers from
 //! all but k-1 members of every set, and takes the greatest that any of them has. A member that
-//! cannot deliver what it claimed counts as one that never answered.
+//! cannot deliver what it claimed counts as one that never answered. The same members have enough shares of any checkpoint
+//! that was durable, so one of which they have too few is passed over.
 //!
 //! Members leave out provisional checkpoints whose round was not committed. That is settled for good:
 //! the restart gave up the open round, and no later one is committed while a rank is being recovered.
 
+mod fetching;
+
 use super::gathers::Gathers;
 use super::standstill::{self, Need, Standstill};
-use super::{Context, Manifest, Peer, Task, World};
+use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, ReceiptLog, Want};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
-use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
+use crate::{Basis, CheckpointId, CopyId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
+use fetching::Fetch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const RETRY: Duration = Duration::from_millis(200);
 /// How long a logger may leave a read unanswered.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a fetch runs before another holder is asked as well.
-const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a member that let us down is passed over, if another can stand in for it.
 const PASSED_OVER: Duration = Duration::from_secs(3);
 
@@ -44,10 +46,10 @@ pub enum Progress {
     Hopeless(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Answer {
     pub receipts: Option<ReceiptLog>,
-    pub checkpoint: Option<CheckpointId>,
+    pub copies: Vec<CopyId>,
     pub durable: Option<CheckpointId>,
 }
 
@@ -65,12 +67,14 @@ pub struct Recovery {
     incarnation_id: IncarnationId,
     sets: Vec<ReplicaSet>,
     answers: BTreeMap<MachineId, Answer>,
+    /// When the members were first asked, and when last.
+    began: Option<Time>,
     asked: Option<Time>,
     /// Members that did not deliver, when, and why.
     failed: BTreeMap<MachineId, (Time, String)>,
     /// When a member first did not deliver, since the last progress.
     troubled: Option<Time>,
-    fetching: BTreeMap<MachineId, (CheckpointId, Time)>,
+    fetching: Vec<Fetch>,
     /// No vault has a checkpoint, and the archive's has been asked for.
     is_loading: bool,
     /// `Some(None)` once it is known that there is no checkpoint.
@@ -90,10 +94,11 @@ impl Recovery {
             incarnation_id,
             sets: sets.iter().filter(|set| set.writer < incarnation_id.incarnation).cloned().collect(),
             answers: BTreeMap::new(),
+            began: None,
             asked: None,
             failed: BTreeMap::new(),
             troubled: None,
-            fetching: BTreeMap::new(),
+            fetching: Vec::new(),
             is_loading: false,
             checkpoint: None,
             reading: None,
@@ -108,16 +113,7 @@ impl Recovery {
     }
 
     /// Says whether this is the checkpoint to start from.
-    pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
-        let wanted = self.checkpoint.is_none() && self.fetching.values().any(|&(asked, _)| asked == id);
-        if wanted {
-            self.checkpoint = Some(Some((id, manifest.clone())));
-            (self.failed, self.troubled) = (BTreeMap::new(), None);
-        }
-        wanted
-    }
-
-    /// Likewise. The archive stands in for the program's start, as if incarnation 0 had left it.
+    /// The archive stands in for the program's start, as if incarnation 0 had left it.
     pub fn handle_loaded(&mut self, number: u64, manifest: &Manifest) -> bool {
         let wanted = self.is_loading && self.checkpoint.is_none();
         if wanted {
@@ -130,13 +126,6 @@ impl Recovery {
             self.checkpoint = Some(Some((id, manifest.clone())));
         }
         wanted
-    }
-
-    pub fn handle_fetch_failure(&mut self, id: CheckpointId, from: MachineId, reason: &str, now: Time) {
-        if self.checkpoint.is_none() && self.fetching.get(&from).is_some_and(|&(asked, _)| asked == id) {
-            self.fetching.remove(&from);
-            self.fail(from, reason, now);
-        }
     }
 
     pub fn handle_excerpt(
@@ -160,7 +149,7 @@ impl Recovery {
 
     pub fn advance(&mut self, gathers: &Gathers, cx: &mut Context<impl World>) -> Progress {
         if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {
-            self.asked = Some(cx.now);
+            (self.began, self.asked) = (self.began.or(Some(cx.now)), Some(cx.now));
             self.seal(cx);
         }
         if self.checkpoint.is_none() && !self.is_loading {
@@ -226,7 +215,7 @@ impl Recovery {
         let is_awaited = |member: &MachineId| {
             !self.answers.contains_key(member)
                 || self.failed.contains_key(member)
-                || self.checkpoint.is_none() && self.fetching.contains_key(member)
+                || self.checkpoint.is_none() && self.fetching.iter().any(|fetch| fetch.asks(*member))
                 || self.reading.as_ref().is_some_and(|reading| reading.from == *member)
         };
         let members = self.sets.iter().flat_map(|set| set.members.iter().copied());
@@ -251,33 +240,6 @@ impl Recovery {
         for member in members {
             if !self.answers.contains_key(&member) && !cx.roster.is_lost(member) {
                 cx.world.send(Peer::Machine(member), &seal, &[]);
-            }
-        }
-    }
-
-    fn fetch(&mut self, cx: &mut Context<impl World>) {
-        self.fetching.retain(|&from, _| !cx.roster.is_lost(from));
-        if self.fetching.values().any(|&(_, since)| cx.now < since + FETCH_PATIENCE) {
-            return;
-        }
-        match self.choose(|answer| answer.checkpoint, cx) {
-            None => {}
-            Some((None, _)) if cx.roster.archives.is_resumed => {
-                (self.is_loading, self.troubled) = (true, None);
-                self.fetching.clear();
-                cx.world.archive(Task::Load(self.incarnation_id));
-            }
-            Some((None, _)) => self.checkpoint = Some(None),
-            Some((Some(id), holders)) => {
-                // Fetches that fail slowly overlap, so there would never be a moment at which to give up.
-                let is_spent =
-                    |holder| self.failed.get(holder).is_some_and(|&(at, _)| self.is_overdue(at, cx));
-                if let Some(&from) =
-                    holders.iter().find(|it| !self.fetching.contains_key(it) && !is_spent(it))
-                {
-                    self.fetching.insert(from, (id, cx.now));
-                    cx.world.fetch(id, from);
-                }
             }
         }
     }
@@ -327,8 +289,7 @@ impl Recovery {
 
     /// The best copy of the receipts and who has it, or `Some(None)` if there is none.
     fn choose_log(&self, cx: &Context<impl World>) -> Option<Option<(ReceiptLog, MachineId)>> {
-        let (_, holders) = self.choose(|answer| answer.receipts.map(|log| (log.writer, log.end)), cx)?;
-        Some(holders.first().and_then(|&holder| Some((self.answers[&holder].receipts?, holder))))
+        self.choose_log_passing_over(PASSED_OVER, cx).or_else(|| self.choose_log_passing_over(RETRY, cx))
     }
 
     fn finish(&mut self, gathers: &Gathers, cx: &Context<impl World>) -> Progress {
@@ -365,40 +326,36 @@ impl Recovery {
         Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy })
     }
 
-    /// The greatest claim that can be had, and who makes it, this machine first. `None` while a
-    /// greater one might have been acknowledged.
-    fn choose<T: Ord + Copy>(
-        &self,
-        claim: impl Fn(&Answer) -> Option<T>,
-        cx: &Context<impl World>,
-    ) -> Option<(Option<T>, Vec<MachineId>)> {
-        self.choose_passing_over(PASSED_OVER, &claim, cx)
-            .or_else(|| self.choose_passing_over(RETRY, &claim, cx))
-    }
-
-    fn choose_passing_over<T: Ord + Copy>(
+    /// `None` while a longer log might have been acknowledged than any that can be had.
+    fn choose_log_passing_over(
         &self,
         passed_over: Duration,
-        claim: impl Fn(&Answer) -> Option<T>,
         cx: &Context<impl World>,
-    ) -> Option<(Option<T>, Vec<MachineId>)> {
-        let is_usable = |member: MachineId| {
-            !cx.roster.is_lost(member)
-                && self.failed.get(&member).is_none_or(|&(at, _)| cx.now >= at + passed_over)
-        };
-        let usable = || self.answers.iter().filter(|&(&member, _)| is_usable(member));
+    ) -> Option<Option<(ReceiptLog, MachineId)>> {
+        let claim = |answer: &Answer| answer.receipts.map(|log| (log.writer, log.end));
+        let usable = || self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
         let best = usable().filter_map(|(_, answer)| claim(answer)).max();
         let has_no_more = |member| self.answers.get(&member).is_some_and(|answer| claim(answer) <= best);
         if !self.sets.iter().all(|set| set.is_readable(cx.config.replicas, has_no_more)) {
             return None;
         }
-        let mut holders: Vec<_> =
-            usable().filter(|(_, answer)| claim(answer) == best).map(|(&m, _)| m).collect();
+        let holders = usable().filter(|(_, answer)| claim(answer) == best).map(|(&member, _)| member);
+        let holders = self.in_turn(holders.collect(), cx);
+        Some(holders.first().and_then(|&holder| Some((self.answers[&holder].receipts?, holder))))
+    }
+
+    fn is_usable(&self, member: MachineId, passed_over: Duration, cx: &Context<impl World>) -> bool {
+        !cx.roster.is_lost(member)
+            && self.failed.get(&member).is_none_or(|&(at, _)| cx.now >= at + passed_over)
+    }
+
+    /// The order in which to ask members that all have the same, this machine first.
+    fn in_turn(&self, mut holders: Vec<MachineId>, cx: &Context<impl World>) -> Vec<MachineId> {
         // Each rank starts with another holder, so that the ranks of one machine share the reading out.
         let turn = self.incarnation_id.rank as usize % holders.len().max(1);
         holders.rotate_left(turn);
         holders.sort_by_key(|&holder| (self.failed.contains_key(&holder), holder != cx.config.me));
-        Some((best, holders))
+        holders
     }
 
     fn fail(&mut self, member: MachineId, reason: &str, now: Time) {

@@ -9,7 +9,7 @@ use super::receipt_buffer::ReceiptBuffer;
 use super::{Context, Peer, World};
 use crate::message::{Carrying, Message, OwnEnd, Part, ReceiptLog, ReceiptSpan, Writer};
 use crate::roster::Committed;
-use crate::{CheckpointId, Incarnation, IncarnationId, Rank, Time};
+use crate::{CheckpointId, CopyId, Incarnation, IncarnationId, Rank, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -40,12 +40,12 @@ pub struct Replica {
     /// Up to here the latest incarnation's ring is safe, or is in this machine's pool. More of it may be arriving.
     ring: u64,
     arriving: Parcel,
-    checkpoints: BTreeMap<CheckpointId, Copy>,
+    copies: BTreeMap<CopyId, Copy>,
     durable: Option<CheckpointId>,
 }
 
 impl Copy {
-    fn of_stored(id: CheckpointId, cx: &mut Context<impl World>) -> Copy {
+    fn of_stored(id: CopyId, cx: &mut Context<impl World>) -> Copy {
         if cx.world.is_in_doubt(id) { Copy::InDoubt } else { Copy::Intact }
     }
 }
@@ -154,18 +154,21 @@ impl Replica {
     }
 
     /// A copy has been written and synced here.
-    pub fn handle_arrival(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
-        let incarnation_id = IncarnationId { rank: id.rank, incarnation: id.incarnation };
-        if self.checkpoints.contains_key(&id) || self.admits(incarnation_id, cx) && Some(id) >= self.durable {
-            self.checkpoints.insert(id, Copy::of_stored(id, cx));
+    pub fn handle_arrival(&mut self, id: CopyId, cx: &mut Context<impl World>) {
+        let incarnation_id =
+            IncarnationId { rank: id.checkpoint.rank, incarnation: id.checkpoint.incarnation };
+        if self.copies.contains_key(&id)
+            || self.admits(incarnation_id, cx) && Some(id.checkpoint) >= self.durable
+        {
+            self.copies.insert(id, Copy::of_stored(id, cx));
             self.tell_writer(cx);
         } else {
             cx.world.remove(id);
         }
     }
 
-    pub fn handle_damage(&mut self, id: CheckpointId, cx: &mut Context<impl World>) {
-        if let Some(copy) = self.checkpoints.get_mut(&id) {
+    pub fn handle_damage(&mut self, id: CopyId, cx: &mut Context<impl World>) {
+        if let Some(copy) = self.copies.get_mut(&id) {
             *copy = Copy::Damaged;
             self.tell_writer(cx);
         }
@@ -175,7 +178,7 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context<impl World>) {
         self.logs.values_mut().for_each(|log| log.receipt_buffer.tick());
         let mut has_news = false;
-        for (&id, copy) in self.checkpoints.iter_mut().filter(|(_, copy)| **copy != Copy::Damaged) {
+        for (&id, copy) in self.copies.iter_mut().filter(|(_, copy)| **copy != Copy::Damaged) {
             let was = std::mem::replace(copy, Copy::of_stored(id, cx));
             has_news |= was != *copy;
         }
@@ -192,8 +195,8 @@ impl Replica {
         incarnation < self.sealed
     }
 
-    pub fn has(&self, id: CheckpointId) -> bool {
-        matches!(self.checkpoints.get(&id), Some(Copy::Intact | Copy::InDoubt))
+    pub fn has(&self, id: CopyId) -> bool {
+        matches!(self.copies.get(&id), Some(Copy::Intact | Copy::InDoubt))
     }
 
     pub fn handle_seal(
@@ -213,8 +216,8 @@ impl Replica {
             base: log.receipt_buffer.base(),
             own: log.own,
         });
-        let checkpoint = self.checkpoints.keys().copied().rfind(|&id| committed.admits(id));
-        cx.world.send(peer, &Message::Sealed { by, receipts, checkpoint, durable: self.durable }, &[]);
+        let copies = self.copies.keys().copied().filter(|id| committed.admits(id.checkpoint)).collect();
+        cx.world.send(peer, &Message::Sealed { by, receipts, copies, durable: self.durable }, &[]);
     }
 
     pub fn handle_read(
@@ -246,7 +249,7 @@ impl Replica {
     }
 
     fn remove(&mut self, unwanted: impl Fn(CheckpointId) -> bool, cx: &mut Context<impl World>) {
-        for (id, _) in self.checkpoints.extract_if(.., |&id, _| unwanted(id)) {
+        for (id, _) in self.copies.extract_if(.., |&id, _| unwanted(id.checkpoint)) {
             cx.world.remove(id);
         }
     }
@@ -271,10 +274,10 @@ impl Replica {
         if let Some((writer, peer)) = self.writer
             && self.admits(writer.incarnation_id, cx)
         {
-            let intact = self.checkpoints.iter().filter(|&(_, &copy)| copy == Copy::Intact);
-            let checkpoints = intact.map(|(&id, _)| id).collect();
+            let intact = self.copies.iter().filter(|&(_, &copy)| copy == Copy::Intact);
+            let copies = intact.map(|(&id, _)| id).collect();
             let recount = cx.roster.recounts.get(&cx.config.me).copied().unwrap_or(0);
-            cx.world.send(peer, &Message::Holding { writer, checkpoints, recount }, &[]);
+            cx.world.send(peer, &Message::Holding { writer, copies, recount }, &[]);
         }
     }
 }

@@ -64,7 +64,7 @@ impl Machine {
                 return replica(&mut self.replicas, by.rank).handle_read(peer, by, writer, at, cx);
             }
             Message::Forward { checkpoint, to } => {
-                if self.replicas.get(&checkpoint.rank).is_some_and(|replica| replica.has(checkpoint)) {
+                if self.replicas.get(&checkpoint.rank).is_some_and(|replica| replica.has(checkpoint.into())) {
                     cx.world.forward(checkpoint, to);
                 }
                 return;
@@ -101,8 +101,8 @@ impl Machine {
             }
             (Some((incarnation_id, RankSlot::Recovering(recovery))), message, Peer::Machine(from)) => {
                 match *message {
-                    Message::Sealed { by, receipts, checkpoint, durable } if by == *incarnation_id => {
-                        recovery.handle_sealed(from, Answer { receipts, checkpoint, durable });
+                    Message::Sealed { by, receipts, ref copies, durable } if by == *incarnation_id => {
+                        recovery.handle_sealed(from, Answer { receipts, copies: copies.clone(), durable });
                     }
                     Message::Excerpt { by, writer, at } if by == *incarnation_id => {
                         recovery.handle_excerpt(from, writer, at, body, cx)

@@ -4,7 +4,7 @@ use super::{Manifest, Stretch, Task};
 use crate::lane::Clearance;
 use crate::message::Message;
 use crate::roster::{Proposal, Roster};
-use crate::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
+use crate::{CheckpointId, Copies, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, Rank, Time};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -218,23 +218,27 @@ pub trait Vaults {
     /// Lets go of the rank's pinned checkpoint, and abandons its deposits.
     fn unpin(&mut self, rank: Rank);
 
-    /// Sends the pinned checkpoint to a vault. Answered there by `VaultEvent::Arrived`, or here by
+    /// Sends the pinned checkpoint, or a share of it, to a vault. Answered there by `VaultEvent::Arrived`, or here by
     /// `VaultEvent::DepositFailed`.
-    fn deposit(&mut self, id: CheckpointId, to: MachineId);
+    fn deposit(&mut self, copy: CopyId, to: MachineId);
 
-    /// Sends this vault's copy to another.
+    /// Sends this vault's whole copy to another.
     fn forward(&mut self, id: CheckpointId, to: MachineId);
 
+    /// Reads a checkpoint as `fetch` does, and deposits it or a share of it. Unpinning does not abandon that.
+    fn rebuild(&mut self, copy: CopyId, from: &[Holder], to: MachineId);
+
+    /// Reads one whole copy, or as many of these shares as it takes, by preference the first.
     /// Answered by `handle_fetched` or `VaultEvent::FetchFailed`.
-    fn fetch(&mut self, id: CheckpointId, from: MachineId);
+    fn fetch(&mut self, id: CheckpointId, from: &[Holder]);
 
     /// Whether this vault's copy cannot be read at present. It is kept, and is not counted meanwhile.
-    fn is_in_doubt(&mut self, _id: CheckpointId) -> bool {
+    fn is_in_doubt(&mut self, _copy: CopyId) -> bool {
         false
     }
 
     /// Deletes this vault's copy.
-    fn remove(&mut self, id: CheckpointId);
+    fn remove(&mut self, copy: CopyId);
 }
 
 /// The archives in the job's directory.
@@ -258,6 +262,7 @@ pub struct Config {
     pub protected: bool,
     /// Whether ranks may hand each other receipts that are not saved. It is the same on all machines, and needs protection.
     pub carries: bool,
+    pub copies: Copies,
     /// A rank's checkpoint falls due this long after its last, and then calls a round.
     pub checkpoint_every: Duration,
     pub archive_every: Option<Duration>,
@@ -288,6 +293,8 @@ pub struct Limits {
     pub stderr_per_checkpoint: u64,
     /// Tails that add up to no more than this are not worth waiting for a notice or a commit.
     pub short_tails: u64,
+    /// A smaller checkpoint is stored whole. Its shares would cost more in connections and syncs than they save.
+    pub least_coded: u64,
     /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
     pub busy_receiver: u64,
     /// The least time from one round to the next. A rank that needs a checkpoint sooner may take it alone.
@@ -309,6 +316,7 @@ impl Default for Limits {
             receipts_per_checkpoint: 32 << 20,
             stderr_per_checkpoint: 64 << 20,
             short_tails: 64 << 10,
+            least_coded: 16 << 20,
             busy_receiver: 16 << 20,
             between_rounds: Duration::from_millis(250),
             between_sweeps: Duration::from_millis(200),

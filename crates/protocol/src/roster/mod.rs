@@ -11,7 +11,7 @@ pub use archives::{Archived, Archives, Attempt, Phase, Step};
 pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
-use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, Rank, Round};
+use crate::{Basis, CheckpointId, Incarnation, IncarnationId, MachineId, Rank, Round, Share};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -19,6 +19,10 @@ use std::sync::Arc;
 
 /// With fewer, every replica set has k members in one rack.
 pub const ENOUGH_RACKS: usize = 3;
+
+/// A machine is overloaded if it is in more than this many times the usual number of replica sets. It is then only a stand-in,
+/// or the few machines of a small rack would log and store for the whole job.
+pub const MOST_LOAD: usize = 2;
 
 /// A copy shares all that is large with its original, so that a commit costs the same in a job of any size.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,18 +91,23 @@ pub struct Placement {
     pub exit: Option<i32>,
 }
 
-/// Machines of which any k may acknowledge a rank's receipts and checkpoints.
+/// The machines that keep a rank's receipts and checkpoints, so that any k-1 of them may be lost.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaSet {
     /// The roster version that made this set. It differs between any two sets of a rank.
     pub version: u64,
     /// The only incarnation that writes to it.
     pub writer: Incarnation,
-    /// Between k and 2k-1 machines in order of preference, starting with the writer's own.
+    /// From k machines to the [widest](crate::Copies::widest_set), in order of preference, starting with the writer's own.
     pub members: Arc<[MachineId]>,
 }
 
 impl ReplicaSet {
+    /// The members that are sent receipts.
+    pub fn loggers(&self, k: usize) -> &[MachineId] {
+        &self.members[..self.members.len().min(2 * k - 1)]
+    }
+
     /// Whether the members that `answer` include one of any `k` that acknowledged something.
     pub fn is_readable(&self, k: usize, answer: impl Fn(MachineId) -> bool) -> bool {
         self.members.iter().filter(|&&member| !answer(member)).count() < k
@@ -274,8 +283,8 @@ pub struct Shortage {
     pub lacking: u32,
     /// The vaults that have lost one.
     pub lost_on: BTreeSet<MachineId>,
-    /// The vaults that still have the durable checkpoint.
-    pub kept_on: BTreeSet<MachineId>,
+    /// The vaults that still have the durable checkpoint, each with its share, or `None` for the whole.
+    pub kept_on: BTreeMap<MachineId, Option<Share>>,
     /// This takes account of the vaults' answers to all [recounts](Roster::recounts) up to this version.
     pub recounted: u64,
 }
@@ -339,6 +348,14 @@ impl Roster {
         let mut live = self.machines.iter().filter(|&(&id, machine)| !machine.lost && count(id));
         let mut racks = BTreeSet::new();
         live.any(|(_, machine)| racks.insert(&machine.rack) && racks.len() >= ENOUGH_RACKS)
+    }
+
+    /// Those of a set's `members` that are [overloaded](MOST_LOAD).
+    pub fn overloaded(&self, members: &[MachineId]) -> Vec<MachineId> {
+        let sets =
+            BTreeMap::from_iter(self.ranks.distinct().filter_map(|it| Some((it.machine, it.sets.last()?))));
+        let load = |member: &MachineId| sets.values().filter(|set| set.members.contains(member)).count();
+        members.iter().copied().filter(|member| load(member) > MOST_LOAD * members.len()).collect()
     }
 
     /// The name to show a user.

@@ -23,12 +23,9 @@ fn captured(replicas: usize, members: &[MachineId]) -> Lone {
 
 /// Each of `vaults` says, as a member of `set`, whether it has the checkpoint.
 fn tell(lone: &mut Lone, vaults: &[MachineId], set: u64, has_it: bool) {
-    let checkpoints = Vec::from_iter(has_it.then_some(checkpoint(0, 1)));
-    let holding = Message::Holding {
-        recount: 0,
-        writer: Writer { incarnation_id: incarnation_id(0), set },
-        checkpoints,
-    };
+    let copies = Vec::from_iter(has_it.then_some(checkpoint(0, 1).into()));
+    let holding =
+        Message::Holding { recount: 0, writer: Writer { incarnation_id: incarnation_id(0), set }, copies };
     vaults.iter().for_each(|&vault| drop(lone.hear(vault, holding.clone(), &[])));
 }
 
@@ -65,7 +62,7 @@ fn a_checkpoint_that_no_disk_takes_halts_the_job_with_the_reason() {
     let began = lone.now;
     let reason = loop {
         let reason = "no space left".to_string();
-        lone.vault(VaultEvent::DepositFailed { id: checkpoint(0, 1), to: B, reason });
+        lone.vault(VaultEvent::DepositFailed { copy: checkpoint(0, 1).into(), to: B, reason });
         if let Some(Act::Propose(Proposal::Halt { reason, .. })) =
             lone.wait(SECOND).into_iter().find(|act| matches!(act, Act::Propose(Proposal::Halt { .. })))
         {
@@ -134,7 +131,7 @@ fn only_what_a_vault_has_said_since_its_recount_began_answers_that() {
     assert_eq!(shortages(&acts), []);
     assert!(sent_to(B, &acts).iter().any(|it| matches!(it, Message::Inquire { .. })));
     let writer = Writer { incarnation_id: incarnation_id(0), set: 2 };
-    lone.hear(B, Message::Holding { writer, checkpoints: Vec::new(), recount: 7 }, &[]);
+    lone.hear(B, Message::Holding { writer, copies: Vec::new(), recount: 7 }, &[]);
     assert!(lone.wait(SECOND).iter().any(|act| matches!(
         act,
         Act::Propose(Proposal::Copies { shortage, .. }) if (shortage.lacking, shortage.recounted) == (1, 7)
@@ -197,8 +194,8 @@ fn a_commit_is_not_waited_for_while_a_sender_is_stopped() {
         capture(&mut lone, 10);
         let round = lone.machine.roster().round;
         lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
-        let checkpoints = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }];
-        let holding = Message::Holding { recount: 0, writer: writer(&lone), checkpoints };
+        let copies = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }.into()];
+        let holding = Message::Holding { recount: 0, writer: writer(&lone), copies };
         for vault in [ME, B].into_iter().chain(does_c_answer.then_some(C)) {
             lone.hear(vault, holding.clone(), &[]);
         }
@@ -219,8 +216,8 @@ fn gives_up(own_pressure: Pressure, tail: u64, tenths: u32) -> bool {
     let round = lone.machine.roster().round;
     lone.hear(B, Message::Taken { by: 1, of: 0, round, mark: mark(1 << 20) }, &[]);
     lone.rank(0, RankEvent::Pressure(own_pressure));
-    let checkpoints = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }];
-    let holding = Message::Holding { recount: 0, writer: writer(&lone), checkpoints };
+    let copies = vec![CheckpointId { basis: Basis::Provisional(round), ..checkpoint(0, 1) }.into()];
+    let holding = Message::Holding { recount: 0, writer: writer(&lone), copies };
     (0..tenths).any(|_| {
         [ME, B, C].into_iter().for_each(|vault| drop(lone.hear(vault, holding.clone(), &[])));
         lone.wait(SECOND / 10).iter().any(|act| matches!(act, Act::Repin(id, _) if *id == checkpoint(0, 1)))

@@ -2,6 +2,7 @@
 
 use crate::hosting::*;
 use crate::lone::*;
+use regrow_protocol::Holder;
 use regrow_protocol::machine::{Exit, RankEvent, Task};
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::rank::Report;
@@ -33,7 +34,8 @@ fn each_phase_is_reported_once_when_the_rank_has_done_its_part() {
     assert_eq!(proposed(&capture(&mut lone, 0)), [done(1, Phase::Cutting)]);
 
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Writing)), []);
-    let copy = Task::Copy { archive: 1, id: checkpoint(0, 1), from: ME };
+    let copy =
+        Task::Copy { archive: 1, id: checkpoint(0, 1), from: vec![Holder { machine: ME, share: None }] };
     assert!(store(&mut lone, 1).contains(&Act::Archive(copy)));
     assert_eq!(copied(&mut lone, 1, false), []);
     assert_eq!(copied(&mut lone, 1, true), [done(1, Phase::Writing)]);
@@ -126,7 +128,8 @@ fn an_isolated_rank_is_given_nothing_and_frees_nothing_until_it_captures() {
     let acts = capture(&mut lone, 0);
     assert!(delivers(&acts));
     assert!(acts.iter().any(|act| matches!(act, Act::Pin(_, manifest) if manifest.tails[0].bytes() == 10)));
-    let copy = Task::Copy { archive: 1, id: checkpoint(0, 1), from: ME };
+    let copy =
+        Task::Copy { archive: 1, id: checkpoint(0, 1), from: vec![Holder { machine: ME, share: None }] };
     assert!(store(&mut lone, 1).contains(&Act::Archive(copy)));
 }
 

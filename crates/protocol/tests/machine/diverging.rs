@@ -29,7 +29,7 @@ fn restored_after(earlier: Option<&Manifest>, tails: &[Tail], script: &[Receipt]
         let sealed = Message::Sealed {
             by: incarnation_id(1),
             receipts,
-            checkpoint: Some(checkpoint(0, 1)),
+            copies: vec![checkpoint(0, 1).into()],
             durable: None,
         };
         lone.hear(replica, sealed, &[]);

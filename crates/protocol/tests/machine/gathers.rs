@@ -59,7 +59,11 @@ fn asked(acts: &[Act]) -> Vec<MachineId> {
 /// A logger says that it has this much of the log of rank 0's first incarnation, if it has heard of that.
 fn sealed(lone: &mut Lone, from: MachineId, log: Option<(u64, OwnEnd)>) -> Vec<Act> {
     let receipts = log.map(|(len, own)| ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + len, own });
-    lone.hear(from, Message::Sealed { by: incarnation_id(1), receipts, checkpoint: None, durable: None }, &[])
+    lone.hear(
+        from,
+        Message::Sealed { by: incarnation_id(1), receipts, copies: Vec::new(), durable: None },
+        &[],
+    )
 }
 
 /// Rank 0's recovery has read these bytes from C, which is the only logger that has any.

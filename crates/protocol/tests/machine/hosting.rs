@@ -37,7 +37,7 @@ pub fn restarted(config: Config, receipts: &[Receipt]) -> Lone {
         ReceiptLog { writer: 0, base: ORIGIN, end: ORIGIN + bytes.len() as u64, own: Default::default() };
     for logger in [B, C] {
         let sealed =
-            Message::Sealed { by: incarnation_id(1), receipts: Some(log), checkpoint: None, durable: None };
+            Message::Sealed { by: incarnation_id(1), receipts: Some(log), copies: Vec::new(), durable: None };
         lone.hear(logger, sealed, &[]);
     }
     lone.hear(B, Message::Excerpt { by: incarnation_id(1), writer: 0, at: ORIGIN }, &bytes);
@@ -98,7 +98,7 @@ pub fn store(lone: &mut Lone, number: u64) -> Vec<Act> {
     let holding = Message::Holding {
         recount: 0,
         writer,
-        checkpoints: vec![checkpoint(writer.incarnation_id.incarnation, number)],
+        copies: vec![checkpoint(writer.incarnation_id.incarnation, number).into()],
     };
     [ME, B].into_iter().flat_map(|vault| lone.hear(vault, holding.clone(), &[])).collect()
 }

@@ -7,7 +7,8 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::{self, Placement, Proposal, ReplicaSet, Roster};
 use regrow_protocol::{
-    Basis, CheckpointId, Destination, Incarnation, IncarnationId, MachineId, Mark, Rank, Time,
+    Basis, CheckpointId, Copies, CopyId, Destination, Holder, Incarnation, IncarnationId, MachineId, Mark,
+    Rank, Share, Time,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -53,7 +54,10 @@ pub enum Act {
     Deposit(CheckpointId, MachineId),
     Forward(CheckpointId, MachineId),
     Fetch(CheckpointId, MachineId),
-    Remove(CheckpointId),
+    Remove(CopyId),
+    DepositShare(CheckpointId, Share, MachineId),
+    FetchShares(CheckpointId, Vec<Holder>),
+    Rebuild(CopyId, Vec<Holder>, MachineId),
     Archive(Task),
     Propose(Proposal),
 }
@@ -92,6 +96,7 @@ pub fn config() -> Config {
         replicas: 2,
         protected: true,
         carries: false,
+        copies: Copies::Whole,
         checkpoint_every: Duration::from_secs(86_400),
         archive_every: None,
         wait_for_machines: WAIT_FOR_MACHINES,
@@ -349,23 +354,30 @@ impl Vaults for Acts {
         self.done.push(Act::Unpin(rank));
     }
 
-    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
-        self.done.push(Act::Deposit(id, to));
+    fn deposit(&mut self, CopyId { checkpoint: id, share }: CopyId, to: MachineId) {
+        self.done.push(share.map_or(Act::Deposit(id, to), |share| Act::DepositShare(id, share, to)));
     }
 
     fn forward(&mut self, id: CheckpointId, to: MachineId) {
         self.done.push(Act::Forward(id, to));
     }
 
-    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
-        self.done.push(Act::Fetch(id, from));
+    fn rebuild(&mut self, copy: CopyId, from: &[Holder], to: MachineId) {
+        self.done.push(Act::Rebuild(copy, from.to_vec(), to));
     }
 
-    fn is_in_doubt(&mut self, _id: CheckpointId) -> bool {
+    fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
+        self.done.push(match *from {
+            [Holder { machine, share: None }] => Act::Fetch(id, machine),
+            _ => Act::FetchShares(id, from.to_vec()),
+        });
+    }
+
+    fn is_in_doubt(&mut self, _id: CopyId) -> bool {
         self.disk_hangs
     }
 
-    fn remove(&mut self, id: CheckpointId) {
+    fn remove(&mut self, id: CopyId) {
         self.done.push(Act::Remove(id));
     }
 }

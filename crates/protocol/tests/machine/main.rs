@@ -20,4 +20,5 @@ mod recovery;
 mod replica;
 mod restarts;
 mod sending;
+mod shares;
 mod sweeps;

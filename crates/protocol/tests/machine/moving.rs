@@ -44,11 +44,7 @@ fn with_a_new_set_it_is_movable_only_once_that_has_its_checkpoint() {
 fn a_moving_rank_captures_again_if_the_vaults_lose_the_checkpoint_at_which_it_waits() {
     let mut lone = ready();
     for vault in [ME, B, C] {
-        lone.hear(
-            vault,
-            Message::Holding { recount: 0, writer: writer(&lone), checkpoints: Vec::new() },
-            &[],
-        );
+        lone.hear(vault, Message::Holding { recount: 0, writer: writer(&lone), copies: Vec::new() }, &[]);
     }
     assert!(lone.wait(SECOND).contains(&Act::RequestCapture(0)));
 }

@@ -25,7 +25,12 @@ fn answer(
 ) -> Vec<Act> {
     lone.hear(
         from,
-        Message::Sealed { by: incarnation_id(RESTARTED), receipts, checkpoint, durable: None },
+        Message::Sealed {
+            by: incarnation_id(RESTARTED),
+            receipts,
+            copies: Vec::from_iter(checkpoint.map(Into::into)),
+            durable: None,
+        },
         &[],
     )
 }

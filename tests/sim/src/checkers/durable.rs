@@ -1,19 +1,21 @@
-//! A payload is freed only once a checkpoint of its receiver that contains it is on k disks.
+//! A payload is freed only once a checkpoint of its receiver that contains it outlasts any k-1 disks.
 //!
 //! Leaving it out of the sender's own checkpoint is freeing it too. And no recovery may start from so
 //! early that it needs what was freed. For output, the console's synced journal is the checkpoint.
 //!
-//! A provisional checkpoint counts for nothing until its very round is committed. By then it must be
-//! on k disks.
+//! A provisional checkpoint counts for nothing until its very round is committed. By then it must
+//! outlast as many.
 
-use super::{Common, Fact, Taken, Verdict, ensure};
-use regrow_protocol::{Basis, CheckpointId, Destination, MachineId, ORIGIN, Rank, Round};
+use super::{Common, Fact, Taken, Verdict, ensure, fatal_losses};
+use regrow_protocol::{Basis, CheckpointId, CopyId, Destination, MachineId, ORIGIN, Rank, Round};
 use std::collections::{BTreeMap, BTreeSet};
+
+type Reached = BTreeSet<(MachineId, CopyId)>;
 
 #[derive(Default)]
 pub struct Durable {
     /// How much of each source's stream each checkpoint contains, and the disks that it has reached.
-    checkpoints: BTreeMap<CheckpointId, (Option<Taken>, BTreeSet<MachineId>)>,
+    checkpoints: BTreeMap<CheckpointId, (Option<Taken>, Reached)>,
     /// The provisional checkpoints of each round that has not been committed.
     provisional: BTreeMap<Round, Vec<CheckpointId>>,
     covered: BTreeMap<(Rank, Destination), u64>,
@@ -34,16 +36,23 @@ impl Durable {
                     self.provisional.entry(round).or_default().push(id);
                 }
             }
-            Fact::Stored { vault, id } => {
+            Fact::Stored { vault, copy } => {
+                let id = copy.checkpoint;
                 let (_, vaults) = self.checkpoints.get_mut(&id).expect("it was pinned");
-                if vaults.insert(vault) && vaults.len() == common.k() && id.basis == Basis::SelfContained {
+                if vaults.insert((vault, copy))
+                    && fatal_losses(vaults.iter().copied()) >= common.k()
+                    && id.basis == Basis::SelfContained
+                {
                     self.cover(id);
                 }
             }
             Fact::Decided(roster) => {
                 for id in self.provisional.remove(&roster.committed).unwrap_or_default() {
-                    let copies = self.checkpoints[&id].1.len();
-                    ensure!(copies >= common.k(), "{id:?} was committed when it had reached {copies} disks");
+                    let copies = fatal_losses(self.checkpoints[&id].1.iter().copied());
+                    ensure!(
+                        copies >= common.k(),
+                        "{id:?} was committed when it would have gone with {copies} disks"
+                    );
                     self.cover(id);
                 }
             }

@@ -68,8 +68,9 @@ pub fn inspect(survey: &Survey, common: &Common) -> Verdict {
         let streams = (ranks + 2) * PER_STREAM + ranks * limits.window.end as usize;
         let bound = PER_RANK + ranks * receipts + hosted * (receipts + streams);
         ensure!(*memory <= bound, "{machine:?} keeps {memory} bytes, where {bound} should do");
-        for copies in checkpoints.chunk_by(|a, b| a.rank == b.rank) {
-            ensure!(copies.len() <= 2, "{machine:?} keeps all of {copies:?}");
+        for copies in checkpoints.chunk_by(|a, b| a.checkpoint.rank == b.checkpoint.rank) {
+            let count = copies.chunk_by(|a, b| a.checkpoint == b.checkpoint).count();
+            ensure!(count <= 2, "{machine:?} keeps all of {copies:?}");
         }
     }
     Ok(())

@@ -14,6 +14,7 @@ mod history;
 mod hold;
 mod inherited;
 mod lease;
+mod losses;
 mod memory;
 mod output;
 mod progress;
@@ -22,6 +23,7 @@ mod saved;
 mod stated;
 mod survivors;
 
+pub use losses::fatal_losses;
 pub use memory::weigh;
 
 use crate::Scenario;
@@ -29,7 +31,9 @@ use crate::workload::{Entry, Record};
 use regrow_protocol::machine::{Manifest, Stretch, Tail};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{End, Roster};
-use regrow_protocol::{CheckpointId, Destination, Incarnation, IncarnationId, MachineId, ORIGIN, Rank, Time};
+use regrow_protocol::{
+    CheckpointId, CopyId, Destination, Incarnation, IncarnationId, MachineId, ORIGIN, Rank, Time,
+};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -181,7 +185,7 @@ pub enum Fact<'a> {
     Deposited(CheckpointId),
     Stored {
         vault: MachineId,
-        id: CheckpointId,
+        copy: CopyId,
     },
     /// Its daemon has asked for all replica sets to be forgotten but the one of these machines.
     Settled {
@@ -238,7 +242,7 @@ pub struct Survey<'a> {
     pub can_lose: usize,
     pub should_lose: usize,
     /// Each machine that is up, with the size of its protocol state, and its intact checkpoints in order.
-    pub machines: Vec<(MachineId, usize, Vec<CheckpointId>)>,
+    pub machines: Vec<(MachineId, usize, Vec<CopyId>)>,
 }
 
 /// What several checkers need to know.

@@ -5,14 +5,14 @@
 //! a rank lets go of an old replica set only once k members of the new one have all that it needs.
 //! While copies are known to be lacking, it must claim fewer losses than there are copies.
 
-use super::{Common, Fact, Survey, Verdict, ensure};
-use regrow_protocol::{Basis, CheckpointId, IncarnationId, MachineId, ORIGIN, Rank, Round};
+use super::{Common, Fact, Survey, Verdict, ensure, fatal_losses};
+use regrow_protocol::{Basis, CheckpointId, CopyId, IncarnationId, MachineId, ORIGIN, Rank, Round};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Redundancy {
     checkpoints: BTreeMap<IncarnationId, CheckpointId>,
-    stored: BTreeMap<(Rank, MachineId), BTreeSet<CheckpointId>>,
+    stored: BTreeMap<(Rank, MachineId), BTreeSet<CopyId>>,
     committed: BTreeSet<Round>,
     relied: BTreeMap<IncarnationId, u64>,
     acknowledged: BTreeMap<IncarnationId, BTreeMap<MachineId, u64>>,
@@ -37,8 +37,8 @@ impl Redundancy {
                 let said = self.acknowledged.entry(incarnation_id).or_default().entry(logger).or_default();
                 *said = end.max(*said);
             }
-            Fact::Stored { vault, id } => {
-                self.stored.entry((id.rank, vault)).or_default().insert(id);
+            Fact::Stored { vault, copy } => {
+                self.stored.entry((copy.checkpoint.rank, vault)).or_default().insert(copy);
             }
             Fact::ShortOfCopies { copies, can_lose } => {
                 ensure!(
@@ -54,14 +54,13 @@ impl Redundancy {
                     self.acknowledged.get(&incarnation_id).and_then(|loggers| loggers.get(member))
                         >= self.relied.get(&incarnation_id)
                 };
-                let has_checkpoint = |&&member: &&MachineId| {
+                let stored = members.iter().flat_map(|&member| {
                     let stored = self.stored.get(&(incarnation_id.rank, member)).into_iter().flatten();
-                    stored.filter(|id| self.counts(id)).max() >= self.checkpoints.get(&incarnation_id)
-                };
-                let (loggers, vaults) = (
-                    members.iter().filter(has_receipts).count(),
-                    members.iter().filter(has_checkpoint).count(),
-                );
+                    stored.map(move |&copy| (member, copy))
+                });
+                let least = self.checkpoints.get(&incarnation_id);
+                let vaults = least.map_or(members.len(), |&least| self.fatal_losses_from(least, stored));
+                let loggers = members.iter().filter(has_receipts).count();
                 ensure!(
                     loggers.min(vaults) >= common.k(),
                     "{incarnation_id:?} let go of its old replicas with {loggers} new loggers and {vaults} new vaults"
@@ -70,6 +69,17 @@ impl Redundancy {
             _ => {}
         }
         Ok(())
+    }
+
+    /// How many machines must go before the rank has neither the checkpoint `least` nor a later one.
+    fn fatal_losses_from(
+        &self,
+        least: CheckpointId,
+        copies: impl Iterator<Item = (MachineId, CopyId)>,
+    ) -> usize {
+        fatal_losses(copies.filter(|(_, CopyId { checkpoint: id, .. })| {
+            id.rank == least.rank && *id >= least && self.counts(id)
+        }))
     }
 
     /// Recovery passes over a provisional checkpoint whose round was not committed.
@@ -87,11 +97,11 @@ impl Redundancy {
                 "{incarnation_id:?} is not repaired: {placement:?}"
             );
             if let Some(least) = self.checkpoints.get(&incarnation_id) {
-                let holds = |ids: &[CheckpointId]| {
-                    let later = ids[ids.partition_point(|id| id < least)..].iter();
-                    later.take_while(|id| id.rank == rank).any(|id| self.counts(id))
-                };
-                let copies = survey.machines.iter().filter(|(_, _, ids)| holds(ids)).count();
+                let held = survey.machines.iter().flat_map(|(machine, _, ids)| {
+                    let later = ids[ids.partition_point(|id| id.checkpoint < *least)..].iter();
+                    later.take_while(|id| id.checkpoint.rank == rank).map(|&id| (*machine, id))
+                });
+                let copies = self.fatal_losses_from(*least, held);
                 ensure!(copies >= common.k(), "{least:?} is on {copies} machines");
             }
             let Some(loggers) = self.acknowledged.get(&incarnation_id) else {

@@ -37,8 +37,9 @@ pub struct Model {
 impl Model {
     pub fn new(env: &mut Env) -> Model {
         later(Event::Start, env);
-        let ledger =
-            Ledger::new(env.scenario.replicas, env.scenario.protected).carrying(env.scenario.carries());
+        let ledger = Ledger::new(env.scenario.replicas, env.scenario.protected)
+            .carrying(env.scenario.carries())
+            .storing(env.scenario.copies);
         let ledger = env.scenario.past().iter().fold(ledger, Ledger::going_on_from);
         Model { ledger, silent_since: BTreeMap::new(), is_judging: false }
     }

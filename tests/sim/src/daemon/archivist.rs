@@ -1,6 +1,6 @@
 //! The job directory's archives, and a daemon's work on them.
 
-use super::vault::Checkpoint;
+use super::vault::{Checkpoint, Purpose};
 use super::{Daemon, DaemonState};
 use crate::checkers::Fact;
 use crate::env::{self, Env};
@@ -30,11 +30,13 @@ impl DaemonState {
     pub(super) fn take_on(&mut self, task: Task, env: &mut Env) {
         match task {
             Task::Copy { archive, id, from } => {
-                // Whatever vault it comes from, it has these bytes.
-                let checkpoint = env.stored.get(&id).filter(|_| !env.network.is_dead(node(from))).cloned();
-                match checkpoint.filter(|_| !env.rng.one_in(100)) {
-                    Some(checkpoint) => self.later(Event::Fetched { archive, id, checkpoint }, env),
-                    None => self.give_up(archive, false, env),
+                if let [whole] = from[..] {
+                    // Whatever vault it comes from, it has these bytes.
+                    let checkpoint =
+                        env.stored.get(&id).filter(|_| !env.network.is_dead(node(whole.machine)));
+                    self.copy_to_archive(archive, id, checkpoint.cloned(), env);
+                } else {
+                    self.fetch(id, &from, Purpose::Archive(archive), env);
                 }
                 env.reach(Moment::Fetch, self.node, id.rank);
             }
@@ -59,6 +61,19 @@ impl DaemonState {
             // Any of them may be gone on from.
             Task::Prune => {}
             Task::Load(incarnation_id) => self.later(Event::Loaded(incarnation_id), env),
+        }
+    }
+
+    pub(super) fn copy_to_archive(
+        &self,
+        archive: u64,
+        id: CheckpointId,
+        fetched: Option<Rc<Checkpoint>>,
+        env: &mut Env,
+    ) {
+        match fetched.filter(|_| !env.rng.one_in(100)) {
+            Some(checkpoint) => self.later(Event::Fetched { archive, id, checkpoint }, env),
+            None => self.give_up(archive, false, env),
         }
     }
 

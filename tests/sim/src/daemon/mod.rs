@@ -97,6 +97,7 @@ impl Daemon {
             carries: scenario.carries(),
             checkpoint_every: scenario.checkpoint_every,
             archive_every: scenario.archive_every,
+            copies: scenario.copies,
             wait_for_machines: scenario.wait_for_machines,
             limits: scenario.limits.clone(),
         };

@@ -7,8 +7,8 @@ use crate::network::{Node, Plane, node};
 use crate::workload::Program;
 use crate::{Bug, Moment};
 use regrow_protocol::machine::{Manifest, VaultEvent};
-use regrow_protocol::{CheckpointId, MachineId, Rank};
-use std::collections::BTreeMap;
+use regrow_protocol::{CheckpointId, CopyId, Holder, MachineId, Rank, Share};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,18 +27,20 @@ pub struct Checkpoint {
 pub enum Event {
     /// The last byte of a deposit or a forward has come.
     Write {
-        id: CheckpointId,
+        copy: CopyId,
         checkpoint: Rc<Checkpoint>,
         from: MachineId,
     },
-    /// A fetch has reached the holder.
+    /// A fetch has reached one of its holders.
     Read {
-        id: CheckpointId,
+        copy: CopyId,
         by: MachineId,
+        fetch: usize,
     },
-    Fetched {
-        id: CheckpointId,
-        checkpoint: Rc<Checkpoint>,
+    Delivered {
+        fetch: usize,
+        from: Holder,
+        outcome: Result<Rc<Checkpoint>, &'static str>,
     },
     Report(VaultEvent),
     /// The background check has come to the copies that were damaged.
@@ -54,9 +56,26 @@ pub enum Copy {
     Discarded,
 }
 
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Restore,
+    Rebuild(Holder),
+    Archive(u64),
+}
+
+/// It asks all its holders at once, and ends as soon as they have delivered enough, or no longer can.
+struct Fetch {
+    id: CheckpointId,
+    purpose: Purpose,
+    awaited: Vec<Holder>,
+    delivered: BTreeMap<Option<Share>, Rc<Checkpoint>>,
+}
+
 #[derive(Default)]
 pub struct Vault {
-    pub copies: BTreeMap<CheckpointId, Copy>,
+    /// `None` for those that have ended.
+    fetches: Vec<Option<Fetch>>,
+    pub copies: BTreeMap<CopyId, Copy>,
     pub pinned: BTreeMap<Rank, (CheckpointId, Rc<Checkpoint>)>,
     /// What is pinned, with the tails that it first had.
     pub captured: BTreeMap<Rank, Checkpoint>,
@@ -68,6 +87,10 @@ pub struct Vault {
 }
 
 impl Checkpoint {
+    fn size_of(&self, copy: CopyId) -> u64 {
+        self.manifest.bytes().div_ceil(copy.share.map_or(1, |share| share.data.into()))
+    }
+
     /// Keeps only the parts of its tails that `manifest` names.
     pub fn shorten(&mut self, manifest: &Manifest) {
         for ((tail, bytes), short) in self.manifest.tails.iter_mut().zip(&mut self.tails).zip(&manifest.tails)
@@ -86,16 +109,20 @@ impl fmt::Debug for Checkpoint {
 }
 
 impl Vault {
-    pub fn intact(&self) -> impl Iterator<Item = CheckpointId> {
+    pub fn intact(&self) -> impl Iterator<Item = CopyId> {
         self.copies.iter().filter(|(_, copy)| matches!(copy, Copy::Intact(_))).map(|(&id, _)| id)
     }
 
-    pub fn damaged(&self) -> impl Iterator<Item = CheckpointId> {
+    pub fn damaged(&self) -> impl Iterator<Item = CopyId> {
         self.copies.iter().filter(|(_, copy)| !matches!(copy, Copy::Intact(_))).map(|(&id, _)| id)
     }
 }
 
 impl DaemonState {
+    pub fn intact_copies(&self) -> impl Iterator<Item = (MachineId, CopyId)> {
+        self.vault.intact().map(|copy| (self.id, copy))
+    }
+
     /// Says whether there was any such copy.
     pub fn damage(&mut self, unlucky: impl Fn(CheckpointId) -> bool, env: &mut Env) -> bool {
         let delay = env.rng.millis(1, 2000);
@@ -104,43 +131,52 @@ impl DaemonState {
             .vault
             .copies
             .iter_mut()
-            .filter(|(id, copy)| unlucky(**id) && matches!(copy, Copy::Intact(_)));
+            .filter(|(id, copy)| unlucky(id.checkpoint) && matches!(copy, Copy::Intact(_)));
         copies.map(|(_, copy)| *copy = Copy::Rotten).count() > 0
     }
 
     pub(super) fn send_copy(
         &mut self,
-        id: CheckpointId,
+        copy: CopyId,
         checkpoint: Rc<Checkpoint>,
         to: MachineId,
         env: &mut Env,
     ) {
         if is_linked(self.id, to, env) {
-            let delay = env.carry(self.node, node(to), checkpoint.manifest.bytes());
-            tell(node(to), delay, Event::Write { id, checkpoint, from: self.id }, env);
+            let delay = env.carry(self.node, node(to), checkpoint.size_of(copy));
+            tell(node(to), delay, Event::Write { copy, checkpoint, from: self.id }, env);
         } else {
-            time_out(self.node, VaultEvent::DepositFailed { id, to, reason: UNREACHABLE.into() }, env);
+            fail_deposit(self.node, copy, to, UNREACHABLE, env);
         }
     }
 
-    pub(super) fn ask_for_copy(&mut self, id: CheckpointId, from: MachineId, env: &mut Env) {
-        if is_linked(self.id, from, env) {
-            tell(node(from), env.scenario.latency, Event::Read { id, by: self.id }, env);
-        } else {
-            time_out(self.node, VaultEvent::FetchFailed { id, from, reason: UNREACHABLE.into() }, env);
+    pub(super) fn fetch(&mut self, id: CheckpointId, holders: &[Holder], purpose: Purpose, env: &mut Env) {
+        assert!(are_enough(holders.iter().map(|it| it.share)), "{id:?} cannot be read from {holders:?}");
+        assert!(holders.len() == 1 || holders.iter().all(|it| it.share.is_some()), "a fetch is of one kind");
+        let fetch = self.vault.fetches.len();
+        self.vault.fetches.push(Some(Fetch {
+            id,
+            purpose,
+            awaited: holders.to_vec(),
+            delivered: BTreeMap::new(),
+        }));
+        for &from in holders {
+            if is_linked(self.id, from.machine, env) {
+                let read =
+                    Event::Read { copy: CopyId { checkpoint: id, share: from.share }, by: self.id, fetch };
+                tell(node(from.machine), env.scenario.latency, read, env);
+            } else {
+                time_out(self.node, Event::Delivered { fetch, from, outcome: Err(UNREACHABLE) }, env);
+            }
         }
     }
 
-    pub(super) fn read_copy(
-        &mut self,
-        id: CheckpointId,
-        env: &mut Env,
-    ) -> Result<Rc<Checkpoint>, &'static str> {
+    pub(super) fn read_copy(&mut self, id: CopyId, env: &mut Env) -> Result<Rc<Checkpoint>, &'static str> {
         match self.vault.copies.get_mut(&id) {
             Some(Copy::Intact(checkpoint)) => Ok(checkpoint.clone()),
             Some(copy @ Copy::Rotten) => {
                 *copy = Copy::Discarded;
-                env.count("damaged copies read");
+                env.count(if id.share.is_some() { "damaged shares read" } else { "damaged copies read" });
                 tell(self.node, Duration::ZERO, Event::Report(VaultEvent::Damaged(id)), env);
                 Err("the vault's copy was damaged")
             }
@@ -158,7 +194,7 @@ impl Daemon {
             return tell(here.node, delay, event, env);
         }
         let report = match event {
-            Event::Write { id, checkpoint, from } => {
+            Event::Write { copy, checkpoint, from } => {
                 // Only this transfer still refers to it, so it has been unpinned, which abandons deposits.
                 if Rc::strong_count(&checkpoint) == 1 && env.rng.one_in(2) {
                     return;
@@ -166,35 +202,37 @@ impl Daemon {
                 // Its sender may have died, or been cut off, just after the last byte left.
                 let is_whole = is_linked(here.id, from, env) || env.rng.one_in(2);
                 if here.vault.is_full || !is_whole {
-                    let reason = if is_whole { "no space left on device" } else { UNREACHABLE }.into();
-                    return time_out(node(from), VaultEvent::DepositFailed { id, to: here.id, reason }, env);
+                    let reason = if is_whole { "no space left on device" } else { UNREACHABLE };
+                    return fail_deposit(node(from), copy, here.id, reason, env);
                 }
+                let id = copy.checkpoint;
                 env.stored.extend(
                     env.scenario.archive_every.map(|_| (id, Rc::new(Checkpoint::clone(&checkpoint)))),
                 );
-                here.vault.copies.insert(id, Copy::Intact(checkpoint));
-                env.observe(Fact::Stored { vault: here.id, id });
-                env.reach(Moment::Stored, node(from), id.rank);
-                VaultEvent::Arrived(id)
-            }
-            Event::Read { id, by } => {
-                let read =
-                    if is_linked(here.id, by, env) { here.read_copy(id, env) } else { Err(UNREACHABLE) };
-                let bytes = read.as_ref().map_or(0, |checkpoint| checkpoint.manifest.bytes());
-                let delay = env.carry(here.node, node(by), bytes);
-                let answer = match read {
-                    Ok(checkpoint) => Event::Fetched { id, checkpoint },
-                    Err(why) => {
-                        Event::Report(VaultEvent::FetchFailed { id, from: here.id, reason: why.into() })
-                    }
-                };
-                return tell(node(by), delay, answer, env);
-            }
-            Event::Fetched { id, checkpoint } => {
-                if self.machine.handle_fetched(id, &checkpoint.manifest) {
-                    here.vault.fetched.insert(id.rank, checkpoint);
+                here.vault.copies.insert(copy, Copy::Intact(checkpoint));
+                let mut written = copy;
+                if let Some(share) = written.share.as_mut().filter(|_| env.has(Bug::CountTwinShares)) {
+                    share.index = share.index.max(1);
                 }
-                return;
+                if copy.share.is_some()
+                    && here.vault.intact().any(|it| it.checkpoint.rank == id.rank && it.checkpoint > id)
+                {
+                    env.count("stale shares stored");
+                }
+                env.observe(Fact::Stored { vault: here.id, copy: written });
+                env.reach(Moment::Stored, node(from), id.rank);
+                VaultEvent::Arrived(copy)
+            }
+            Event::Read { copy, by, fetch } => {
+                let outcome =
+                    if is_linked(here.id, by, env) { here.read_copy(copy, env) } else { Err(UNREACHABLE) };
+                let bytes = outcome.as_ref().map_or(0, |checkpoint| checkpoint.size_of(copy));
+                let delay = env.carry(here.node, node(by), bytes);
+                let from = Holder { machine: here.id, share: copy.share };
+                return tell(node(by), delay, Event::Delivered { fetch, from, outcome }, env);
+            }
+            Event::Delivered { fetch, from, outcome } => {
+                return self.handle_delivery(fetch, from, outcome, env);
             }
             Event::Scrub => {
                 for id in Vec::from_iter(here.vault.damaged()) {
@@ -208,6 +246,64 @@ impl Daemon {
             Event::Report(report) => report,
         };
         self.drive(env, |machine, now, world| machine.handle_vault(report, now, world));
+    }
+
+    fn handle_delivery(
+        &mut self,
+        number: usize,
+        from: Holder,
+        outcome: Result<Rc<Checkpoint>, &'static str>,
+        env: &mut Env,
+    ) {
+        let here = &mut self.here;
+        let Some(mut fetch) = here.vault.fetches[number].take() else { return };
+        fetch.awaited.retain(|&holder| holder != from);
+        if let Ok(checkpoint) = &outcome {
+            let fits = |other: &Rc<Checkpoint>| {
+                (&other.manifest, &other.tails) == (&checkpoint.manifest, &checkpoint.tails)
+            };
+            assert!(
+                fetch.delivered.values().all(fits),
+                "the shares of {:?} are of different bytes",
+                fetch.id
+            );
+            fetch.delivered.insert(from.share, checkpoint.clone());
+        }
+        let delivered = || fetch.delivered.keys().copied();
+        if !are_enough(delivered()) && are_enough(delivered().chain(fetch.awaited.iter().map(|it| it.share)))
+        {
+            here.vault.fetches[number] = Some(fetch);
+            return;
+        }
+        let id = fetch.id;
+        if from.share.is_some() {
+            env.count(match (fetch.purpose, &outcome) {
+                (_, Err(_)) => "fetches that got too few shares",
+                (Purpose::Restore, _) => "restores from shares",
+                (Purpose::Rebuild(Holder { share: None, .. }), _) => "whole copies rebuilt from shares",
+                (Purpose::Rebuild(_), _) => "shares rebuilt from shares",
+                (Purpose::Archive(_), _) => "archives from shares",
+            });
+        }
+        match (fetch.purpose, outcome) {
+            (Purpose::Restore, Ok(checkpoint)) => {
+                if self.machine.handle_fetched(id, &checkpoint.manifest) {
+                    here.vault.fetched.insert(id.rank, checkpoint);
+                }
+            }
+            (Purpose::Restore, Err(why)) => {
+                let failure = VaultEvent::FetchFailed { id, from: from.machine, reason: why.into() };
+                self.handle_vault(Event::Report(failure), env);
+            }
+            (Purpose::Rebuild(Holder { machine: to, share }), outcome) => {
+                let copy = CopyId { checkpoint: id, share };
+                match outcome {
+                    Ok(checkpoint) => here.send_copy(copy, checkpoint, to, env),
+                    Err(why) => fail_deposit(here.node, copy, to, why, env),
+                }
+            }
+            (Purpose::Archive(archive), outcome) => here.copy_to_archive(archive, id, outcome.ok(), env),
+        }
     }
 }
 
@@ -223,9 +319,18 @@ fn is_linked(me: MachineId, other: MachineId, env: &mut Env) -> bool {
             && !env.rng.percent(network.weather.lost)
 }
 
-fn time_out(node: Node, failure: VaultEvent, env: &mut Env) {
+fn are_enough(copies: impl Iterator<Item = Option<Share>>) -> bool {
+    let distinct = BTreeSet::from_iter(copies);
+    distinct.first().is_some_and(|first| first.is_none_or(|share| distinct.len() >= share.data.into()))
+}
+
+fn fail_deposit(node: Node, copy: CopyId, to: MachineId, reason: &str, env: &mut Env) {
+    time_out(node, Event::Report(VaultEvent::DepositFailed { copy, to, reason: reason.into() }), env);
+}
+
+fn time_out(node: Node, failure: Event, env: &mut Env) {
     let delay = env.rng.millis(1, 2000);
-    tell(node, delay, Event::Report(failure), env);
+    tell(node, delay, failure, env);
 }
 
 fn tell(node: Node, delay: Duration, event: Event, env: &mut Env) {

@@ -2,7 +2,7 @@
 
 use super::DaemonState;
 use super::process::{Process, State};
-use super::vault::Checkpoint;
+use super::vault::{Checkpoint, Purpose};
 use crate::checkers::{Fact, Route};
 use crate::env::{Env, Event};
 use crate::{Bug, Moment, consensus, console};
@@ -12,7 +12,9 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::{Ack, GatherId, Message, Part};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Phase, Proposal, Step};
-use regrow_protocol::{Basis, CheckpointId, Destination, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time};
+use regrow_protocol::{
+    Basis, CheckpointId, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, ORIGIN, Rank, Time,
+};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -324,31 +326,45 @@ impl Vaults for DaemonIo<'_> {
         self.reach(Moment::Durable, rank);
     }
 
-    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+    fn deposit(&mut self, copy: CopyId, to: MachineId) {
+        let id = copy.checkpoint;
         let (pinned, checkpoint) = self.here.vault.pinned[&id.rank].clone();
         assert_eq!(pinned, id, "only the pinned checkpoint is deposited");
         self.env.observe(Fact::Deposited(id));
-        self.here.send_copy(id, checkpoint, to, self.env);
+        if copy.share.is_none()
+            && self.here.vault.intact().any(|it| it.checkpoint == id && it.share.is_some())
+        {
+            self.env.count("whole copies in place of shares");
+        }
+        self.here.send_copy(copy, checkpoint, to, self.env);
         self.reach(Moment::Deposit, id.rank);
     }
 
     fn forward(&mut self, id: CheckpointId, to: MachineId) {
-        if let Ok(checkpoint) = self.here.read_copy(id, self.env) {
+        if let Ok(checkpoint) = self.here.read_copy(id.into(), self.env) {
             self.env.count("forwarded copies");
-            self.here.send_copy(id, checkpoint, to, self.env);
+            self.here.send_copy(id.into(), checkpoint, to, self.env);
         }
         self.reach(Moment::Forward, id.rank);
     }
 
-    fn fetch(&mut self, id: CheckpointId, from: MachineId) {
+    fn rebuild(&mut self, copy: CopyId, from: &[Holder], to: MachineId) {
+        if !self.env.has(Bug::NeverRebuild) && (copy.share.is_some() || !self.env.has(Bug::NeverMakeWhole)) {
+            let purpose = Purpose::Rebuild(Holder { machine: to, share: copy.share });
+            self.here.fetch(copy.checkpoint, from, purpose, self.env);
+        }
+        self.reach(Moment::Forward, copy.checkpoint.rank);
+    }
+
+    fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
         if id.basis != Basis::SelfContained {
             self.env.count("committed checkpoints fetched");
         }
-        self.here.ask_for_copy(id, from, self.env);
+        self.here.fetch(id, from, Purpose::Restore, self.env);
         self.reach(Moment::Fetch, id.rank);
     }
 
-    fn remove(&mut self, id: CheckpointId) {
+    fn remove(&mut self, id: CopyId) {
         if !self.env.has(Bug::HoardCheckpoints) {
             self.here.vault.copies.remove(&id);
         }
@@ -362,7 +378,13 @@ impl ArchiveStore for DaemonIo<'_> {
 }
 
 impl Consensus for DaemonIo<'_> {
-    fn propose(&mut self, proposal: Proposal) {
+    fn propose(&mut self, mut proposal: Proposal) {
+        if let (Proposal::Copies { shortage, .. }, true) =
+            (&mut proposal, self.env.has(Bug::UnderstateLostShares))
+            && shortage.kept_on.values().any(Option::is_some)
+        {
+            shortage.lacking = shortage.lacking.min(1);
+        }
         match proposal {
             Proposal::Exited { incarnation_id, .. } => {
                 self.env.observe(Fact::Exited {

@@ -3,10 +3,11 @@
 //! The job's own `can_lose` decides. So each run also tests that it never claims too much.
 
 use crate::Sim;
+use crate::checkers::fatal_losses;
 use crate::daemon::Daemon;
 use crate::network::node;
 use regrow_control::Ledger;
-use regrow_protocol::{CheckpointId, MachineId};
+use regrow_protocol::{CopyId, MachineId};
 use std::collections::BTreeSet;
 
 impl Sim {
@@ -52,22 +53,23 @@ impl Sim {
 
     /// Whether it has lost a copy that is still lacking, and that `can_lose` cannot be expected to count yet.
     fn has_hidden_damage(&self, daemon: &Daemon) -> bool {
-        let is_reported = |id: CheckpointId| {
+        let is_reported = |id: CopyId| {
             let mut shortages = self.ledger().into_iter().flat_map(Ledger::shortages);
             shortages.any(|(incarnation_id, shortage)| {
-                incarnation_id.rank == id.rank && shortage.lost_on.contains(&daemon.here.id)
+                incarnation_id.rank == id.checkpoint.rank && shortage.lost_on.contains(&daemon.here.id)
             })
         };
         daemon.here.vault.damaged().any(|id| !is_reported(id) && !self.is_repaired(id))
     }
 
-    fn is_repaired(&self, id: CheckpointId) -> bool {
-        let Some(placement) = self.ledger().and_then(|ledger| ledger.roster().placement(id.rank)) else {
+    fn is_repaired(&self, id: CopyId) -> bool {
+        let Some(placement) = self.ledger().and_then(|ledger| ledger.roster().placement(id.checkpoint.rank))
+        else {
             return false;
         };
-        let has_it =
-            |&&member: &&MachineId| self.daemons[node(member)].here.vault.intact().any(|held| held == id);
-        matches!(&placement.sets[..], [set] if set.members.iter().filter(has_it).count() >= self.env.scenario.replicas)
+        let [set] = &placement.sets[..] else { return false };
+        let held = set.members.iter().flat_map(|&member| self.daemons[node(member)].here.intact_copies());
+        fatal_losses(held.filter(|(_, copy)| copy.checkpoint == id.checkpoint)) >= self.env.scenario.replicas
     }
 
     /// Whether the job is owed survival of the loss of a rack: it is whole, and spread over three.

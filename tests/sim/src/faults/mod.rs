@@ -238,6 +238,20 @@ pub(crate) fn among_holders(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     faults
 }
 
+/// Disks go wrong at some stage of a checkpoint, machines are lost, and either happens again in the recovery or the repair.
+pub(crate) fn among_shares(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
+    use Fault::*;
+    let (disks, losses) =
+        ([DamageCopies, DamageCopies, SlowDisks, FillDisks], [LoseMachines, LoseRack, CrashAnyRank, Pause]);
+    let storing = [Moment::Deposit, Moment::Stored, Moment::Commit, Moment::FallBack, Moment::Durable];
+    let repairing = [Moment::Seal, Moment::Fetch, Moment::Restart, Moment::Forward, Moment::Settle];
+    let last = rng.pick(&[disks, losses]);
+    let stages = [(storing, disks), (storing, losses), (repairing, last)].into_iter().skip(rng.below(2));
+    stages
+        .map(|(moments, kinds)| (Trigger::At(rng.pick(&moments), rng.scale(1, 8) - 1), rng.pick(&kinds)))
+        .collect()
+}
+
 /// One loss after another, each as soon as the job claims that it can take it.
 pub(crate) fn succession(rng: &mut Rng) -> Vec<(Trigger, Fault)> {
     let kinds = [Fault::LoseMachines, Fault::LoseMachines, Fault::Restart, Fault::CutOff(Cut::Control)];

@@ -13,7 +13,9 @@ use regrow_protocol::machine::{
 use regrow_protocol::message::{Message, Pressure};
 use regrow_protocol::rank::Capture;
 use regrow_protocol::roster::{self, Circumstance, Proposal};
-use regrow_protocol::{CheckpointId, Destination, IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_protocol::{
+    CheckpointId, Copies, CopyId, Destination, Holder, IncarnationId, MachineId, Mark, Rank, Time,
+};
 use regrow_shm::{DaemonEnd, RankEnd, Record, Setup};
 use regrow_vault::{Checksums, Source};
 use std::collections::{BTreeMap, VecDeque};
@@ -125,6 +127,7 @@ impl Job {
             replicas: 2,
             protected: true,
             carries: false,
+            copies: Copies::Whole,
             checkpoint_every: Duration::from_secs(24 * 3600),
             archive_every: None,
             wait_for_machines: Duration::from_secs(300),
@@ -339,7 +342,7 @@ impl World {
             Arrival::Message(from, message, body) => {
                 machine.handle_message(Peer::Machine(from), &message, &body, now, self)
             }
-            Arrival::Stored(id) => machine.handle_vault(VaultEvent::Arrived(id), now, self),
+            Arrival::Stored(id) => machine.handle_vault(VaultEvent::Arrived(id.into()), now, self),
             Arrival::Fetched(id) => {
                 let mut file = private_memory("checkpoint").unwrap();
                 file.write_all(&self.stored[&id]).unwrap();
@@ -466,7 +469,7 @@ impl Vaults for World {
         self.rank(rank).pinned = None;
     }
 
-    fn deposit(&mut self, id: CheckpointId, to: MachineId) {
+    fn deposit(&mut self, CopyId { checkpoint: id, .. }: CopyId, to: MachineId) {
         let pinned = self.rank(id.rank).pinned.clone().unwrap();
         let mut bytes = vec![0; pinned.len() as usize];
         pinned.read_at(&mut bytes, 0).unwrap();
@@ -478,11 +481,15 @@ impl Vaults for World {
         self.arrivals.push_back((to, Arrival::Stored(id)));
     }
 
-    fn fetch(&mut self, id: CheckpointId, _: MachineId) {
+    fn rebuild(&mut self, _: CopyId, _: &[Holder], _: MachineId) {
+        unreachable!("all copies are whole")
+    }
+
+    fn fetch(&mut self, id: CheckpointId, _: &[Holder]) {
         self.arrivals.push_back((self.me, Arrival::Fetched(id)));
     }
 
-    fn remove(&mut self, _: CheckpointId) {}
+    fn remove(&mut self, _: CopyId) {}
 }
 
 impl ArchiveStore for World {

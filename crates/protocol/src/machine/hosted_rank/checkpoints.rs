@@ -6,7 +6,7 @@ use crate::machine::rounds::Opening;
 use crate::machine::{Context, Manifest, World};
 use crate::message::{Pressure, Writer};
 use crate::rank::Capture;
-use crate::{CheckpointId, MachineId, ORIGIN, Time};
+use crate::{CopyId, MachineId, ORIGIN, Time};
 use std::time::Duration;
 
 /// Ranks usually exit together. One that does not takes a last checkpoint after this long.
@@ -77,22 +77,22 @@ impl HostedRank {
 
     pub fn handle_deposit_failure(
         &mut self,
-        id: CheckpointId,
+        copy: CopyId,
         to: MachineId,
         reason: &str,
         cx: &mut Context<impl World>,
     ) {
-        self.checkpoint_replicator.handle_failure(id, to, reason, cx);
+        self.checkpoint_replicator.handle_failure(copy, to, reason, cx);
     }
 
     pub(super) fn handle_holding(
         &mut self,
         from: MachineId,
         writer: Writer,
-        checkpoints: &[CheckpointId],
+        copies: &[CopyId],
         cx: &mut Context<impl World>,
     ) {
-        if let Some(durable) = self.checkpoint_replicator.handle_holding(from, writer, checkpoints, cx) {
+        if let Some(durable) = self.checkpoint_replicator.handle_holding(from, writer, copies, cx) {
             self.forget_covered(&durable, cx);
         }
     }

@@ -85,7 +85,7 @@ impl HostedRank {
                 self.isolate_if_late(archive, cx);
             }
             (Progress::Captured, Some(archive)) if phase == Phase::Writing => {
-                if let Some((id, from)) = self.checkpoint_replicator.durable_copy(cx.config.me) {
+                if let Some((id, from)) = self.checkpoint_replicator.durable_copy(cx) {
                     self.cut.progress = Progress::Fetching;
                     cx.world.archive(Task::Copy { archive, id, from });
                 } else if self.checkpoint_replicator.needs_fresh() {

@@ -223,7 +223,7 @@ impl HostedRank {
         if let Some(set) = sets.last().filter(|set| cx.config.protected && set.version != self.set) {
             self.set = set.version;
             self.unsettled = sets.len() > 1;
-            self.receipt_replicator.move_to(set);
+            self.receipt_replicator.move_to(set, cx.config.replicas);
             self.checkpoint_replicator.move_to(set);
         }
         // Every restart ends the round. The many changes that follow one are not worth a look at each stream.
@@ -286,9 +286,9 @@ impl HostedRank {
                     cx.config.replicas,
                 );
             }
-            (Message::Holding { writer, checkpoints, recount }, Peer::Machine(from)) => {
+            (Message::Holding { writer, copies, recount }, Peer::Machine(from)) => {
                 self.checkpoint_replicator.note_recount(from, *writer, *recount);
-                self.handle_holding(from, *writer, checkpoints, cx);
+                self.handle_holding(from, *writer, copies, cx);
             }
             (&Message::Taken { by, round, mark, .. }, _) => self.handle_taken(by, round, mark, cx),
             (&Message::AskTaken { by, round, .. }, _) => self.handle_question(by, round, cx),

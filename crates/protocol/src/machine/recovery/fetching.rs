@@ -1,0 +1,134 @@
+//! Chooses the checkpoint that a restarted rank begins from, and the vaults that it is read from.
+
+use super::{Answer, PASSED_OVER, RETRY, Recovery};
+use crate::machine::{Context, Manifest, Task, World};
+use crate::{CheckpointId, Holder, MachineId, Time, redundancy};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// How long a fetch runs before another holder is asked as well.
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a fetch of shares waits for the last answers. With every share to choose from, it decodes less, and gets past a slow vault.
+const LAST_ANSWERS: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fetch {
+    id: CheckpointId,
+    from: Vec<Holder>,
+    since: Time,
+}
+
+impl Fetch {
+    pub fn asks(&self, machine: MachineId) -> bool {
+        self.from.iter().any(|holder| holder.machine == machine)
+    }
+}
+
+impl Answer {
+    /// The whole if it has that, and otherwise its share.
+    fn best_of(&self, id: CheckpointId, machine: MachineId) -> Option<Holder> {
+        let share = self.copies.iter().filter(|copy| copy.checkpoint == id).map(|copy| copy.share).min()?;
+        Some(Holder { machine, share })
+    }
+}
+
+impl Recovery {
+    /// Says whether this is the checkpoint to start from.
+    pub fn handle_fetched(&mut self, id: CheckpointId, manifest: &Manifest) -> bool {
+        let wanted = self.checkpoint.is_none() && self.fetching.iter().any(|fetch| fetch.id == id);
+        if wanted {
+            self.checkpoint = Some(Some((id, manifest.clone())));
+            self.failed.clear();
+            self.troubled = None;
+        }
+        wanted
+    }
+
+    pub fn handle_fetch_failure(&mut self, id: CheckpointId, from: MachineId, reason: &str, now: Time) {
+        let ended = self.fetching.iter().position(|fetch| fetch.id == id && fetch.asks(from));
+        if let Some(ended) = ended.filter(|_| self.checkpoint.is_none()) {
+            self.fetching.remove(ended);
+            self.fail(from, reason, now);
+        }
+    }
+
+    pub(super) fn fetch(&mut self, cx: &mut Context<impl World>) {
+        self.fetching.retain(|fetch| !fetch.from.iter().any(|it| cx.roster.is_lost(it.machine)));
+        if self.fetching.iter().any(|fetch| cx.now < fetch.since + FETCH_PATIENCE) {
+            return;
+        }
+        match self.choose_checkpoint(PASSED_OVER, cx).or_else(|| self.choose_checkpoint(RETRY, cx)) {
+            None => {}
+            Some(None) if cx.roster.archives.is_resumed => {
+                (self.is_loading, self.troubled) = (true, None);
+                self.fetching.clear();
+                cx.world.archive(Task::Load(self.incarnation_id));
+            }
+            Some(None) => self.checkpoint = Some(None),
+            Some(Some((id, mut holders))) => {
+                // Fetches that fail slowly overlap, so there would never be a moment at which to give up.
+                holders.retain(|it| {
+                    !self.failed.get(&it.machine).is_some_and(|&(at, _)| self.is_overdue(at, cx))
+                });
+                if let Some(from) = self.choose_sources(holders, cx)
+                    && (from[0].share.is_none() || !self.expects_answers(cx))
+                {
+                    cx.world.fetch(id, &from);
+                    self.fetching.push(Fetch { id, from, since: cx.now });
+                }
+            }
+        }
+    }
+
+    fn expects_answers(&self, cx: &Context<impl World>) -> bool {
+        let mut members = self.sets.iter().flat_map(|set| set.members.iter());
+        self.began.is_some_and(|began| cx.now < began + LAST_ANSWERS)
+            && members.any(|member| !self.answers.contains_key(member) && !cx.roster.is_lost(*member))
+    }
+
+    /// The greatest checkpoint that can be read, and who has it. `None` while a greater one might have become durable.
+    fn choose_checkpoint(
+        &self,
+        passed_over: Duration,
+        cx: &Context<impl World>,
+    ) -> Option<Option<(CheckpointId, Vec<Holder>)>> {
+        let k = cx.config.replicas;
+        if !self.sets.iter().all(|set| set.is_readable(k, |member| self.answers.contains_key(&member))) {
+            return None;
+        }
+        let claimed = self.answers.values().flat_map(|answer| &answer.copies).map(|copy| copy.checkpoint);
+        for id in BTreeSet::from_iter(claimed).into_iter().rev() {
+            let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
+            let holders = Vec::from_iter(usable.filter_map(|(&member, answer)| answer.best_of(id, member)));
+            if are_enough(&holders) {
+                return Some(Some((id, holders)));
+            }
+            // A member that has not answered may have had a whole copy.
+            let may_have = |&member: &MachineId| match self.answers.get(&member) {
+                Some(answer) => answer.best_of(id, member).map(|holder| holder.share),
+                None => Some(None),
+            };
+            if self.sets.iter().any(|set| redundancy(set.members.iter().filter_map(may_have)) >= k) {
+                return None;
+            }
+        }
+        Some(None)
+    }
+
+    /// One whole copy or all the shares, if that asks anybody who is not being asked already.
+    fn choose_sources(&self, holders: Vec<Holder>, cx: &Context<impl World>) -> Option<Vec<Holder>> {
+        let (mut shares, whole): (Vec<_>, Vec<_>) = holders.into_iter().partition(|it| it.share.is_some());
+        let is_sound = |holder: &&Holder| !self.failed.contains_key(&holder.machine);
+        shares.sort_by_key(|it| (!is_sound(&it), it.machine != cx.config.me, it.share));
+        let whole = self.in_turn(whole.iter().map(|holder| holder.machine).collect(), cx);
+        let choices = whole.into_iter().map(|machine| vec![Holder { machine, share: None }]).chain([shares]);
+        let is_new = |holder: &Holder| !self.fetching.iter().any(|fetch| fetch.asks(holder.machine));
+        choices
+            .filter(|from| are_enough(from) && from.iter().any(is_new))
+            .min_by_key(|from| !are_enough(from.iter().filter(is_sound)))
+    }
+}
+
+fn are_enough<'a>(holders: impl IntoIterator<Item = &'a Holder>) -> bool {
+    redundancy(holders.into_iter().map(|holder| holder.share)) > 0
+}
