@@ -124,6 +124,9 @@ pub enum Outcome {
 }
 
 impl Receipt {
+    /// Precedes an incarnation's first receipt of stderr, which could otherwise pass for its predecessor's next.
+    pub const STDERR_BEGINS: Receipt = Receipt::Stderr { end: Mark::START, bytes: Vec::new() };
+
     /// Whether it records an outcome that the program may already have acted on.
     pub fn holds_sends(&self) -> bool {
         !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_))

@@ -36,10 +36,14 @@ impl Unrepeated {
         self.end
     }
 
-    /// Notes that a predecessor's stream came to `mark`.
-    pub fn owe(&mut self, mark: Mark) {
-        if mark.position > self.end.position && !self.owed.contains(&mark) {
-            self.owed.push(mark);
+    /// Notes where each predecessor's stream came to, from the `ends` in all their receipts. One that was itself a replay may
+    /// have written other lines. Its receipts [begin with a step back](crate::receipt::Receipt::STDERR_BEGINS).
+    pub fn owe(&mut self, ends: &[Mark]) {
+        for of_one in ends.chunk_by(|end, next| end.position < next.position) {
+            let last = of_one[of_one.len() - 1];
+            if last.position > self.end.position && !self.owed.contains(&last) {
+                self.owed.push(last);
+            }
         }
     }
 
@@ -185,6 +189,19 @@ mod tests {
         ] {
             (1..9).for_each(|step| assert_eq!(stream(inherited, own, step), all));
         }
+    }
+
+    #[test]
+    fn a_predecessors_lines_are_owed_though_the_next_wrote_more_at_once_and_is_repeated() {
+        let crate::receipt::Receipt::Stderr { end: begins, .. } = crate::receipt::Receipt::STDERR_BEGINS
+        else {
+            unreachable!()
+        };
+        let (first, second) = (b"ebb\n", b"flood\n");
+        let mut third = Unrepeated::default();
+        third.owe(&[begins, Mark::START.after(first), begins, Mark::START.after(second)]);
+        third.sift(second);
+        assert_eq!(third.owed, [Mark::START.after(first)]);
     }
 
     #[test]

@@ -47,6 +47,7 @@ pub struct Link {
     pub pipe: Vec<(Destination, Vec<u8>)>,
     /// Until the daemon has read some, what it adds to the stream is inherited.
     pub has_own_stderr: bool,
+    pub has_added_stderr: bool,
     /// Where its stderr ended at its latest capture.
     pub stderr_captured: u64,
     pub diary: Vec<Entry>,

@@ -146,6 +146,9 @@ impl SenderLogs for DaemonIo<'_> {
         if !link.has_own_stderr {
             self.env.count("stderr inherited");
         } else if self.env.scenario.protected {
+            if !std::mem::replace(&mut link.has_added_stderr, true) {
+                self.env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::STDERR_BEGINS });
+            }
             let fits = end.position - link.stderr_captured <= self.env.scenario.limits.stderr_per_checkpoint;
             let receipt = &Receipt::Stderr { end, bytes: if fits { bytes.to_vec() } else { Vec::new() } };
             self.env.observe(Fact::Receipt { incarnation_id, receipt });

@@ -73,6 +73,7 @@ pub struct HostedRank {
     /// The end of its stdout.
     printed: Mark,
     unrepeated: Unrepeated,
+    has_added_stderr: bool,
     /// Set while the rank waits for a lease: when the loggers were last asked for one, or zero.
     effect: Option<Time>,
     /// The same for its script and its children.
@@ -147,6 +148,7 @@ impl HostedRank {
             deliveries,
             deliveries_saved: 0,
             printed: manifest.map_or(Mark::START, |manifest| manifest.printed),
+            has_added_stderr: false,
             unrepeated: manifest.map(|manifest| (*manifest.unrepeated).clone()).unwrap_or_default(),
             effect: None,
             helpers_effect: None,

@@ -17,10 +17,7 @@ impl HostedRank {
 
     /// Puts back in the log what predecessors had put there since the checkpoint, as far as these receipts have it.
     pub(super) fn inherit_stderr(&mut self, receipts: &[(Mark, Vec<u8>)], cx: &mut Context<impl World>) {
-        // A predecessor that was itself a replay may have begun again, and have written other lines.
-        for written in receipts.chunk_by(|(end, _), (next, _)| end.position < next.position) {
-            self.unrepeated.owe(written[written.len() - 1].0);
-        }
+        self.unrepeated.owe(&Vec::from_iter(receipts.iter().map(|&(end, _)| end)));
         for (end, bytes) in receipts {
             if end.position == self.unrepeated.end().position + bytes.len() as u64 {
                 self.unrepeated.inherit(bytes);
@@ -45,6 +42,9 @@ impl HostedRank {
             let captured = latest.map_or(ORIGIN, |(_, manifest)| manifest.unrepeated.end().position);
             let fits = end.position - captured <= cx.config.limits.stderr_per_checkpoint;
             let bytes = if fits { bytes.clone() } else { Vec::new() };
+            if !std::mem::replace(&mut self.has_added_stderr, true) {
+                self.receipt_replicator.insert(&Receipt::STDERR_BEGINS);
+            }
             self.receipt_replicator.insert(&Receipt::Stderr { end, bytes });
         }
         self.log_stderr(&bytes, cx);
