@@ -166,7 +166,7 @@ fn a_log_on_a_lost_disk_goes_on_in_a_new_file_and_leaves_a_doubt() {
 
 /// Regrow does not know this kind, which `/srv/shared` has too.
 const UNKNOWN_DISKS: &str = "for it in a b c d; do ssh $it mount -t ramfs disk /mnt; done";
-const LACKED: &[&str] = &["has come to a computer that lacks /mnt/f", "exit 1"];
+const LACKED: &[&str] = &["nothing proves that the file system of /mnt/f is shared", "exit 1"];
 
 #[test]
 fn a_file_that_is_lost_with_a_disk_of_an_unknown_kind_leaves_a_doubt() {
@@ -184,11 +184,23 @@ fn temporary_files_on_a_disk_of_an_unknown_kind_are_no_loss() {
     assert_says_after(UNKNOWN_DISKS, SPARE, PLAIN, steps, "lose b; finish", &["exit 0"]);
 }
 
+/// Each computer's `/mnt` is one and the same directory, with a file of its own mounted at `f`.
 #[test]
-fn a_shared_file_system_of_an_unknown_kind_leaves_no_doubt_whoever_takes_files_from_it() {
+fn a_disk_of_an_unknown_kind_does_not_pass_for_shared_by_its_names_and_inode_numbers() {
+    let clones = "touch /srv/shared/f; for it in a b c d; do ssh $it 'mount --bind /srv/shared /mnt
+        mount -t ramfs own /srv; echo 0 >/srv/f; mount --bind /srv/f /mnt/f'; done";
+    for steps in ["2:append:/mnt/f *:wait:go", "*:wait:go 2:append:/mnt/f"] {
+        assert_says_after(clones, SPARE, PLAIN, steps, "lose b; finish", LACKED);
+    }
+}
+
+#[test]
+fn the_job_directorys_file_system_of_an_unknown_kind_leaves_no_doubt_whoever_takes_files_from_it() {
+    let first = "mkdir /srv/shared/job; ln -s /srv/shared/job";
     let steps = "2:mkdir:/srv/shared/d 2:write:/srv/shared/d/f *:wait:go";
     for meanwhile in [":", "rm /srv/shared/d/f", "mv /srv/shared/d ."] {
-        assert_says(SPARE, PLAIN, steps, &format!("{meanwhile}; lose b; finish"), &["recovered", "exit 0"]);
+        let commands = format!("{meanwhile}; lose b; finish");
+        assert_says_after(first, SPARE, PLAIN, steps, &commands, &["recovered", "exit 0"]);
     }
 }
 

@@ -6,6 +6,7 @@
 use rustix::fs::{self, AtFlags, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
+use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +46,14 @@ const OTHER_SHARED: [i64; 6] =
 /// A kind that is neither this nor an own disk, such as FUSE, may be either.
 pub fn is_shared(system: i64) -> bool {
     SHARED_WITH_HANDLES.contains(&system) || OTHER_SHARED.contains(&system)
+}
+
+/// GlusterFS shows under this name the random id that its servers know a file by.
+const GLUSTER_ID: &CStr = c"glusterfs.gfid";
+
+/// That is a shared kind, which has no `f_type` of its own.
+pub fn is_on_glusterfs(system: i64, path: &[u8]) -> bool {
+    system == libc::FUSE_SUPER_MAGIC && fs::getxattr(path, GLUSTER_ID, &mut [0; 16]).is_ok()
 }
 
 /// Whether `file` is on a file system that only this computer has.
@@ -189,9 +198,8 @@ impl FileId {
 fn handle_of(system: i64, file: BorrowedFd) -> Result<u64> {
     match system {
         libc::FUSE_SUPER_MAGIC => {
-            // GlusterFS shows the random id that its servers know the file by.
             let (path, mut id) = (format!("/proc/thread-self/fd/{}", file.as_raw_fd()), [0; 16]);
-            fs::getxattr(path, c"glusterfs.gfid", &mut id).map(|len| xxh3_64(&id[..len]))
+            fs::getxattr(path, GLUSTER_ID, &mut id).map(|len| xxh3_64(&id[..len]))
         }
         // An overlay has no handle that a file can be opened by. Since Linux 6.6 it has one that can be compared.
         libc::OVERLAYFS_SUPER_MAGIC => name_to_handle(system, file, libc::AT_HANDLE_FID),

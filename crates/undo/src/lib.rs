@@ -40,7 +40,6 @@ mod stale;
 mod tests;
 mod times;
 mod undo_log;
-pub mod unknown_disks;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;

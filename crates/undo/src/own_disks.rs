@@ -11,11 +11,13 @@
 //! The ranks of a group expect one disk. A name is *lost* to them if they last changed it on another computer, or another
 //! group did on this one. Only its own computer appends to a list, since appends from two clients of NFS can overlap.
 //!
+//! A file system of an unknown kind may be either. Equal names, numbers and times prove nothing, since disks are cloned.
+//! Only the job directory's is known to be shared, by these lists. A change to any other is *unproven*.
+//!
 //! This runs inside ranks too, so it makes its own system calls.
 
 use crate::frames::{frame, frames};
-use crate::identity::{OWN_DISK_NAMES, is_own_disk, is_shared, refresh};
-use crate::unknown_disks::Trace;
+use crate::identity::{OWN_DISK_NAMES, is_on_glusterfs, is_own_disk, is_shared, refresh};
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::de::DeserializeOwned;
@@ -28,7 +30,7 @@ const BESIDE_JOB: u32 = 0;
 /// No disk has the whole file, because it has been changed in place on two, or by two groups.
 const NOWHERE: u32 = u32::MAX;
 /// A file is made within so many seconds of its entry.
-pub(crate) const SLACK: i64 = 10;
+const SLACK: i64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -67,10 +69,11 @@ enum Event {
         cut: u64,
         seconds: i64,
     },
-    /// A change on a file system of an [unknown kind](crate::unknown_disks). A removal has no trace.
+    /// A change on a file system of an unknown kind.
     Traced {
         path: Vec<u8>,
-        trace: Option<Trace>,
+        is_removal: bool,
+        has_job_mount: bool,
         cut: u64,
     },
 }
@@ -151,7 +154,9 @@ pub struct Lists {
     /// Other groups' names on this computer.
     foreign: Names,
     /// The group's files on file systems of unknown kinds.
-    pub traces: BTreeMap<Vec<u8>, Trace>,
+    pub traces: BTreeSet<Vec<u8>>,
+    /// Each group's unproven names on this group's computers.
+    unproven: BTreeMap<u32, BTreeSet<Vec<u8>>>,
 }
 
 /// Stands for a set of ranks and their incarnations. It is never zero.
@@ -167,7 +172,7 @@ pub(crate) fn upwards(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::once(path).chain((1..path.len()).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at]))
 }
 
-pub(crate) fn above(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+fn above(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     upwards(path).skip(1).chain([&b"/"[..]])
 }
 
@@ -178,6 +183,12 @@ fn within<'a, T>(
     let directory = directory.strip_suffix(b"/").unwrap_or(directory);
     // That is the byte after the slash.
     names.range([directory, b"/"].concat()..[directory, b"0"].concat())
+}
+
+/// Says whether any of `names` was `top`, or below it.
+fn remove_tree(names: &mut BTreeSet<Vec<u8>>, top: &[u8]) -> bool {
+    let below = names.extract_if([top, b"/"].concat()..[top, b"0"].concat(), |_| true).count();
+    names.remove(top) || below > 0
 }
 
 fn exists(path: &[u8]) -> bool {
@@ -249,11 +260,16 @@ impl Viewer {
 
     /// Whether changes to `path` are listed.
     pub fn may_be_own(&self, path: &[u8]) -> bool {
-        let mount = |path| place(path).map(|(mount, _)| mount);
         system_above(path).is_some_and(|(directory, system)| {
-            let is_proven = || mount(directory) == mount(&self.job) && exists(&self.path("shared"));
+            let is_proven = || {
+                self.has_job_mount(path) && exists(&self.path("shared")) || is_on_glusterfs(system, directory)
+            };
             is_own_disk(system) || !(is_shared(system) || path.starts_with(b"/sys/") || is_proven())
         })
+    }
+
+    fn has_job_mount(&self, path: &[u8]) -> bool {
+        above(path).find_map(place).zip(place(&self.job)).is_some_and(|(own, jobs)| own.0 == jobs.0)
     }
 
     /// Whether the name goes wherever the job directory goes.
@@ -337,14 +353,16 @@ impl Lists {
         if let Some(disk) = self.viewer.disk_of(path) {
             return self.append(Event::Changed { path: path.into(), change, disk, cut, seconds });
         }
-        let note = |path: &[u8], trace| self.append(Event::Traced { path: path.into(), trace, cut });
+        let has_job_mount = self.viewer.has_job_mount(path);
+        let note = |path: &[u8], is_removal| {
+            self.append(Event::Traced { path: path.into(), is_removal, has_job_mount, cut })
+        };
         match change {
-            Change::Directory { .. } | Change::Gone => return Ok(()),
-            Change::Removed => return note(path, None),
-            Change::RenamedFrom(from) => note(&from, None)?,
-            Change::Made { .. } | Change::Written => {}
+            Change::Directory { .. } | Change::Gone => Ok(()),
+            Change::Removed => note(path, true),
+            Change::RenamedFrom(from) => note(&from, true).and_then(|()| note(path, false)),
+            Change::Made { .. } | Change::Written => note(path, false),
         }
-        Trace::of(path, self.viewer.host, seconds).map_or(Ok(()), |trace| note(path, Some(trace)))
     }
 
     fn append(&self, event: Event) -> Result<()> {
@@ -402,10 +420,17 @@ impl Lists {
             // A resume has gone back to before it.
             Event::Changed { cut, .. } | Event::Traced { cut, .. }
                 if self.first_cuts.range(leg + 1..).any(|(_, &first)| cut >= first) => {}
-            Event::Traced { path, trace: Some(trace), .. } if is_own => _ = self.traces.insert(path, trace),
-            Event::Traced { path, trace: None, .. } if is_own => {
-                let below = Vec::from_iter(within(&self.traces, &path).map(|(path, _)| path.clone()));
-                below.iter().chain([&path]).for_each(|path| _ = self.traces.remove(path));
+            Event::Traced { path, is_removal, has_job_mount, .. } => {
+                if is_own && is_removal {
+                    remove_tree(&mut self.traces, &path);
+                } else if is_own {
+                    self.traces.insert(path.clone());
+                }
+                // A temporary file that never left the group's first computer is no loss.
+                let unproven = self.unproven.entry(group).or_default();
+                if !(has_job_mount || is_removal && host == group && remove_tree(unproven, &path)) {
+                    unproven.insert(path);
+                }
             }
             // A neighbour that arrived earlier may have changed it since the look.
             Event::Changed { path, change: Change::Gone, .. } => {
@@ -454,6 +479,13 @@ impl Lists {
         self.stays.values().all(|stay| (stay.leg, stay.host) == (self.viewer.leg, self.viewer.host))
             && digest(self.stays.iter().map(|(&rank, stay)| (rank, stay.incarnation))) == ranks_here
             && !self.stays.is_empty()
+    }
+
+    /// An unproven name that the group may have left behind, or met. A computer that `is_users` keeps them through a reboot.
+    pub fn unproven_after_move(&self, is_users: bool) -> Option<&[u8]> {
+        let places = self.computers.iter().map(|(host, name)| if is_users { name } else { host });
+        let has_moved = BTreeSet::from_iter(places).len() > 1;
+        self.unproven.values().flatten().next().filter(|_| has_moved).map(Vec::as_slice)
     }
 
     /// False if the job directory is only a copy, which lacks what was listed there.
@@ -536,7 +568,8 @@ impl Lists {
     }
 
     /// The same for every group, wherever its ranks are now.
-    pub fn abort(&self) -> Result<Vec<Vec<u8>>> {
+    pub fn abort(&mut self) -> Result<Vec<Vec<u8>>> {
+        self.follow()?;
         let mut lost = Vec::new();
         for group in numbers_in(&self.viewer.path(""), "group-")? {
             let mut lists = Lists::new(Viewer { group, ..self.viewer.clone() });

@@ -169,7 +169,7 @@ impl Session<'_> {
         with_lists(&board(), |lists| {
             lists.follow()?;
             // Like those beside the job directory, these count only if no list would reach a successor.
-            let of_unknown_kinds = lists.traces.keys().take(1).map(|path| (&path[..], true));
+            let of_unknown_kinds = lists.traces.iter().take(1).map(|path| (&path[..], true));
             let file =
                 lists.files_here().chain(of_unknown_kinds).min_by_key(|&(_, is_beside_job)| is_beside_job);
             Ok(file

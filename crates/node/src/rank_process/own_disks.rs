@@ -8,7 +8,6 @@ use regrow_protocol::roster::{Doubt, Proposal, Roster};
 use regrow_shm::Board;
 use regrow_undo::outage::outlast;
 use regrow_undo::own_disks::{self, Lists, Viewer};
-use regrow_undo::unknown_disks::{doubt_about, find_missing};
 use std::fs::{self, File};
 use std::io;
 use std::time::Duration;
@@ -55,8 +54,10 @@ pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
                 !board.has_real_address(),
             )?)
         })?;
-        let doubt = (board.ranks_here() != 0).then(|| doubt_about_unknown_disks(&mut lists)).flatten();
-        doubt.iter().for_each(|doubt| board.note_doubt(doubt));
+        // This only tells the user early. The look at the end is the one that counts.
+        if board.ranks_here() != 0 && lists.follow().is_ok() {
+            doubt_about_unproven(&lists, board).inspect(|doubt| board.note_doubt(doubt));
+        }
         Ok(lists.viewer.group)
     });
     // No such group has a list, so whoever needs one halts the job.
@@ -65,17 +66,14 @@ pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
     );
 }
 
-/// Comes before the rank can write any of those files anew.
-fn doubt_about_unknown_disks(lists: &mut Lists) -> Option<String> {
-    let look = || {
-        lists.follow()?;
-        Ok(find_missing(&lists.traces, lists.viewer.host)?.map(doubt_about))
-    };
-    outlast(look).unwrap_or_else(|error| Some(doubt_about_lists(&error)))
-}
-
-fn doubt_about_lists(error: &io::Error) -> String {
-    format!("may have left files on another machine's own disk, whose list cannot be read: {error}")
+fn doubt_about_unproven(lists: &Lists, board: &Board<File>) -> Option<String> {
+    lists.unproven_after_move(!board.has_real_address()).map(|path| {
+        format!(
+            "began on a computer that ranks have left, and nothing proves that the file system of {} is shared. Keep the \
+             job directory on that file system",
+            String::from_utf8_lossy(path)
+        )
+    })
 }
 
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
@@ -91,11 +89,13 @@ fn lost_at_end(
     }
     let has_exited = |rank: u32| roster.ranks[rank as usize].exit.is_some();
     let lost = lists(job, board, blocking).and_then(|mut lists| {
-        outlast(|| Ok(if is_abort { lists.abort() } else { lists.end(board.rank(), has_exited) }?))
+        let lost =
+            outlast(|| Ok(if is_abort { lists.abort() } else { lists.end(board.rank(), has_exited) }?))?;
+        Ok((lost, lists))
     });
     match lost {
-        Ok(lost) if lost.is_empty() => None,
-        Ok(lost) => {
+        Ok((lost, lists)) if lost.is_empty() => doubt_about_unproven(&lists, board),
+        Ok((lost, _)) => {
             let names = Vec::from_iter(lost.iter().take(NAMED).map(|path| String::from_utf8_lossy(path)));
             let more =
                 if lost.len() > NAMED { format!(" and {} more", lost.len() - NAMED) } else { String::new() };
@@ -104,7 +104,9 @@ fn lost_at_end(
                 names.join(", ")
             ))
         }
-        Err(error) => Some(doubt_about_lists(&error)),
+        Err(error) => Some(format!(
+            "may have left files on another machine's own disk, whose list cannot be read: {error}"
+        )),
     }
 }
 
