@@ -76,6 +76,13 @@ fn a_child_that_runs_beside_the_rank_in_its_memory_halts_a_replay() {
 }
 
 #[test]
+fn a_child_that_runs_beside_the_rank_in_its_memory_may_use_files_while_the_rank_does() {
+    let mut job = Job::run(ONE, &Program::new("shared_children.c", "busy"));
+    job.wait_for_file("ready");
+    assert_eq!(job.stop().stdout, "1\n");
+}
+
+#[test]
 fn one_thread_may_call_vfork_while_another_calls_popen() {
     let mut job = Job::run(ONE, &Program::new("shared_children.c", "popen"));
     job.wait_for_file("ready");

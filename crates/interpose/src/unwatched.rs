@@ -92,10 +92,14 @@ pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
 /// This process is unwatched from now on, be it the rank, its script or a child. `deed` follows the program's name.
 pub fn begin(deed: &str) {
     let Some(board) = Board::lent().filter(|_| is_child()).or_else(Board::inherited) else { return };
+    note_deed(&board, deed);
+}
+
+pub fn note_deed(board: &Board<BorrowedFd>, deed: &str) {
     let path = crate::script::link(crate::threads::real_pid() as u32, "exe");
     let kept = regrow_code::Name::in_path(&path);
     let program = kept.as_ref().map_or(&path[..], |name| name.origin().as_os_str().as_bytes());
-    note(&board, program, &format!("{} {deed}", show(program)));
+    note(board, program, &format!("{} {deed}", show(program)));
 }
 
 fn note(board: &Board<BorrowedFd>, program: &[u8], what: &str) {

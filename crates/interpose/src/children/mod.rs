@@ -308,6 +308,7 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 impl Session<'_> {
     fn start_child(&mut self, call: Syscall, stack: usize, origin: Origin) -> Start {
         let is_a_copy = !suspends_parent(call);
+        let runs_beside = is_a_copy && flags_of(call) & CLONE_VM != 0;
         let runs_program = matches!(origin, Origin::Fork | Origin::Vfork);
         if runs_program {
             self.share_semaphores();
@@ -323,7 +324,7 @@ impl Session<'_> {
                 // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
                 session.recorder.await_lease();
                 // A child that runs beside the rank in its memory may store there at any time.
-                let is_unseen = is_a_copy && flags_of(call) & CLONE_VM != 0
+                let is_unseen = runs_beside
                     || runs_program && session.outside.files.semaphores.are_any_own()
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
@@ -335,6 +336,10 @@ impl Session<'_> {
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
             self.outside.children.loan = self.await_lease_for_child();
+            if runs_beside {
+                let board = regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD));
+                crate::unwatched::note_deed(&board, "started a process that runs beside it in its memory");
+            }
             self.outside.children.is_repeatable = home.is_some();
             self.outside.children.is_compared = origin.is_compared();
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };

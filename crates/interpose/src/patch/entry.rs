@@ -21,6 +21,10 @@ const STARTS_CHILD: u8 = 2;
 const MOVES_STACK: u8 = 3;
 /// Marks what is no call's number, but the result of one that started a child.
 const STARTED: u32 = 40;
+/// A child that runs beside the rank in its memory has its parent's thread-local storage too, so no lock here could tell
+/// the two apart. It stays out, by this mark in `es`: the selector of user data. Linux leaves that register zero in a 64-bit
+/// program, where it has no effect, and clears it at `exec`.
+const BESIDE: u16 = 0x2b;
 
 /// Where to return to from a call that starts a child. That may get another stack, or use up this one.
 /// Children are started one at a time.
@@ -46,6 +50,10 @@ pub unsafe extern "C" fn entry() {
         // The loader gives no such address.
         "cmp eax, {hooked}",
         "je 6f",
+        // A child that runs beside the rank in its memory has marked itself.
+        "mov r11d, es",
+        "cmp r11d, {beside}",
+        "je 3f",
         // Locks wait on futexes all the time, and only a wait with a deadline concerns us.
         "cmp eax, {futex}",
         "jne 2f",
@@ -125,6 +133,8 @@ pub unsafe extern "C" fn entry() {
         "mov ecx, 0",
         "jmp 2b",
         "5:",
+        "mov r11d, {beside}",
+        "mov es, r11d",
         "test rsp, rsp",
         "ret",
         "3:",
@@ -133,6 +143,7 @@ pub unsafe extern "C" fn entry() {
         "ret",
         ".cfi_endproc",
         hooked = const regrow_code::loader::HOOKED,
+        beside = const BESIDE,
         count = const route::NUMBERS,
         watched = sym WATCHED,
         futex = const libc::SYS_futex,
