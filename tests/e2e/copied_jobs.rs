@@ -72,6 +72,17 @@ fn a_file_that_was_replaced_between_a_capture_and_the_cut_is_not_taken_for_the_c
 }
 
 #[test]
+fn a_rank_that_is_resumed_in_a_wait_keeps_a_file_that_another_replaces_at_once() {
+    for line in [":", COPY] {
+        let mut job = Job::run(OPTIONS, &doing("held"));
+        job.wait_for_file("out/next").stop_with_archive();
+        shell(&job, line);
+        job.tell("replace").resume("");
+        end(job);
+    }
+}
+
+#[test]
 fn mappings_are_of_the_copies() {
     for line in [COPY, RESTORE, &COPY.replace("cp -a", "cp -r")] {
         end(resumed_after(line, &doing("mapped")));

@@ -5,6 +5,7 @@
  *   mapped    rank 0 writes the round to a file that all have mapped, and all map an input that nobody changes
  *   rotated   like `own`, but once there is a file called `rotate`, rank 0 gives each log's name to a copy of it
  *   replaced  in each round all open a file, and read it once rank 0 has replaced it with another of its size
+ *   held      the same once, but rank 0 keeps the others waiting until there is a file called `replace`
  */
 #include <fcntl.h>
 #include <mpi.h>
@@ -42,6 +43,18 @@ int main(int argc, char **argv) {
     sprintf(path, "out/log%d", rank);
     int log = open(path, O_WRONLY | O_CREAT, 0644);
     int table = is_shared ? open("out/table", O_WRONLY | O_CREAT, 0644) : -1;
+
+    if (!strcmp(argv[1], "held")) {
+        long value;
+        int old = open("out/state", O_RDONLY);
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 0) {
+            for (store("out/next", 1); access("replace", F_OK);) usleep(5000);
+            if (rename("out/next", "out/state")) abort();
+        }
+        MPI_Barrier(MPI_COMM_WORLD);
+        if (read(old, &value, sizeof value) != sizeof value || value != 0) MPI_Abort(MPI_COMM_WORLD, 4);
+    }
 
     for (; !stops; round++) {
         if (rank == 0 && is_mapped) store("out/state", round);

@@ -5,7 +5,6 @@ use super::kernel_locks::*;
 use super::location::Location;
 use super::lock_holders::{self, PATIENCE, STILL_HELD, Vigil};
 use super::lock_records::Strength;
-use super::locks::await_all_ranks;
 use crate::script::halt_by;
 use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::{EINTR, F_GETLK, F_OFD_GETLK, SYS_fcntl};
@@ -25,9 +24,7 @@ pub fn lock_for_child(board: &Board<BorrowedFd>, call: Syscall) -> Option<Return
     let key = Location::of(borrow(fd)).ok()?.key();
     // Its own rank is alive, so the kernel knows that one's locks.
     let log = Log::of_rank(board);
-    if log.ranks > 0 && await_all_ranks(&log).is_ok() {
-        board.set_awaited_ranks(0);
-    }
+    super::leg::await_all_ranks_once(board);
     let own = || log.recorded_locks(key, log.rank).ok()?.into_iter().find(|it| it.excludes(&wanted));
     let mut vigil = Vigil::default();
     let mut asks_again = || {

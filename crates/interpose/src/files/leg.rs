@@ -4,13 +4,16 @@
 use super::claims::Log;
 use super::location::{Location, open_path};
 use super::own_disk::own_host;
-use super::table::{State, examine, inode_of};
+use super::table::{File, Found, Kind, State, examine, inode_of};
 use crate::Session;
+use crate::syscall::Syscall;
+use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
 use regrow_shm::Board;
 use regrow_undo::copies::{self, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{CWD, Mode, OFlags};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 /// Where the rank last was.
 #[derive(Default)]
@@ -71,6 +74,19 @@ pub fn check_of_directory(
     })
 }
 
+/// Comes before a change by a rank or a child. No file loses its name until every rank of a resumed job has opened its own.
+pub fn await_resumed_ranks(board: &Board<BorrowedFd>, call: Syscall) {
+    if [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number) {
+        await_all_ranks_once(board);
+    }
+}
+
+pub(super) fn await_all_ranks_once(board: &Board<BorrowedFd>) {
+    if board.awaited_ranks() > 0 && super::locks::await_all_ranks(&Log::of_rank(board)).is_ok() {
+        board.set_awaited_ranks(0);
+    }
+}
+
 impl Session<'_> {
     /// Call as each incarnation begins.
     pub(crate) fn join_leg(&mut self) {
@@ -90,6 +106,9 @@ impl Session<'_> {
             board.set_awaited_ranks(self.outside.files.claims.ranks);
         }
         self.outside.files.run.made_here = board.writes_made();
+        if self.outside.files.leg.is_new && board.incarnation() == 1 {
+            self.reopen_files_of_archive();
+        }
         // A rank that changes no file can do without the directory.
         let _ = self.outside.files.claims.begin(board.incarnation());
         if self.outside.files.leg.is_new {
@@ -99,6 +118,22 @@ impl Session<'_> {
             super::lock_holders::end_predecessors(&board);
             self.require_no_fence();
             self.note_late_calls(board.incarnation());
+        }
+    }
+
+    /// The rank may go on in a long wait, during which another replaces a file that it has open. Others [wait](await_resumed_ranks)
+    /// until it has those again. What cannot be had at once is left for its first live call.
+    fn reopen_files_of_archive(&mut self) {
+        let is_plain = |file: &File| {
+            let Found { at, kind, flags, .. } = &file.found;
+            let access = OFlags::from_bits_retain(*flags as u32) & OFlags::ACCMODE;
+            (file.state == State::Detached && file.written.is_none() && !at.is_on_another_host())
+                && matches!(kind, Kind::Regular | Kind::Input)
+                && rustix::fs::open(&at.path[..], access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+                    .is_ok()
+        };
+        for fd in self.outside.files.table.select(is_plain) {
+            let _ = self.reattach(fd, Duration::ZERO);
         }
     }
 

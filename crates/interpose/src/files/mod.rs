@@ -76,7 +76,7 @@ pub use descriptors::{
 };
 pub use kernel_locks::{is_lock_call, locks_shown_by};
 pub use late::{note_late_call, note_unseen_reads};
-pub use leg::{check_of_directory, require_own_directory};
+pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};
 pub use mapping::has_file;

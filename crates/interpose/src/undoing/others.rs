@@ -153,6 +153,7 @@ fn answer(call: Syscall) -> Option<Returned> {
         SYS_close_range => Some(crate::files::close_range_but(call, fd::LENT_BOARD..=fd::LENT_BOARD)),
         _ => {
             let board = Board(borrow(fd::LENT_BOARD));
+            crate::files::await_resumed_ranks(&board, call);
             let pinned = Pinned::of(call);
             let form = pinned.as_ref().map_or(call, |pinned| pinned.call);
             if pinned.as_ref().is_none_or(|pinned| pinned.failure.is_none()) {
