@@ -57,11 +57,13 @@ That replaced the mark which each rank took along. The files stay, since they ou
 | Option | Result |
 |---|---|
 | List more local kinds | FUSE may be either |
-| Take every unknown kind for local | each loss would leave a doubt at a site with an unusual parallel file system |
-| Demand every file after a move | so would a file that another rank or the user has merged and deleted |
-| **Demand one file, or a directory that has changed since** | chosen. Directories must have their old inode numbers, so another group's file of that name does not count |
+| Demand every file after a move | a file that another rank or the user has merged and deleted would leave a doubt |
+| Demand one file in a directory with its old inode number, or a directory that has changed since | built first. It is evidence and no proof: a test with cloned disks lost an appended line, with code 0 |
+| Compare times of change too | images of disks have the same, and a prologue that stages a file gives it a recent one |
+| Leave a random token there | it would show in the program's listings |
+| **A doubt after any move, unless the file system is the job directory's or GlusterFS** | chosen |
 
-It is evidence and no proof: two local disks with the same names and numbers pass. Known kinds pay nothing, and the job directory's own lists nothing once two computers have met in it.
+A computer that reads another's list has proved that they share the job directory. A site with an unusual parallel file system has to keep that there.
 
 **A wrapper's second thread.** The image is a state that the process was in. If the thread has since taken nothing and given nothing, going on from there is a run in which it had no core meanwhile, which
 Linux allows. Clocks and random numbers have no reader but itself. The exception was `sigwait`, which takes a signal that will not come again, and is now fenced.
@@ -72,6 +74,7 @@ That is more emulation, with its own election, replay and `rmdir`, and was not b
 
 **Stderr beyond 64 MiB.** A checkpoint dropped the digest that replay still owed, and of two predecessors only the further was compared. The end of each predecessor's stream now stays in the checkpoints until
 the stream has matched it, and any that is left at the exit is a doubt. A halt would have come again after every resume.
+Predecessors were first told apart by a step back in position, which a replay with one long write does not make. Each now begins with a receipt that is such a step.
 
 ## What the rule cost
 
