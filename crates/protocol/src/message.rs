@@ -59,6 +59,8 @@ pub enum Message {
     Inquire {
         writer: Writer,
         durable: Option<CheckpointId>,
+        /// This may go too, and so may others of its number from earlier rounds. None of those was committed.
+        discarded: Option<CheckpointId>,
     },
     Holding {
         writer: Writer,

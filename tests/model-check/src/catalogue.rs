@@ -56,6 +56,12 @@ catalogue! {
             .calm(2).replicas(1, 2).in_rounds();
     /// The sender stops waiting for the notice or the commit, which may come all the same.
     IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(0)], ..ROUND };
+    /// The sender discards its checkpoint when the receiver's crash gives the round up, and a later one may be committed.
+    DISCARDED_ROUND = Scenario {
+        programs: &[&[Choose, Send, Checkpoint, Checkpoint], &[Choose, Receive, Checkpoint]],
+        has_heavy_tails: true,
+        ..ROUND
+    };
     /// Each leaves out what the other has captured.
     CYCLE =
         Scenario::new(&[&[Send, Receive, Checkpoint], &[Send, Receive, Checkpoint]], &[Crash(0)])

@@ -89,6 +89,9 @@ impl Node {
         if scenario.in_rounds {
             (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);
         }
+        if scenario.has_heavy_tails {
+            limits.longest_tails = 0;
+        }
         if scenario.is_brisk {
             limits.batch = Limits::default().batch;
         }
@@ -535,6 +538,10 @@ impl Vaults for DaemonIo<'_> {
             self.state.pinned.get_mut(&id.rank).expect("what is repinned was pinned").manifest =
                 manifest.clone();
         }
+    }
+
+    fn discard(&mut self, rank: Rank) {
+        self.state.pinned.remove(&rank).expect("what is discarded was pinned");
     }
 
     fn unpin(&mut self, rank: Rank) {

@@ -95,6 +95,8 @@ pub struct Scenario {
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
     pub in_rounds: bool,
+    /// Whether a rank discards a checkpoint whose round is given up. Otherwise it falls back.
+    pub has_heavy_tails: bool,
     /// Only payloads, lanes, receipts, wait-for probes and rosters take time. All else arrives, or is decided, at once.
     pub is_brisk: bool,
     /// In a brisk scenario, the only machine that hears of rosters late. Without one, any may.
@@ -123,6 +125,7 @@ impl Scenario {
             sweeps: false,
             bystanders_learn: false,
             in_rounds: false,
+            has_heavy_tails: false,
             is_brisk: false,
             laggard: None,
             may_halt: false,

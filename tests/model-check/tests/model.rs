@@ -40,6 +40,7 @@ holds! {
     three_replicas_survive_two_losses: THREE_REPLICAS;
     a_round_counts_for_both_ranks_or_for_neither: ROUND;
     a_rank_may_fall_back_from_a_round_that_is_committed: IMPATIENT_ROUND;
+    a_discarded_checkpoint_is_never_recovered_from: DISCARDED_ROUND;
     checkpoints_may_depend_on_each_other: CYCLE;
     a_zombie_makes_no_shares_durable_that_its_successor_lacks: ZOMBIE_SHARES;
     too_few_shares_may_come_and_go: STRAY_SHARES;

@@ -65,7 +65,7 @@ impl Ledger {
             Proposal::Immovable { incarnation_id, order, .. } => {
                 holds(incarnation_id, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
             }
-            Proposal::Commit { round } => *round == self.roster.round,
+            Proposal::Commit { round } | Proposal::GiveUpRound { round } => *round == self.roster.round,
             Proposal::Swept { era } => *era == self.roster.era && !self.is_swept(),
             &Proposal::BadLink { ends, urgency } => self.is_link_news(ends, urgency),
             Proposal::Crashed { incarnation_id, .. }
@@ -156,6 +156,7 @@ impl Ledger {
                     .ranks
                     .update(incarnation_id.rank, |rank| rank.sets.retain(|kept| kept.version >= set));
             }
+            Proposal::GiveUpRound { round } => self.revise().round = round + 1,
             Proposal::Commit { round } => {
                 let roster = self.revise();
                 (roster.committed, roster.round) = (round, round + 1);

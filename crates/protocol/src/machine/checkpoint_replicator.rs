@@ -47,6 +47,8 @@ pub struct CheckpointReplicator {
     latest: Option<Stored>,
     /// The durable checkpoint, while the latest is not.
     previous: Option<Stored>,
+    /// Set from a `discard` until a checkpoint is durable. Vaults may hold provisional ones of its number, up to this.
+    discarded: Option<CheckpointId>,
     /// The latest report to the consensus group, and its number.
     reported: (u64, Shortage),
     /// The latest recount that each member has answered, if it has had any.
@@ -80,6 +82,7 @@ impl CheckpointReplicator {
             members: Arc::new([]),
             latest: None,
             previous: None,
+            discarded: None,
             reported: Default::default(),
             recounts: BTreeMap::new(),
             durable: None,
@@ -132,7 +135,12 @@ impl CheckpointReplicator {
 
     /// Whether vaults may hold a provisional checkpoint that no durable one has superseded yet.
     pub fn is_falling_back(&self) -> bool {
-        self.is_busy() && self.latest.as_ref().is_some_and(|latest| latest.has_fallen_back)
+        self.has_discarded()
+            || self.is_busy() && self.latest.as_ref().is_some_and(|latest| latest.has_fallen_back)
+    }
+
+    pub fn has_discarded(&self) -> bool {
+        self.discarded.is_some()
     }
 
     /// How long the latest deposit took.
@@ -208,14 +216,23 @@ impl CheckpointReplicator {
         }
     }
 
-    /// The round has ended. A checkpoint that waited for that is now durable, or falls back.
+    /// Lets go of a checkpoint that is held, or is provisional in a round that was given up. The next gets its number.
+    pub fn discard(&mut self, cx: &mut Context<impl World>) {
+        let Stored { id, stage, .. } =
+            std::mem::replace(&mut self.latest, self.previous.take()).expect("a checkpoint is pinned");
+        assert!(stage == Stage::Held || id.basis != Basis::SelfContained, "recovery may choose {id:?}");
+        let deposited = if stage == Stage::Held { Basis::Provisional(0) } else { id.basis };
+        self.discarded = self.discarded.max(Some(CheckpointId { basis: deposited, ..id }));
+        self.stored = self.stored.min(id.number - 1);
+        cx.world.discard(id.rank);
+        self.inquire(cx);
+    }
+
+    /// The round has ended. A checkpoint that waited for its commit is now durable.
     pub fn end_round(&mut self, cx: &mut Context<impl World>) -> Option<DurableCheckpoint> {
         let latest = self.latest.as_ref()?;
-        if latest.id.basis == Basis::Provisional(cx.roster.committed) && self.uncommitted_since().is_some() {
-            return Some(self.conclude(cx));
-        }
-        self.fall_back(cx);
-        None
+        let is_committed = latest.id.basis == Basis::Provisional(cx.roster.committed);
+        (is_committed && self.uncommitted_since().is_some()).then(|| self.conclude(cx))
     }
 
     pub fn release(&mut self, cx: &mut Context<impl World>) {
@@ -355,7 +372,7 @@ impl CheckpointReplicator {
         // Copies that were being replaced are abandoned with the pin.
         latest.attempts.clear();
         (latest.stage, latest.whole) = (Stage::Durable, None);
-        (self.durable, self.previous, self.trouble) = (Some(latest.id), None, None);
+        (self.durable, self.previous, self.trouble, self.discarded) = (Some(latest.id), None, None, None);
         let proof = DurableCheckpoint(latest.manifest.clone());
         cx.world.unpin(latest.id.rank);
         self.inquire(cx);
@@ -368,7 +385,7 @@ impl CheckpointReplicator {
             self.unanswered.entry(member).or_insert(cx.now);
             cx.world.send(
                 Peer::Machine(member),
-                &Message::Inquire { writer: self.writer, durable: self.durable },
+                &Message::Inquire { writer: self.writer, durable: self.durable, discarded: self.discarded },
                 &[],
             );
         }

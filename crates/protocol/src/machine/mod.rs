@@ -138,6 +138,11 @@ impl Machine {
         self.config.checkpoint_every = interval;
     }
 
+    /// For those that follow the room that the machine has. Machines need not agree on them.
+    pub fn limits_mut(&mut self) -> &mut Limits {
+        &mut self.config.limits
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }

@@ -144,11 +144,15 @@ impl Replica {
         peer: Peer,
         writer: Writer,
         durable: Option<CheckpointId>,
+        discarded: Option<CheckpointId>,
         cx: &mut Context<impl World>,
     ) {
         if self.listen(peer, writer, cx) {
             self.durable = self.durable.max(durable);
-            self.remove(|id| Some(id) < durable, cx);
+            let is_discarded = |id: CheckpointId| {
+                discarded.is_some_and(|last| id <= last && last == CheckpointId { basis: last.basis, ..id })
+            };
+            self.remove(|id| Some(id) < durable || is_discarded(id), cx);
             self.tell_writer(cx);
         }
     }

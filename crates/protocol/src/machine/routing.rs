@@ -53,9 +53,9 @@ impl Machine {
                 }
                 return;
             }
-            Message::Inquire { writer, durable } => {
+            Message::Inquire { writer, durable, discarded } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)
-                    .handle_inquiry(peer, writer, durable, cx);
+                    .handle_inquiry(peer, writer, durable, discarded, cx);
             }
             Message::Seal { by, committed } => {
                 return replica(&mut self.replicas, by.rank).handle_seal(peer, by, committed, cx);

@@ -218,6 +218,11 @@ pub trait Vaults {
     /// Lets go of the rank's pinned checkpoint, and abandons its deposits.
     fn unpin(&mut self, rank: Rank);
 
+    /// The same for one that will never be durable.
+    fn discard(&mut self, rank: Rank) {
+        self.unpin(rank);
+    }
+
     /// Sends the pinned checkpoint, or a share of it, to a vault. Answered there by `VaultEvent::Arrived`, or here by
     /// `VaultEvent::DepositFailed`.
     fn deposit(&mut self, copy: CopyId, to: MachineId);
@@ -295,6 +300,10 @@ pub struct Limits {
     pub short_tails: u64,
     /// A smaller checkpoint is stored whole. Its shares would cost more in connections and syncs than they save.
     pub least_coded: u64,
+    /// Tails that add up to more than this are worth a long wait for a round, and another capture.
+    pub heavy_tails: u64,
+    /// The stores may have no room for more than this of one rank's tails.
+    pub longest_tails: u64,
     /// A rank for which senders keep this much joins every round, however recent its last checkpoint.
     pub busy_receiver: u64,
     /// The least time from one round to the next. A rank that needs a checkpoint sooner may take it alone.
@@ -317,6 +326,8 @@ impl Default for Limits {
             stderr_per_checkpoint: 64 << 20,
             short_tails: 64 << 10,
             least_coded: 16 << 20,
+            heavy_tails: 64 << 20,
+            longest_tails: u64::MAX,
             busy_receiver: 16 << 20,
             between_rounds: Duration::from_millis(250),
             between_sweeps: Duration::from_millis(200),

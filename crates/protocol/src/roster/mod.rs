@@ -202,6 +202,8 @@ pub enum Proposal {
     Copies { incarnation_id: IncarnationId, report: u64, shortage: Shortage },
     /// Every capture that was announced in this round is on k vaults. Void once the round has ended.
     Commit { round: Round },
+    /// A rank has discarded a capture that it announced in this round. Void once the round has ended.
+    GiveUpRound { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
     Exited { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank called `MPI_Abort`. End the job with `code`.

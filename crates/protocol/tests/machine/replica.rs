@@ -16,7 +16,7 @@ fn replica() -> Lone {
 }
 
 fn inquire(lone: &mut Lone, writer: Writer) -> Vec<Act> {
-    lone.hear(B, Message::Inquire { writer, durable: None }, &[])
+    lone.hear(B, Message::Inquire { writer, durable: None, discarded: None }, &[])
 }
 
 fn seal(lone: &mut Lone) -> Vec<Message> {

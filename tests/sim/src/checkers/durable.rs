@@ -31,7 +31,7 @@ impl Durable {
                 self.checkpoints.insert(id, (taken.cloned(), BTreeSet::new()));
             }
             Fact::Repinned { id, taken } => {
-                self.checkpoints.insert(id, (Some(taken.clone()), BTreeSet::new()));
+                self.checkpoints.insert(id, (taken.cloned(), BTreeSet::new()));
                 if let Basis::Provisional(round) = id.basis {
                     self.provisional.entry(round).or_default().push(id);
                 }

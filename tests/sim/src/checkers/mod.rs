@@ -180,8 +180,10 @@ pub enum Fact<'a> {
     /// The capture that is pinned has been given another id.
     Repinned {
         id: CheckpointId,
-        taken: &'a Taken,
+        taken: Option<&'a Taken>,
     },
+    /// It will never be durable, and the next capture gets its number.
+    Discarded(CheckpointId),
     Deposited(CheckpointId),
     Stored {
         vault: MachineId,

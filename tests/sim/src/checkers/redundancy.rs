@@ -33,6 +33,13 @@ impl Redundancy {
                 let before = CheckpointId { number: id.number - 1, ..id };
                 self.checkpoints.entry(incarnation_id).and_modify(|least| *least = before).or_insert(id);
             }
+            Fact::Discarded(CheckpointId { rank, incarnation, number: 1, .. }) => {
+                self.checkpoints.remove(&IncarnationId { rank, incarnation });
+            }
+            Fact::Discarded(id @ CheckpointId { rank, incarnation, number, .. }) => {
+                let before = CheckpointId { number: number - 1, basis: Basis::Provisional(0), ..id };
+                self.checkpoints.insert(IncarnationId { rank, incarnation }, before);
+            }
             Fact::Acknowledged { logger, incarnation_id, end } => {
                 let said = self.acknowledged.entry(incarnation_id).or_default().entry(logger).or_default();
                 *said = end.max(*said);

@@ -314,10 +314,24 @@ impl Vaults for DaemonIo<'_> {
         } else {
             checkpoint.shorten(&self.here.vault.pinned[&id.rank].1.manifest);
         }
-        self.env.observe(Fact::Repinned { id, taken: &checkpoint.taken });
+        let taken = manifest.exit.is_none().then_some(&checkpoint.taken);
+        self.env.observe(Fact::Repinned { id, taken });
         self.here.vault.pinned.insert(id.rank, (id, Rc::new(checkpoint))).expect("it was pinned");
         self.env.count(if is_shortened { "provisional checkpoints" } else { "checkpoints that fell back" });
         self.reach(if is_shortened { Moment::Shorten } else { Moment::FallBack }, id.rank);
+    }
+
+    fn discard(&mut self, rank: Rank) {
+        self.here.vault.captured.remove(&rank);
+        let (id, _) = self.here.vault.pinned.remove(&rank).expect("it was pinned");
+        self.env.observe(Fact::Discarded(id));
+        let is_provisional = id.basis != Basis::SelfContained;
+        self.env.count(if is_provisional {
+            "provisional checkpoints discarded"
+        } else {
+            "captures discarded"
+        });
+        self.reach(Moment::FallBack, rank);
     }
 
     fn unpin(&mut self, rank: Rank) {

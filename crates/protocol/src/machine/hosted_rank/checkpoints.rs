@@ -1,5 +1,6 @@
 //! When a rank is checkpointed, and what a checkpoint lets others forget once it is durable.
 
+use super::heavy_tails::{WaitForRound, has_new_sets, is_heavy};
 use super::{HostedRank, Stage};
 use crate::machine::checkpoint_replicator::DurableCheckpoint;
 use crate::machine::rounds::Opening;
@@ -23,6 +24,8 @@ pub struct Schedule {
     /// When the latest capture was asked for, or else when the rank started.
     pub asked: Time,
     pub is_capturing: bool,
+    /// That capture was meant for a round, which it may have missed since.
+    pub is_for_round: bool,
     /// How long the rank took to answer the last request.
     pub capture_took: Duration,
     /// How badly a checkpoint has been needed since the last became durable. One that is due counts as filling.
@@ -31,7 +34,13 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(now: Time) -> Schedule {
-        Schedule { asked: now, is_capturing: false, capture_took: Duration::ZERO, need: Pressure::None }
+        Schedule {
+            asked: now,
+            is_capturing: false,
+            is_for_round: false,
+            capture_took: Duration::ZERO,
+            need: Pressure::None,
+        }
     }
 }
 
@@ -99,7 +108,7 @@ impl HostedRank {
 
     pub(super) fn forget_covered(&mut self, durable: &DurableCheckpoint, cx: &mut Context<impl World>) {
         // A sender that still needs more will ask again.
-        self.schedule.need = Pressure::None;
+        (self.schedule.need, self.wait_for_round) = (Pressure::None, WaitForRound::default());
         self.receipt_replicator.trim(durable, cx.now);
         self.incoming.cover(durable, cx);
         cx.world.note_durable(self.incarnation_id.rank, durable.receipts());
@@ -107,6 +116,7 @@ impl HostedRank {
 
     pub(super) fn tick_checkpoints(&mut self, cx: &mut Context<impl World>) {
         self.tick_round(cx);
+        self.wait_out_repair(cx);
         self.checkpoint_replicator.is_urgent = self.is_urgent();
         self.checkpoint_replicator.tick(cx);
         if self.checkpoint_replicator.needs_fresh() {
@@ -149,17 +159,31 @@ impl HostedRank {
                     || !self.replaying && receipts > cx.config.limits.receipts_per_checkpoint
             }
             Stage::Reported { at, .. } => {
-                cx.now >= at + LAST_CHECKPOINT_AFTER && latest.is_none_or(|manifest| manifest.exit.is_none())
+                // Heavy tails need a round, which would pause the ranks that are about to finish too.
+                let after = if self.has_heavy_tails(cx) { cx.config.checkpoint_every } else { Time::ZERO };
+                cx.now >= at + after.max(LAST_CHECKPOINT_AFTER)
+                    && latest.is_none_or(|manifest| manifest.exit.is_none())
             }
             _ => false,
         }
     }
 
-    /// Notes a reason for a checkpoint. A rank that still runs waits for `meet_need` to choose the moment.
+    /// Notes a reason for a checkpoint. A rank that takes part in rounds waits for `meet_need` to choose the moment.
     pub(super) fn need_checkpoint(&mut self, need: Pressure, cx: &mut Context<impl World>) {
         self.schedule.need = self.schedule.need.max(need);
-        if self.stage != Stage::Running {
+        self.wait_out_repair(cx);
+        if !self.takes_part_in_rounds(cx) {
             self.checkpoint_alone(cx);
+        }
+    }
+
+    fn takes_part_in_rounds(&self, cx: &Context<impl World>) -> bool {
+        match self.stage {
+            Stage::Running => true,
+            Stage::Released { .. } | Stage::Reported { .. } => {
+                self.checkpoint_replicator.has_discarded() || is_heavy(self.tails_at_stake(), cx)
+            }
+            Stage::Exiting(_) | Stage::Halted => false,
         }
     }
 
@@ -169,7 +193,10 @@ impl HostedRank {
 
     /// Whether it needs a checkpoint, and could start one.
     pub fn is_in_need(&self, cx: &Context<impl World>) -> bool {
-        self.schedule.need > Pressure::None && self.stage == Stage::Running && self.is_free(cx)
+        self.schedule.need > Pressure::None
+            && cx.now >= self.wait_for_round.calls_from
+            && self.is_free(cx)
+            && self.takes_part_in_rounds(cx)
     }
 
     /// Starts the checkpoint that it needs, unless the next round is worth waiting for.
@@ -183,7 +210,7 @@ impl HostedRank {
                     && (self.schedule.need < Pressure::Full || self.has_long_tails(cx))
             }
         };
-        if !waits {
+        if !waits && !self.avoids(self.log.received_backlog(), cx) {
             self.checkpoint_alone(cx);
         }
     }
@@ -201,15 +228,25 @@ impl HostedRank {
             || self.is_due_for_cut()
             || cx.now >= self.schedule.asked + cx.config.checkpoint_every / MOST_ROUNDS_JOINED
             || self.incoming.uncovered() >= cx.config.limits.busy_receiver;
-        if is_worthwhile && self.stage == Stage::Running && self.is_free(cx) {
+        let is_wanted = is_heavy(self.tails_at_stake(), cx);
+        // A capture that it was asked for earlier, and has yet to take, does as well.
+        let is_able = if is_wanted { self.may_capture(cx) } else { self.is_free(cx) };
+        let stays_out = !self.is_due_for_cut()
+            && self.has_heavy_tails(cx)
+            && has_new_sets(cx.roster)
+            && (self.schedule.need == Pressure::None || cx.now < self.wait_for_round.calls_from);
+        if is_worthwhile && is_able && !stays_out && self.takes_part_in_rounds(cx) {
             self.join_round(cx);
         }
     }
 
     fn is_free(&self, cx: &Context<impl World>) -> bool {
+        !self.schedule.is_capturing && self.may_capture(cx)
+    }
+
+    fn may_capture(&self, cx: &Context<impl World>) -> bool {
         cx.config.protected
             && cx.roster.end.is_none()
-            && !self.schedule.is_capturing
             && !self.checkpoint_replicator.is_busy()
             && !self.is_kept_from_capturing()
             && !self.moving.is_held()
@@ -217,9 +254,18 @@ impl HostedRank {
 
     /// Starts a checkpoint that is no part of a round, unless one is under way.
     pub fn checkpoint_alone(&mut self, cx: &mut Context<impl World>) {
+        if self.is_free(cx) {
+            self.capture(cx);
+        }
+    }
+
+    pub(super) fn capture(&mut self, cx: &mut Context<impl World>) {
         match self.stage {
-            _ if !self.is_free(cx) => {}
-            Stage::Running => self.request_capture(cx),
+            Stage::Running if self.schedule.is_capturing => {}
+            Stage::Running => {
+                (self.schedule.asked, self.schedule.is_capturing) = (cx.now, true);
+                cx.world.request_capture(self.incarnation_id.rank);
+            }
             // With this a rank that has exited never runs again, and its senders can free everything.
             Stage::Released { exit, .. } | Stage::Reported { exit, .. } => {
                 let (receipts, deliveries) = (self.receipt_replicator.end(), self.deliveries);
@@ -237,15 +283,10 @@ impl HostedRank {
                     },
                     cx,
                 );
-                self.hold_checkpoint();
+                self.announce(cx);
             }
             Stage::Exiting(_) | Stage::Halted => {}
         }
-    }
-
-    pub(super) fn request_capture(&mut self, cx: &mut Context<impl World>) {
-        (self.schedule.asked, self.schedule.is_capturing) = (cx.now, true);
-        cx.world.request_capture(self.incarnation_id.rank);
     }
 
     fn pin(&mut self, manifest: Manifest, cx: &mut Context<impl World>) {

@@ -11,6 +11,7 @@
 //! the others run on until those have captured.
 
 use super::checkpoints::AWAY_AFTER;
+use super::heavy_tails::has_new_sets;
 use super::{Held, HostedRank, Stage};
 use crate::machine::archiving::{Task, give_up};
 use crate::machine::{Context, World};
@@ -70,6 +71,7 @@ impl HostedRank {
         match (self.cut.progress, self.cut.archive) {
             _ if self.cut.has_missed => return false,
             (Progress::Unprepared, _) if self.recovering => {}
+            (Progress::Unprepared, _) if self.has_heavy_tails(cx) && has_new_sets(cx.roster) => {}
             (Progress::Unprepared, _) if is_last(cx) && self.is_away(cx) => {
                 (self.cut.progress, self.cut.due_since) = (Progress::Due, cx.now);
             }
@@ -91,8 +93,7 @@ impl HostedRank {
                 } else if self.checkpoint_replicator.needs_fresh() {
                     let reason =
                         format!("the vaults have lost the checkpoint of rank {}", self.incarnation_id.rank);
-                    give_up(archive, reason, false, cx);
-                    self.cut.progress = Progress::Fetching;
+                    self.lose_cut(&reason, cx);
                 }
             }
             _ => {}
@@ -189,6 +190,14 @@ impl HostedRank {
 
     pub(super) fn has_cut_to_keep(&self) -> bool {
         matches!(self.cut.progress, Progress::Captured | Progress::Fetching)
+    }
+
+    /// Call when the latest checkpoint is gone. If that was the cut's, the archive is given up.
+    pub(super) fn lose_cut(&mut self, reason: &str, cx: &mut Context<impl World>) {
+        if let (Progress::Captured, Some(archive)) = (self.cut.progress, self.cut.archive) {
+            give_up(archive, reason.into(), false, cx);
+            self.cut.progress = Progress::Fetching;
+        }
     }
 
     pub(super) fn is_held_at_cut(&self) -> bool {

@@ -4,6 +4,7 @@ mod carrying;
 mod checkpoints;
 mod cut;
 mod ending;
+mod heavy_tails;
 mod holding;
 mod lanes;
 mod moving;
@@ -29,6 +30,7 @@ use crate::{Basis, CheckpointId, Destination, IncarnationId, Mark, ORIGIN, Time}
 use checkpoints::Schedule;
 use cut::Cut;
 use ending::Stage;
+use heavy_tails::WaitForRound;
 use holding::{Held, Needed};
 use moving::Moving;
 use round::Part;
@@ -66,6 +68,7 @@ pub struct HostedRank {
     wait_for_probe: WaitForProbe,
     schedule: Schedule,
     part: Part,
+    wait_for_round: WaitForRound,
     cut: Cut,
     moving: Moving,
     deliveries: u64,
@@ -143,6 +146,7 @@ impl HostedRank {
             wait_for_probe: WaitForProbe::default(),
             schedule: Schedule::new(cx.now),
             part: Part::default(),
+            wait_for_round: WaitForRound::default(),
             cut: Cut::default(),
             moving: Moving::default(),
             deliveries,
@@ -334,7 +338,9 @@ impl HostedRank {
             RankEvent::WantsCheckpoint => {
                 // The rank waits for it, so the need must outlast whatever is in the way now.
                 self.need_checkpoint(crate::message::Pressure::Filling, cx);
-                self.checkpoint_alone(cx);
+                if !self.has_heavy_tails(cx) {
+                    self.checkpoint_alone(cx);
+                }
             }
             RankEvent::InboxHasRoom => self.incoming.handle_inbox_room(cx),
             RankEvent::Pressure(pressure) => self.log.set_pressure(pressure, cx),

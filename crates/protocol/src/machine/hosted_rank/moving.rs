@@ -43,6 +43,17 @@ impl Moving {
         matches!(self.step, Step::Held { .. })
     }
 
+    /// Whether the capture that is pinned, or is about to be, is the last here.
+    pub fn needs_capture(&self) -> bool {
+        matches!(self.step, Step::Capturing | Step::Held { .. })
+    }
+
+    pub fn note_discard(&mut self) {
+        if let Step::Trimming { is_captured } = &mut self.step {
+            *is_captured = false;
+        }
+    }
+
     /// Gives the event back, unless it has to wait. Drivers pass on few that do, as a held rank is congested.
     pub fn admit(&mut self, event: RankEvent) -> Option<RankEvent> {
         match (&mut self.step, event) {
@@ -128,6 +139,12 @@ impl HostedRank {
                 self.need_checkpoint(Pressure::Filling, cx);
             }
             Step::Trimming { .. } | Step::Capturing if self.checkpoint_replicator.is_busy() => {}
+            Step::Trimming { is_captured }
+                if self.log.received_backlog() > cx.config.limits.longest_tails =>
+            {
+                *is_captured = false;
+                self.need_checkpoint(Pressure::Filling, cx);
+            }
             step @ (Step::Trimming { .. } | Step::Capturing) => {
                 *step = Step::Capturing;
                 self.checkpoint_alone(cx);

@@ -2,13 +2,13 @@
 //! its own tails what its receivers tell it.
 //!
 //! The rank never waits for any of this. Whenever the round fails it, the same capture is stored
-//! with its whole tails, and then depends on nobody.
+//! with its whole tails, and then depends on nobody. [Heavy tails](super::heavy_tails) are the exception.
 
 use super::HostedRank;
 use super::checkpoints::Schedule;
 use crate::machine::{Context, Manifest, Peer, Tail, World};
 use crate::message::{Message, Pressure};
-use crate::roster::Roster;
+use crate::roster::{Proposal, Roster};
 use crate::{Destination, Mark, Rank, Round, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,12 +54,19 @@ pub struct Part {
     stage: Stage,
     /// What each receiver's capture has taken, in this round or in one that the roster has yet to show.
     notices: BTreeMap<Rank, (Round, Mark)>,
+    /// A sender has asked for its notice in this round, and it had none.
+    was_missed: bool,
 }
 
 impl Part {
     fn notice(&self, stream: Destination) -> Option<Mark> {
         let Destination::Rank(receiver) = stream else { return None };
         self.notices.get(&receiver).filter(|(round, _)| *round == self.round).map(|&(_, mark)| mark)
+    }
+
+    /// The bytes in the tails of receivers that have said that they are absent.
+    fn missed(&self, tails: &[Tail]) -> u64 {
+        tails.iter().filter(|tail| self.notice(tail.stream) == Some(Mark::START)).map(Tail::bytes).sum()
     }
 
     /// The receivers whose notice may still shorten a tail, and the bytes in that tail.
@@ -85,9 +92,9 @@ impl HostedRank {
 
     pub fn join_round(&mut self, cx: &mut Context<impl World>) {
         if self.may_join(self.part.round, cx) {
-            self.part.stage = Stage::Capturing;
+            (self.part.stage, self.schedule.is_for_round) = (Stage::Capturing, true);
         }
-        self.request_capture(cx);
+        self.capture(cx);
     }
 
     /// Whether the round may be committed, as far as this rank is concerned.
@@ -132,18 +139,36 @@ impl HostedRank {
             return false;
         }
         self.part.notices.retain(|_, (round, _)| *round > ended);
+        // That may be why the round was given up.
+        if std::mem::take(&mut self.part.was_missed) && cx.roster.committed < ended {
+            self.schedule.need = self.schedule.need.max(Pressure::Filling);
+        }
         if let Stage::Listening { .. } = std::mem::take(&mut self.part.stage) {
-            self.hold_checkpoint();
+            self.go_on_without_round(cx);
         } else if let Some(durable) = self.checkpoint_replicator.end_round(cx) {
             self.forget_covered(&durable, cx);
+        } else if !self.discard_to_avoid(self.left_out(), cx) {
+            self.checkpoint_replicator.fall_back(cx);
         }
         true
     }
 
+    /// The bytes of tails that falling back would add.
+    fn left_out(&self) -> u64 {
+        self.checkpoint_replicator.whole().map_or(0, |whole| whole.bytes() - self.pinned().bytes())
+    }
+
+    fn go_on_without_round(&mut self, cx: &mut Context<impl World>) {
+        if !self.discard_to_avoid(self.log.received_backlog(), cx) {
+            self.hold_checkpoint();
+        }
+    }
+
     /// Sends a capture that has just been pinned on its way, as part of the round if it is in time.
     pub(super) fn announce(&mut self, cx: &mut Context<impl World>) {
+        let was_for_round = std::mem::take(&mut self.schedule.is_for_round);
         if self.part.stage != Stage::Capturing {
-            return self.hold_checkpoint();
+            return if was_for_round { self.go_on_without_round(cx) } else { self.hold_checkpoint() };
         }
         for &(sender, mark) in &self.pinned().taken {
             if self.incoming.is_uncovered(sender, mark) {
@@ -180,6 +205,7 @@ impl HostedRank {
                 self.checkpoint_replicator.latest().is_some_and(|(id, _)| id.number == number)
             }
         };
+        self.part.was_missed |= !is_announced;
         let taken = if is_announced { &self.pinned().taken[..] } else { &[] };
         let mark =
             taken.binary_search_by_key(&sender, |&(from, _)| from).map_or(Mark::START, |at| taken[at].1);
@@ -192,7 +218,7 @@ impl HostedRank {
         match self.part.stage {
             Stage::Capturing => {
                 let is_late = cx.now >= asked + LONGEST_CAPTURE.min(CAPTURE_PATIENCE + capture_took);
-                if is_late || !self.schedule.is_capturing {
+                if is_late && !self.avoids(self.tails_at_stake(), cx) || !self.schedule.is_capturing {
                     self.part.stage = Stage::Absent;
                 }
             }
@@ -202,6 +228,7 @@ impl HostedRank {
                     .checkpoint_replicator
                     .uncommitted_since()
                     .is_some_and(|since| cx.now >= since + self.patience(self.is_urgent(), cx))
+                    && !self.avoids(self.left_out(), cx)
                 {
                     self.checkpoint_replicator.fall_back(cx);
                 }
@@ -214,14 +241,15 @@ impl HostedRank {
     fn listen(&mut self, cx: &mut Context<impl World>) {
         let Stage::Listening { since, reminded, turn, .. } = self.part.stage else { return };
         let patience = if self.is_urgent() { SHORT_PATIENCE } else { LONGEST_CAPTURE };
-        let unheard = || self.part.unheard(&self.pinned().tails);
-        let is_worth_waiting = unheard().map(|(_, bytes)| bytes).sum::<u64>() > cx.config.limits.short_tails;
+        let unheard = self.part.unheard(&self.pinned().tails).map(|(_, bytes)| bytes).sum();
+        let is_worth_waiting = unheard > cx.config.limits.short_tails;
         // Older sets are forgotten once the latest checkpoint is on the new one, so it must not be provisional.
         let is_settled =
             cx.roster.placement(self.incarnation_id.rank).is_some_and(|rank| rank.sets.len() == 1);
-        if is_settled && is_worth_waiting && cx.now < since + patience {
+        if is_settled && is_worth_waiting && (cx.now < since + patience || self.avoids(unheard, cx)) {
             if cx.now >= reminded + REMINDER {
-                let mut receivers = unheard().map(|(of, _)| of).filter(move |&of| of >= turn);
+                let unheard = self.part.unheard(&self.pinned().tails);
+                let mut receivers = unheard.map(|(of, _)| of).filter(move |&of| of >= turn);
                 for of in receivers.by_ref().take(ASKED_AT_ONCE) {
                     send(
                         of,
@@ -235,6 +263,12 @@ impl HostedRank {
                 }
             }
             return;
+        }
+        // The next round may find the receivers that this one has missed.
+        let missed = self.part.missed(&self.pinned().tails).min(self.log.received_backlog());
+        if missed > cx.config.limits.longest_tails && self.discard_to_avoid(missed, cx) {
+            self.part.stage = Stage::Absent;
+            return cx.world.propose(Proposal::GiveUpRound { round: self.part.round });
         }
         if is_settled {
             self.shorten_tails(cx);

@@ -1,0 +1,67 @@
+//! Ranks with heavy tails wait for a round, or capture again, where others would store their whole logs.
+
+use regrow_protocol::machine::Limits;
+use regrow_protocol::message::Message;
+use regrow_sim::workload::Workload;
+use regrow_sim::{Scenario, Story, sweep};
+use std::time::Duration;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A ring whose stores have no room for whole tails.
+fn ring() -> Story {
+    let limits = Limits { short_tails: 0, longest_tails: 500, ..Limits::default() };
+    Story::new(Scenario { checkpoint_every: SECOND, limits, ..Scenario::calm(Workload::ring(4, 3000), 3) })
+}
+
+/// All its ranks have stored provisional checkpoints, of which the root never hears.
+fn stuck_ring() -> Story {
+    let mut job = ring();
+    job.lose_messages(|_, _, message| matches!(message, Message::Round { ready: true, .. }));
+    job.run_until(|job| (0..4).all(|rank| job.holders_of(rank).len() >= 3));
+    assert_eq!(job.count("provisional checkpoints"), 4);
+    job
+}
+
+fn stored_whole(job: &Story) -> u64 {
+    job.count("durable checkpoints") - job.count("committed checkpoints")
+}
+
+#[test]
+fn a_loss_during_a_round_makes_no_survivor_store_heavy_tails() {
+    let mut job = stuck_ring();
+    job.lose_machines_of([2]).await_incarnation(2, 1).lose_messages(|_, _, _| false);
+    job.run_until(|job| (0..4).all(|rank| job.checkpoints_of(rank) > 0));
+    assert_eq!((job.count("provisional checkpoints discarded"), stored_whole(&job)), (3, 0));
+    job.lose_machines_of([0, 1]).finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn a_late_commit_makes_no_rank_store_heavy_tails() {
+    let mut job = stuck_ring();
+    assert_eq!(job.run_for(15 * SECOND).count("checkpoints that fell back"), 0);
+    job.heal().run_until(|job| job.count("committed checkpoints") == 4);
+    job.finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn the_vaults_drop_a_discarded_checkpoint_before_the_next_comes() {
+    let mut job = stuck_ring();
+    job.crash(2).run_until(|job| job.holders_of(0).is_empty());
+    assert_eq!(job.count("provisional checkpoints"), 4);
+}
+
+#[test]
+fn every_promise_holds_under_every_fault_when_tails_are_heavy() {
+    let seeds = std::env::var("SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let summary = sweep(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), |seed| {
+        let mut scenario = Scenario::draw(seed);
+        scenario.limits.heavy_tails = [0, 50, 400][seed as usize % 3];
+        scenario.limits.longest_tails = [scenario.log_size as u64 / 4, u64::MAX][seed as usize % 2];
+        scenario
+    });
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    for what in ["provisional checkpoints discarded", "captures discarded", "checkpoints that fell back"] {
+        assert!(summary.tally.contains_key(what), "no run had {what}");
+    }
+}
