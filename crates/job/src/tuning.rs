@@ -4,17 +4,23 @@
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Until a checkpoint has been timed, and for as long as checkpoints cost next to nothing.
+/// For as long as checkpoints cost next to nothing.
 pub const FIRST_INTERVAL: Duration = Duration::from_secs(30);
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(5);
 /// A loss stalls the job for up to one interval.
 pub const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
 /// Once checkpoints take less than one part in this many of the time, a longer stall buys nothing worth having.
 const NEGLIGIBLE: u32 = 200;
-/// How long one machine is expected to last: 512 of them lose one in six hours.
-const MACHINE_LIFE: Duration = Duration::from_secs(512 * 6 * 3600);
-/// That expectation weighs as much as watching the job for this long.
-const PRIOR_WEIGHT: Duration = Duration::from_secs(6 * 3600);
+/// The time that a replay takes, as a part of the time that the same steps first took.
+const REPLAY: f64 = 0.7;
+/// A new job counts as watched for this long, with half a loss seen.
+const PRIOR_WATCH: Duration = Duration::from_secs(600);
+/// The bytes of a rank's memory for which a checkpoint costs a second, at best.
+const CHECKPOINT_RATE: f64 = (256 << 20) as f64;
+/// The bytes that a growing log touches for the first time, at the cost of a second.
+const FIRST_TOUCH_RATE: f64 = (4u64 << 30) as f64;
+/// The part of a log that a round is expected to leave as tails is no more than one in this many.
+const LEFT_BY_A_ROUND: u64 = 32;
 
 /// However little memory is left.
 pub const LEAST_LOG_BUDGET: u64 = 64 << 20;
@@ -25,7 +31,7 @@ const SMALL_LOG_BUDGET: u64 = 16 << 20;
 /// What a rank's log may take before it has shown that it needs more.
 pub const FIRST_LOG_BUDGET: u64 = 1 << 30;
 /// The size of the mapping, unless the daemon's limits allow less.
-pub const LARGEST_LOG_BUDGET: u64 = 4 << 30;
+pub const LARGEST_LOG_BUDGET: u64 = 16 << 30;
 
 /// What one daemon has chosen. A part is `None` if the user gave it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +53,7 @@ pub struct Interval {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum IntervalReason {
+    /// The cost is an estimate, from the size of the ranks.
     Unmeasured,
     /// Checkpoints and replays cost the same, which makes their sum least.
     Balanced,
@@ -57,32 +64,46 @@ pub enum IntervalReason {
 }
 
 impl Interval {
-    /// Checkpoints take `cost / T` of the time, and losses `T / 2M` if replay is no faster than the first run.
-    /// The sum is least at `T = sqrt(2 cost M)`, which is Young's formula.
-    pub fn choose(cost: Option<Duration>, between_losses: Duration) -> Interval {
-        let (interval, reason) = cost.map_or((FIRST_INTERVAL, IntervalReason::Unmeasured), |cost| {
-            let best = (2.0 * cost.as_secs_f64() * between_losses.as_secs_f64()).sqrt();
-            let bounds = [
-                (Duration::from_secs_f64(best).max(SHORTEST_INTERVAL), IntervalReason::Balanced),
-                (cost.saturating_mul(NEGLIGIBLE).max(FIRST_INTERVAL), IntervalReason::Cheap),
-                (LONGEST_INTERVAL, IntervalReason::Longest),
-            ];
-            bounds.into_iter().min_by_key(|&(interval, _)| interval).expect("there are three")
-        });
+    /// Checkpoints take `cost / T` of the time. A loss replays half an interval, and the time D that a checkpoint takes
+    /// to become durable, so losses take `REPLAY (T / 2 + D) / M`. Whatever D is, the sum is least at
+    /// `T = sqrt(2 cost M / REPLAY)`, which is Young's formula.
+    pub fn choose(cost: Duration, between_losses: Duration, losses: u32) -> Interval {
+        let best = (2.0 * cost.as_secs_f64() * between_losses.as_secs_f64() / REPLAY).sqrt();
+        // A cost of milliseconds is too roughly measured to act on, while losses are only supposed.
+        let shortest =
+            if losses == 0 { FIRST_INTERVAL } else { SHORTEST_INTERVAL.max(FIRST_INTERVAL / losses) };
+        let bounds = [
+            (cost.saturating_mul(NEGLIGIBLE).max(FIRST_INTERVAL), IntervalReason::Cheap),
+            (Duration::from_secs_f64(best).max(shortest), IntervalReason::Balanced),
+            (LONGEST_INTERVAL, IntervalReason::Longest),
+        ];
+        let (interval, reason) =
+            bounds.into_iter().min_by_key(|&(interval, _)| interval).expect("there are three");
         let ms = |time: Duration| time.as_millis() as u64;
-        Interval {
-            ms: ms(interval),
-            reason,
-            cost_ms: ms(cost.unwrap_or_default()),
-            between_losses_ms: ms(between_losses),
-        }
+        Interval { ms: ms(interval), reason, cost_ms: ms(cost), between_losses_ms: ms(between_losses) }
     }
 }
 
-/// The expected time between losses, after `losses` were seen in the time `watched`.
-pub fn time_between_losses(machines: usize, losses: u32, watched: Duration) -> Duration {
-    let expected = PRIOR_WEIGHT.div_duration_f64(MACHINE_LIFE) * machines.max(1) as f64;
-    (PRIOR_WEIGHT + watched).div_f64(expected + f64::from(losses))
+/// What a checkpoint of ranks of this size is taken to cost, until one has been timed.
+pub fn estimated_cost(state: u64) -> Duration {
+    Duration::from_secs_f64(state as f64 / CHECKPOINT_RATE)
+}
+
+/// The expected time between losses, after `losses` were seen in the time `watched`. Clusters differ by orders of
+/// magnitude, so next to nothing is assumed: the half is Jeffreys' prior for a rate.
+pub fn time_between_losses(losses: u32, watched: Duration) -> Duration {
+    (PRIOR_WATCH + watched).div_f64(f64::from(losses) + 0.5)
+}
+
+/// How large a log is worth making, once checkpoints will have cost `spent`. Its new memory then costs no more than
+/// they have, so a job that ends just then has lost no more by growing than it had by waiting.
+pub fn worthwhile_log(spent: Duration) -> u64 {
+    ((spent.as_secs_f64() * FIRST_TOUCH_RATE) as u64).clamp(FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET)
+}
+
+/// The receipts that bring a checkpoint on. Up to twice as many are in the memory of each logger.
+pub fn receipts_per_checkpoint(log_budget: u64) -> u64 {
+    log_budget.max(FIRST_LOG_BUDGET) / 32
 }
 
 /// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.
@@ -104,16 +125,41 @@ pub struct Room {
 impl Room {
     /// The memory that the logs may share.
     pub fn log_pool(&self) -> u64 {
-        self.in_memory().min(self.in_store())
+        let (memory, tails) = (self.in_memory(), self.for_tails());
+        match self.store_left() {
+            // A survivor has room to replay as many logs again, in its slack or spilled.
+            Some(store) if !self.is_store_in_memory => {
+                memory.min(tails.saturating_mul(LEFT_BY_A_ROUND)).min(self.usable() / 2 + store / 2)
+            }
+            _ => memory.min(tails),
+        }
     }
 
-    /// What the logs may hold together, in memory and spilled.
-    pub fn for_logs(&self) -> u64 {
-        match self.store {
-            _ if self.is_store_in_memory => self.log_pool(),
-            Some(_) => self.in_store(),
+    /// What logs whose budgets add up to `budgets` may spill.
+    pub fn for_spills(&self, budgets: u64) -> u64 {
+        match self.store_left() {
+            _ if self.is_store_in_memory => self.log_pool().saturating_sub(budgets),
+            Some(store) => store - self.k * self.for_tails(),
             None => u64::MAX,
         }
+    }
+
+    /// The tails of the machine's ranks that the stores have room for, k times over.
+    pub fn for_tails(&self) -> u64 {
+        let first = self.ranks * FIRST_LOG_BUDGET;
+        // A large store leaves more slack.
+        self.store_left().map_or(first, |free| (free / (2 * self.k)).max(first.min(free / (self.k + 1))))
+    }
+
+    /// Whether the logs may be larger than [`for_tails`](Self::for_tails). A store in memory has no such limit to keep
+    /// to, since it would get a rank killed before it refused a checkpoint.
+    pub fn has_limit_on_tails(&self) -> bool {
+        self.store.is_some() && !self.is_store_in_memory
+    }
+
+    /// The room in the store, once it holds two generations of checkpoints.
+    pub fn store_left(&self) -> Option<u64> {
+        self.store.map(|free| free.saturating_sub(self.generations()))
     }
 
     /// The least budget of one log. A full store ends the job at the next failure, so for its sake that is lowered.
@@ -123,7 +169,7 @@ impl Room {
 
     /// The size of one log whose tails the store has room for.
     pub fn store_share(&self) -> u64 {
-        self.in_store() / self.ranks
+        self.for_tails() / self.ranks
     }
 
     /// Whether the store has no room for the tails of even the smallest logs.
@@ -140,23 +186,19 @@ impl Room {
         2u64.saturating_sub(self.checkpoints) * self.k * self.ranks * self.state
     }
 
-    fn in_memory(&self) -> u64 {
+    fn usable(&self) -> u64 {
         let staging = if self.checkpoints == 0 { self.ranks * self.state } else { 0 };
         // A survivor may be given more ranks: each with its memory, its staging and the checkpoint that it starts from.
         let guests = self.ranks.div_ceil(4) * 3 * self.state;
-        // A quarter is slack, for a program that grows.
-        let usable = self.memory.saturating_sub(staging + guests);
-        match self.is_store_in_memory {
-            true => usable.saturating_sub(self.generations()) / (4 + 3 * self.k) * 3,
-            false => usable / 4 * 3,
-        }
+        self.memory.saturating_sub(staging + guests)
     }
 
-    /// Around a failure the store gets k copies of logs that are three quarters full. Large logs leave more slack.
-    fn in_store(&self) -> u64 {
-        let first = self.ranks * FIRST_LOG_BUDGET;
-        let Some(free) = self.store.map(|free| free.saturating_sub(self.generations())) else { return first };
-        (free / (2 * self.k)).max(first.min(free / (self.k + 1)))
+    /// A quarter is slack, for a program that grows.
+    fn in_memory(&self) -> u64 {
+        match self.is_store_in_memory {
+            true => self.usable().saturating_sub(self.generations()) / (4 + 3 * self.k) * 3,
+            false => self.usable() / 4 * 3,
+        }
     }
 }
 
@@ -195,25 +237,34 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     fn chosen(cost_ms: u64, between_losses: Duration) -> (u64, IntervalReason) {
-        let interval = Interval::choose(Some(Duration::from_millis(cost_ms)), between_losses);
+        let interval = Interval::choose(Duration::from_millis(cost_ms), between_losses, 10);
         (interval.ms / 1000, interval.reason)
     }
 
     #[test]
     fn the_interval_balances_checkpoints_against_losses_within_its_bounds() {
-        assert_eq!(Interval::choose(None, HOUR).ms, 30_000);
-        assert_eq!(chosen(1200, 6 * HOUR), (227, IntervalReason::Balanced));
-        assert_eq!(chosen(1200, HOUR / 60), (12, IntervalReason::Balanced));
+        assert_eq!(Interval::choose(estimated_cost(1 << 20), HOUR / 3, 0).ms, 30_000);
+        assert_eq!(chosen(1200, HOUR), (111, IntervalReason::Balanced));
+        assert_eq!(chosen(1200, HOUR / 60), (14, IntervalReason::Balanced));
         assert_eq!(chosen(1200, 600 * HOUR), (240, IntervalReason::Cheap));
         assert_eq!(chosen(10, 600 * HOUR), (30, IntervalReason::Cheap));
         assert_eq!(chosen(60_000, 6 * HOUR), (300, IntervalReason::Longest));
     }
 
     #[test]
-    fn the_losses_that_are_seen_outweigh_the_prior() {
-        assert_eq!(time_between_losses(512, 0, Duration::ZERO), 6 * HOUR);
-        assert_eq!(time_between_losses(512, 0, 18 * HOUR), 24 * HOUR);
-        assert!((HOUR..2 * HOUR).contains(&time_between_losses(5, 24, 24 * HOUR)));
+    fn the_expected_time_between_losses_follows_a_few_that_are_seen() {
+        for gap in [HOUR / 6, 6 * HOUR] {
+            assert!((gap * 3 / 4..gap * 5 / 4).contains(&time_between_losses(3, 3 * gap)));
+        }
+        assert!(time_between_losses(0, 24 * HOUR) > 48 * HOUR);
+    }
+
+    #[test]
+    fn the_log_of_a_large_rank_may_grow_before_its_first_checkpoint() {
+        assert_eq!(
+            [GIB / 100, GIB / 4, 2 * GIB].map(|state| worthwhile_log(estimated_cost(state)) / GIB),
+            [1, 4, 16]
+        );
     }
 
     #[test]
@@ -235,11 +286,12 @@ mod tests {
         assert_eq!(Room { memory: GIB, ..room }.log_pool(), 0);
         let room = Room { is_store_in_memory: false, ..room };
         assert_eq!(room.log_pool(), 86 * GIB / 4 * 3);
-        assert_eq!(Room { store: Some(generations + 40 * GIB), ..room }.log_pool(), 8 * FIRST_LOG_BUDGET);
+        assert_eq!(Room { store: Some(generations + 10 * GIB), ..room }.log_pool(), 48 * GIB);
+        assert_eq!(Room { store: Some(generations + GIB), ..room }.log_pool(), 8 * GIB);
     }
 
     #[test]
-    fn the_tails_of_all_that_the_logs_hold_fit_in_the_store() {
+    fn the_tails_and_spills_that_are_allowed_fit_in_the_store() {
         for (is_store_in_memory, free) in
             [(false, GIB / 100), (true, GIB / 8), (false, GIB / 8), (false, 20 * GIB), (false, 900 * GIB)]
         {
@@ -253,8 +305,10 @@ mod tests {
                 state: 0,
                 checkpoints: 2,
             };
-            assert!(room.log_pool() <= room.for_logs() && 2 * room.least_budget() <= room.for_logs());
-            assert!((room.k + 1) * room.for_logs() <= free);
+            let (pool, spills) = (room.log_pool(), room.for_spills(room.log_pool()));
+            assert!(room.has_limit_on_tails() || pool + spills <= room.for_tails());
+            assert!(2 * room.least_budget() <= room.for_tails());
+            assert!(room.k * room.for_tails() + spills.max(room.for_tails()) <= free);
         }
     }
 

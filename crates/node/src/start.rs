@@ -20,7 +20,7 @@ use crate::tokens::{CLIENTS, PEERS, WAKER};
 use crate::tuner::Tuner;
 use mio::{Events, Poll, Waker};
 use regrow_job::JobDir;
-use regrow_job::tuning::LONGEST_INTERVAL;
+use regrow_job::tuning::{LONGEST_INTERVAL, receipts_per_checkpoint};
 use regrow_protocol::machine::{Config, Limits, Machine};
 use regrow_protocol::roster;
 use regrow_transport::{Channel, Connection, Credentials, Idleness, Listener, Mesh, Serving};
@@ -165,7 +165,11 @@ pub fn start(
             archive_every: description.archive_every,
             copies: Default::default(),
             wait_for_machines: description.wait_for_machines,
-            limits: Limits { busy_receiver: description.first_log_budget() / 64, ..Limits::default() },
+            limits: Limits {
+                busy_receiver: description.first_log_budget() / 64,
+                receipts_per_checkpoint: receipts_per_checkpoint(description.first_log_budget()),
+                ..Limits::default()
+            },
         }),
         // Not the member's view, which may hold a roster already: only a change of view starts ranks.
         view: Default::default(),

@@ -109,6 +109,8 @@ impl EventLoop {
         for rank_process in self.state.rank_processes.values_mut() {
             rank_process.pacing.end_rest();
             rank_process.check_passing_fence(&self.machine);
+            let placement = self.state.roster.placement(rank_process.incarnation_id.rank);
+            rank_process.log.is_replaying = placement.is_some_and(|it| it.recovering);
             rank_process
                 .check_log(now, patience)
                 .into_iter()

@@ -14,13 +14,15 @@ pub struct Budget {
     pub least: u64,
     pub most: u64,
     wanted: u64,
+    /// It has come to want more since it was last set.
+    pub is_outgrown: bool,
     /// The most that the log has held. It fades with each checkpoint.
     peak: u64,
 }
 
 impl Budget {
     pub fn fixed(bytes: u64) -> Budget {
-        Budget { bytes, least: bytes, most: bytes, wanted: bytes, peak: 0 }
+        Budget { bytes, least: bytes, most: bytes, wanted: bytes, is_outgrown: false, peak: 0 }
     }
 
     /// With the size and the number of the pages.
@@ -49,15 +51,19 @@ impl Budget {
         self.peak = self.peak.max(backlog);
     }
 
-    pub fn claim(&self) -> Claim {
-        Claim { peak: self.peak, wanted: self.wanted }
+    /// Its log is nearly full of bytes that only await checkpoints, which are thus too slow for this budget.
+    pub fn note_outgrown(&mut self) {
+        let wanted = (2 * self.bytes).clamp(self.wanted, self.most);
+        self.is_outgrown |= std::mem::replace(&mut self.wanted, wanted) < wanted;
     }
 
-    /// A checkpoint has become durable. A log asks for one at up to three quarters, so one that did about doubles.
-    pub fn end_cycle(&mut self, may_grow: bool) {
-        if may_grow {
-            self.wanted = (3 * self.peak).clamp(self.wanted, self.most);
-        }
+    /// `worthwhile` is what any log of the machine may have, if there is room.
+    pub fn claim(&self, worthwhile: u64) -> Claim {
+        Claim { peak: self.peak, wanted: worthwhile.clamp(self.wanted, self.most) }
+    }
+
+    /// A checkpoint has become durable.
+    pub fn end_cycle(&mut self) {
         self.peak -= self.peak / 4;
     }
 }

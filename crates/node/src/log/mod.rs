@@ -61,11 +61,15 @@ pub struct Log {
     pub budget: Budget,
     /// No message is spilled while the spill holds this much. The machine has no room for more.
     pub spill_room: u64,
+    /// The rank gets no page while its receivers lack this much. All of that is in its next checkpoint.
+    pub most_unreceived: u64,
+    /// The log is being made again, and checkpoints would have to include what has yet to be replayed.
+    pub is_replaying: bool,
     /// No budget has been set for it yet. One that is chosen is the least until then.
     pub is_new: bool,
     /// The pages that are in circulation. Their number follows the budget.
     pages: usize,
-    /// The rest of the mapping, which takes no memory. The next to circulate is last.
+    /// Those that have been taken out of it, and have no memory. They return before the rest of the mapping, the last first.
     withheld: Vec<u32>,
     pool: Arc<Pool>,
     /// How many pages at the bottom of the pool take no memory either.
@@ -111,9 +115,11 @@ impl Log {
             page_size: setup.page_size,
             budget,
             spill_room: u64::MAX,
+            most_unreceived: u64::MAX,
+            is_replaying: false,
             is_new: true,
             pages: pages as usize,
-            withheld: (pages..setup.pages).rev().collect(),
+            withheld: Vec::new(),
             untouched: pages as usize,
             pool: Arc::new(Pool { pages: link.pages(), free: Mutex::new((0..pages).rev().collect()) }),
             ready: VecDeque::new(),
@@ -179,6 +185,7 @@ impl Log {
 
     pub fn set_budget(&mut self, bytes: u64) {
         (self.budget.bytes, self.is_new) = (bytes.min(self.budget.most), false);
+        self.budget.is_outgrown = false;
         self.watermark.set_budget(self.budget.bytes);
     }
 
@@ -218,7 +225,9 @@ impl Log {
         }
         let mut free = self.pool.free.lock().unwrap();
         if let Some(more) = allowed.checked_sub(self.pages) {
-            free.splice(..0, self.withheld.drain(self.withheld.len() - more..));
+            let unused = (self.pages + self.withheld.len()) as u32..allowed as u32;
+            let returning = self.withheld.drain(self.withheld.len().saturating_sub(more)..);
+            free.splice(..0, unused.rev().chain(returning));
             (self.pages, self.untouched) = (allowed, self.untouched + more);
             return;
         }
@@ -345,7 +354,8 @@ impl Log {
         received: impl FnOnce() -> u64,
     ) -> Pressure {
         self.follow_mapping(link);
-        let wanted = READY.min(self.pages / 16).max(1);
+        let unreceived_pages = (self.most_unreceived / u64::from(self.page_size)) as usize;
+        let wanted = READY.min(self.pages.min(unreceived_pages) / 16).max(1);
         let budget = self.pages as u64 * u64::from(self.page_size);
         self.budget.note_backlog(self.backlog);
         let is_small = self.backlog + self.output < OUTPUT_IN_MEMORY.min(budget / 2);
@@ -355,9 +365,12 @@ impl Log {
             return Pressure::None;
         }
         link.set_log_pages(self.pages as u32);
+        let received = received();
+        let is_too_far_ahead = self.backlog.saturating_sub(received) > self.most_unreceived;
         let free = {
             let mut free = self.pool.free.lock().unwrap();
             while self.ready.len() < wanted
+                && !is_too_far_ahead
                 && let Some(page) = free.pop_if(|&mut page| link.give_page(page))
             {
                 self.ready.push_back(page);
@@ -365,13 +378,16 @@ impl Log {
             free.len()
         };
         self.untouched = self.untouched.min(free);
+        if free < self.pages / 8 && received > budget / 2 {
+            self.budget.note_outgrown();
+        }
         // A whole budget that only awaits checkpoints means that those are the bottleneck. Spilling
         // then buys nothing: it lengthens the tail of the next checkpoint, which takes longer still.
         let reserve = (self.pages / 16).clamp(1, SPILLING);
         self.has_plenty = free >= reserve.max(self.pages / 8);
         // A log whose budget has fallen spills all the same, since its machine needs the memory.
-        let is_worth_spilling = || budget > self.budget.bytes || received() < budget;
-        let shortage = if free < reserve && is_worth_spilling() { reserve - free } else { 0 };
+        let is_worth_spilling = budget > self.budget.bytes || received < budget || self.is_replaying;
+        let shortage = if free < reserve && is_worth_spilling { reserve - free } else { 0 };
         self.spill_as_needed(shortage, spiller, now);
         self.starved_since = self.ready.is_empty().then(|| self.starved_since.unwrap_or(now));
         if self.starved_since.is_some_and(|since| !self.is_spilling() || now >= since + SPILL_PATIENCE) {

@@ -15,12 +15,6 @@ pub struct Progress {
     pub paused: Duration,
 }
 
-pub struct Sample {
-    pub cost: Duration,
-    /// From the end of the checkpoint before to the end of this one.
-    pub cycle: Duration,
-}
-
 #[derive(Default)]
 pub struct CostMeter {
     calm_since: Option<Progress>,
@@ -29,8 +23,8 @@ pub struct CostMeter {
 }
 
 impl CostMeter {
-    /// Gives a sample when a checkpoint has just become durable.
-    pub fn read(&mut self, now: Progress, is_storing: bool) -> Option<Sample> {
+    /// Gives the cost when a checkpoint has just become durable.
+    pub fn read(&mut self, now: Progress, is_storing: bool) -> Option<Duration> {
         // A small checkpoint can be captured and stored between two readings. Only its pause shows it then.
         let has_paused = self.paused.replace(now.paused).is_some_and(|before| before < now.paused);
         if is_storing || has_paused && self.storing_since.is_none() {
@@ -50,8 +44,7 @@ impl CostMeter {
             made if made < expected => storing.mul_f64(1.0 - made / expected),
             _ => Duration::ZERO,
         };
-        let cycle = calm + storing;
-        Some(Sample { cost: (now.paused.saturating_sub(before.paused) + lost).min(cycle), cycle })
+        Some((now.paused.saturating_sub(before.paused) + lost).min(calm + storing))
     }
 }
 
@@ -64,7 +57,7 @@ mod tests {
         let (mut meter, ms) = (CostMeter::default(), Duration::from_millis);
         let readings = [(0, 0), (29_990, 0), (30_000, 2), (30_010, 2), (30_020, 2)];
         let costs = readings.into_iter().filter_map(|(at, paused)| {
-            Some(meter.read(Progress { at: ms(at), deliveries: 0, paused: ms(paused) }, false)?.cost)
+            meter.read(Progress { at: ms(at), deliveries: 0, paused: ms(paused) }, false)
         });
         assert_eq!(Vec::from_iter(costs), [ms(2)]);
     }
@@ -77,7 +70,7 @@ mod tests {
             meter.read(Progress { at, deliveries, paused }, is_storing)
         };
         assert!(read(0, 0, 0, false).is_none() && read(calm_s, before, 100, true).is_none());
-        read(calm_s + 4, before + meanwhile, 100, false).unwrap().cost.as_millis()
+        read(calm_s + 4, before + meanwhile, 100, false).unwrap().as_millis()
     }
 
     #[test]

@@ -3,22 +3,20 @@
 use crate::blocking::Blocking;
 use std::path::Path;
 
-#[derive(Clone, Copy)]
-pub struct Free {
-    pub memory: u64,
-    /// `None` if the store does not say.
-    pub store: Option<u64>,
-    pub is_store_in_memory: bool,
+#[derive(Clone, Copy, Default)]
+pub struct Store {
+    /// `None` if it does not say.
+    pub free: Option<u64>,
+    pub is_in_memory: bool,
 }
 
-impl Free {
-    pub fn find(store: &Path, _: &Blocking) -> Free {
+impl Store {
+    pub fn find(store: &Path, _: &Blocking) -> Store {
         let found = rustix::fs::statfs(store).ok();
-        Free {
-            memory: available_memory(),
+        Store {
             // One without a limit has no blocks at all.
-            store: found.filter(|it| it.f_blocks > 0).map(|it| it.f_bavail.saturating_mul(it.f_bsize as u64)),
-            is_store_in_memory: found.is_some_and(|it| it.f_type == libc::TMPFS_MAGIC),
+            free: found.filter(|it| it.f_blocks > 0).map(|it| it.f_bavail.saturating_mul(it.f_bsize as u64)),
+            is_in_memory: found.is_some_and(|it| it.f_type == libc::TMPFS_MAGIC),
         }
     }
 }

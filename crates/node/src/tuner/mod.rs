@@ -3,6 +3,7 @@
 //! Each machine chooses for itself, by the rules of [`regrow_job::tuning`]. They need not agree: the first
 //! whose interval has passed calls the round for all.
 
+mod budgets;
 mod cost;
 mod memory;
 
@@ -11,55 +12,56 @@ pub use memory::available_memory;
 use crate::blocking::Pending;
 use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
+use crate::log::Log;
 use crate::warming::private_bytes;
-use cost::{CostMeter, Progress, Sample};
-use memory::Free;
+use budgets::Budgets;
+use cost::{CostMeter, Progress};
+use memory::Store;
 use regrow_control::{JobState, View, What};
 use regrow_job::Cause;
-use regrow_job::tuning::{Interval, Room, share_pool, time_between_losses};
+use regrow_job::tuning::{
+    Interval, IntervalReason, Room, estimated_cost, time_between_losses, worthwhile_log,
+};
 use regrow_protocol::Time;
 use regrow_protocol::machine::Machine;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Ranks that are restarted within this time of the last, such as those of a rack, stall the job only once.
 const ONE_LOSS_MS: u64 = 10_000;
-/// How much slower a job runs while its logs touch memory for the first time.
-const FIRST_TOUCH: f64 = 0.15;
-/// Tails that fill a store around a failure are gone by then, if small logs can bring that about.
-const FULL_STORE_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a new log waits to hear what the machine has room for.
-const NEW_LOG_PATIENCE: Duration = Duration::from_secs(5);
+/// How long the first choices wait to hear what the store has room for.
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Tuner {
-    started: Time,
     meter: CostMeter,
     /// Of a checkpoint. Each sample weighs as much as all before it.
     cost: Option<Duration>,
-    /// What checkpoints have cost since the logs were last allowed to grow.
+    /// What all checkpoints have cost.
     spent: Duration,
     losses: u32,
-    /// When a rank was last restarted, or else when this daemon started, in milliseconds since the Unix epoch.
+    /// When a rank was last restarted, in milliseconds since the Unix epoch.
     last_restart_ms: u64,
     next_review: Time,
-    free: Option<Pending<Free>>,
-    store_full_since: Option<Time>,
-    new_log_since: Option<Time>,
+    /// As it was last seen, and the latest look, with the time at which that began.
+    store: Option<Store>,
+    look_at_store: Option<Pending<Store>>,
+    looked: Time,
+    budgets: Budgets,
 }
 
 impl Tuner {
     pub fn new(now: Time) -> Tuner {
         Tuner {
-            started: now,
             meter: CostMeter::default(),
             cost: None,
             spent: Duration::ZERO,
             losses: 0,
-            last_restart_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            last_restart_ms: 0,
             next_review: now,
-            free: None,
-            store_full_since: None,
-            new_log_since: None,
+            store: None,
+            look_at_store: None,
+            looked: now,
+            budgets: Budgets::default(),
         }
     }
 
@@ -79,41 +81,43 @@ impl Tuner {
         if !job.protection || state.rank_processes.is_empty() {
             return;
         }
-        if let Some(sample) = self.measure(state, view, now) {
-            self.learn(&sample, state);
+        if let Some(cost) = self.measure(state, view, now) {
+            self.learn(cost, state);
         }
-        if let Some(outcome) = self.free.as_ref().and_then(Pending::poll) {
-            self.free = None;
-            outcome
-                .into_iter()
-                .for_each(|free| budget_logs(free, &mut self.store_full_since, machine, state, now));
+        if let Some(outcome) = self.look_at_store.as_ref().and_then(Pending::poll) {
+            (self.look_at_store, self.store) = (None, outcome.ok());
         }
-        let has_new_log = chooses_logs && state.rank_processes.values().any(|it| it.log.is_new);
-        self.new_log_since = has_new_log.then(|| self.new_log_since.unwrap_or(now));
-        // A store that hangs must not keep logs small.
-        if self.new_log_since.is_some_and(|since| now >= since + NEW_LOG_PATIENCE) {
-            for log in state.rank_processes.values_mut().map(|it| &mut it.log).filter(|log| log.is_new) {
-                log.set_budget(log.budget.claim().wanted);
-            }
-        }
-        if now < self.next_review && !has_new_log {
+        let is_awaited = |log: &Log| chooses_logs && (log.is_new || log.budget.is_outgrown);
+        if now < self.next_review && !state.rank_processes.values().any(|it| is_awaited(&it.log)) {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
+        if self.look_at_store.is_none() {
+            let path = state.store.clone();
+            let look = state.workers.run("tuner", move |blocking| Ok(Store::find(&path, blocking)));
+            (self.look_at_store, self.looked) = (Some(look), now);
+        }
+        // A store that hangs must not keep logs small.
+        let Some(store) = self.store.or((now >= self.looked + STORE_PATIENCE).then(Store::default)) else {
+            return;
+        };
+        let room = find_room(store, machine, state);
+        let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {
-            let between_losses =
-                time_between_losses(view.roster.hosts.len(), self.losses, now - self.started);
-            let interval = Interval::choose(self.cost, between_losses);
+            // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.
+            let watched = state.job.description().created.elapsed().unwrap_or_default();
+            let between_losses = time_between_losses(self.losses, watched);
+            let mut interval = Interval::choose(cost, between_losses, self.losses);
+            interval.reason = self.cost.map_or(IntervalReason::Unmeasured, |_| interval.reason);
             machine.set_interval(Duration::from_millis(interval.ms));
             state.tuning.interval = Some(interval);
         }
-        if chooses_logs && self.free.is_none() {
-            let store = state.store.clone();
-            self.free = Some(state.workers.run("tuner", move |blocking| Ok(Free::find(&store, blocking))));
+        if chooses_logs {
+            self.budgets.choose(room, worthwhile_log(self.spent + cost), machine.limits_mut(), state, now);
         }
     }
 
-    fn measure(&mut self, state: &DaemonState, view: &View, now: Time) -> Option<Sample> {
+    fn measure(&mut self, state: &DaemonState, view: &View, now: Time) -> Option<Duration> {
         // What the ranks lose to a failure is not the checkpoint's doing.
         if view.state != JobState::Running || !view.suspects.is_empty() {
             self.meter = CostMeter::default();
@@ -125,67 +129,30 @@ impl Tuner {
         self.meter.read(Progress { at: now, deliveries: state.totals.deliveries, paused }, is_storing)
     }
 
-    fn learn(&mut self, sample: &Sample, state: &mut DaemonState) {
-        self.cost = Some(self.cost.map_or(sample.cost, |cost| (cost + sample.cost) / 2));
-        // Doubling the logs slows one more cycle. They grow only once checkpoints have cost as much, so a job
-        // that ends just then has lost no more by growing than it had by waiting.
-        self.spent += sample.cost;
-        let may_grow = self.spent >= sample.cycle.mul_f64(FIRST_TOUCH);
-        if may_grow {
-            self.spent = Duration::ZERO;
-        }
-        state.rank_processes.values_mut().for_each(|it| it.log.budget.end_cycle(may_grow));
+    fn learn(&mut self, cost: Duration, state: &mut DaemonState) {
+        self.cost = Some(self.cost.map_or(cost, |earlier| (earlier + cost) / 2));
+        self.spent += cost;
+        state.rank_processes.values_mut().for_each(|it| it.log.budget.end_cycle());
     }
 }
 
-fn budget_logs(
-    free: Free,
-    full_since: &mut Option<Time>,
-    machine: &Machine,
-    state: &mut DaemonState,
-    now: Time,
-) {
+/// This machine's part of what its computer has left. Daemons that share one divide that by their ranks.
+fn find_room(store: Store, machine: &Machine, state: &DaemonState) -> Room {
     let processes = || state.rank_processes.values();
     let ranks = processes().count() as u64;
     let (_, neighbours) = on_this_computer(state.me, &state.roster);
     let own = |bytes: u64| bytes / (neighbours as u64).max(ranks) * ranks;
     let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
-    let held = processes().map(|it| it.log.resident()).sum::<u64>()
-        + if free.is_store_in_memory { spilled } else { 0 };
-    let checkpoints = machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0);
-    let room = Room {
-        memory: own(free.memory).saturating_add(held),
-        store: free.store.map(|free| own(free).saturating_add(spilled)),
-        is_store_in_memory: free.is_store_in_memory,
+    let held =
+        processes().map(|it| it.log.resident()).sum::<u64>() + if store.is_in_memory { spilled } else { 0 };
+    Room {
+        memory: own(available_memory()).saturating_add(held),
+        store: store.free.map(|free| own(free).saturating_add(spilled)),
+        is_store_in_memory: store.is_in_memory,
         k: state.job.description().k.into(),
         ranks,
-        state: processes()
-            .map(|it| it.image_len.max(private_bytes(it.pid()).unwrap_or(0)))
-            .max()
-            .unwrap_or(0),
-        checkpoints: if processes().all(|it| it.pauses.count > 0 || !it.is_running()) {
-            checkpoints
-        } else {
-            0
-        },
-    };
-    let for_logs = room.for_logs();
-    // Where no log is small enough for the store, a small one only stops its rank. Memory and other vaults may still do.
-    // A restarted rank has no staging yet, but its checkpoints are in the store already.
-    *full_since = Room { checkpoints, ..room }.is_store_full().then(|| full_since.unwrap_or(now));
-    let is_hopeless = full_since.is_some_and(|since| now >= since + FULL_STORE_PATIENCE);
-    let room = Room { store: room.store.filter(|_| !is_hopeless), ..room };
-    let claims = Vec::from_iter(processes().map(|it| it.log.budget.claim()));
-    // A small store leaves no room for streams that a rank does not have yet.
-    let least = processes()
-        .map(|it| it.log.budget.least.min(room.store_share().max(it.log.least_for_streams())))
-        .fold(room.least_budget(), u64::max);
-    let pool = room.log_pool();
-    state.tuning.log_pool_bytes = Some(pool);
-    let budgets = share_pool(pool, least, &claims);
-    let spill_room = for_logs.saturating_sub(budgets.iter().sum()) / ranks;
-    for (rank_process, bytes) in state.rank_processes.values_mut().zip(budgets) {
-        rank_process.log.set_budget(bytes);
-        rank_process.log.spill_room = spill_room;
+        state: processes().map(|it| it.image_len.max(private_bytes(it.pid()).unwrap_or(0))).sum::<u64>()
+            / ranks,
+        checkpoints: machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0),
     }
 }

@@ -9,8 +9,8 @@ use bytesize::ByteSize;
 use regrow_control::deal_ranks;
 use regrow_job::Description;
 use regrow_job::tuning::{
-    FIRST_INTERVAL, FIRST_LOG_BUDGET, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LONGEST_INTERVAL, Room,
-    time_between_losses,
+    Interval, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LONGEST_INTERVAL, Room, estimated_cost,
+    time_between_losses, worthwhile_log,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -76,20 +76,18 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
         let text = format!(
             "Regrow will choose --log-memory: {} for a rank at first. There is room for {} each, which a machine's \
              ranks share by their traffic",
-            ByteSize(least_log.min(FIRST_LOG_BUDGET)),
+            ByteSize(least_log.min(worthwhile_log(estimated_cost(state.bytes)))),
             ByteSize(least_log)
         );
         findings.note(Topic::Memory, text);
     }
     if job.protection && job.checkpoint_every.is_none() {
-        let ms = |time: Duration| duration(time.as_millis() as u64);
-        let workers = job.hosts.iter().filter(|host| !host.spare).count();
+        let first = Interval::choose(estimated_cost(state.bytes), time_between_losses(0, Duration::ZERO), 0);
         let text = format!(
             "Regrow will choose --checkpoint-every: {} at first, and then up to {}, from what a checkpoint costs and \
-             the losses that it sees. It expects one in {} to begin with",
-            ms(FIRST_INTERVAL),
-            ms(LONGEST_INTERVAL),
-            ms(time_between_losses(workers, 0, Duration::ZERO))
+             the losses that it sees",
+            duration(first.ms),
+            duration(LONGEST_INTERVAL.as_millis() as u64)
         );
         findings.note(Topic::Job, text);
     }
