@@ -58,7 +58,8 @@ catalogue! {
     IMPATIENT_ROUND = Scenario { faults: &[Impatience(0), Crash(0)], ..ROUND };
     /// The sender discards its checkpoint when the receiver's crash gives the round up, and a later one may be committed.
     DISCARDED_ROUND = Scenario {
-        programs: &[&[Choose, Send, Checkpoint, Checkpoint], &[Choose, Receive, Checkpoint]],
+        programs: &[&[Choose, Send, CheckpointIfAsked, CheckpointIfAsked], &[Choose, Receive, CheckpointIfAsked]],
+        faults: &[Crash(1), Impatience(0), Crash(0)],
         has_heavy_tails: true,
         ..ROUND
     };

@@ -94,7 +94,7 @@ impl Driver {
                 self.notice(0);
             }
             Step::Finish => self.call(|engine| engine.poll_finish(link))?,
-            Step::Checkpoint => {
+            Step::Checkpoint | Step::CheckpointIfAsked => {
                 let capture = self.engine.capture(link)?;
                 link.events.push(RankEvent::Captured { capture, image_len: 1 });
             }

@@ -196,7 +196,8 @@ impl Process {
             Step::Tell(to) => Some(self.send(to)),
             Step::Checkpoint if self.is_replaying_receipts() => None,
             Step::Checkpoint if !self.is_capture_wanted => return None,
-            Step::Checkpoint => Some(self.capture()),
+            Step::CheckpointIfAsked if self.is_replaying_receipts() || !self.is_capture_wanted => None,
+            Step::Checkpoint | Step::CheckpointIfAsked => Some(self.capture()),
             step => unreachable!("{step:?} needs an engine"),
         };
         self.memory.step += 1;

@@ -24,6 +24,8 @@ pub enum Step {
     Await(Rank),
     /// Answers the daemon's request for a capture, which follows any new receipt. Replay skips it.
     Checkpoint,
+    /// The same, but it goes on if there is no request. No time passes here, so one that is put off may never come.
+    CheckpointIfAsked,
     /// Forecasts all of the program's later receives, and its choices. Every possible forecast is tried.
     Foretell,
     /// Posts a receive from this source, or from any.
