@@ -5,6 +5,7 @@ The folder holds, at any depth, the `*.record` files of programs/record.h, and b
     stdout    the job's output
     exit      its exit code
     failed    what was failed on purpose, one HOST or HOST:PROCESS a line. A bare pid stands for every process that had it
+    moved     a rank on each line, for each time that it was moved off a crowded machine
     frozen    `PROCESS NANOSECONDS` of processes that were paused. One may record nothing until its successor has
     resumes   the time of each `regrow resume`, in nanoseconds, if there were any
     late      `PROCESS LEG` of processes that a leg's daemons were seen to have, even after the next had begun
@@ -90,6 +91,7 @@ class Record:
             return (folder / name).read_text(errors="replace") if (folder / name).is_file() else None
 
         self.stdout, self.failed, code = optional("stdout"), optional("failed"), optional("exit")
+        self.moved = Counter(map(int, (optional("moved") or "").split()))
         self.finished = code is None or int(code) == 0
         self.resumes = [int(time) for time in (optional("resumes") or "").split()]
         self.shown_earlier = [optional(f"stdout.{leg}") for leg in range(len(self.resumes))]
@@ -267,9 +269,15 @@ def survivors(record):
         raise Unchecked("there is no file `failed` to say who should have survived")
     failed = set(record.failed.split())
     for rank, lives in record.incarnations.items():
+        moves, has_failed = record.moved[rank], False
         for life, successor in zip(lives, lives[1:]):
             names = {life.host, f"{life.host}:{life.process}", f"{life.host}:{pid_of(life.process)}"}
-            if record.leg(life) == record.leg(successor) and not names & failed:
+            has_failed |= bool(names & failed)
+            if record.leg(life) != record.leg(successor) or names & failed:
+                continue
+            # Only a failure packs a rank onto a machine that it may then leave.
+            moves -= 1
+            if moves < 0 or not has_failed:
                 yield f"rank {rank} (process {life.process} on {life.host}) was restarted, though nothing was done to it"
 
 
