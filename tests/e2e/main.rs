@@ -55,6 +55,7 @@ mod patterns;
 mod promises;
 mod random_files;
 mod rank_variables;
+mod rebalancing;
 mod recovery;
 mod scripts;
 mod semaphores;

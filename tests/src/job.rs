@@ -349,8 +349,10 @@ impl Job {
             let maps = process.read("maps");
             let foreign = maps.lines().find(|line| line.contains("/libmpi") && !line.contains(regrow));
             assert_eq!(foreign, None, "rank {} has loaded another MPI", rank.rank);
+            // A fault that is aimed at it would find it gone.
+            let is_leaving = status.moving.iter().any(|it| it.rank == rank.rank) && !process.is_stopped();
             // A restored rank may hold its code in memory that has no file's name.
-            rank.incarnation > 0 || maps.contains(regrow)
+            !is_leaving && (rank.incarnation > 0 || maps.contains(regrow))
         };
         status.state == "running" && status.ranks.len() == self.ranks && status.ranks.iter().all(runs)
     }

@@ -13,8 +13,19 @@ pub struct Status {
     pub resumes: u32,
     #[serde(default)]
     pub doubts: Vec<Doubt>,
+    #[serde(default)]
+    pub crowded_machines: Vec<String>,
+    #[serde(default)]
+    pub slow_machines: BTreeMap<String, u32>,
+    #[serde(default)]
+    pub moving: Vec<Move>,
     pub machines: Vec<Machine>,
     pub ranks: Vec<Rank>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Move {
+    pub rank: usize,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -30,6 +30,8 @@ pub struct Config {
     pub carries: bool,
     pub copies: Copies,
     pub keep_archives: u32,
+    /// How long the job must have been calm before ranks and copies move by themselves. `None` for never.
+    pub rebalance_after: Option<Duration>,
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,
     /// How long after the latest founder's arrival the job starts without the others, if it can.
@@ -57,6 +59,7 @@ impl Config {
             carries: false,
             copies: Copies::Whole,
             keep_archives: crate::LEAST_ARCHIVES_KEPT,
+            rebalance_after: None,
             wait_for_machines: Duration::from_secs(300),
             wait_for_founders: Duration::from_secs(17),
             failure_timeout: Duration::from_secs(3),

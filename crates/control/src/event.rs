@@ -150,6 +150,28 @@ pub enum What {
     StoreHasRoom {
         machine: String,
     },
+    /// These ranks get ready to leave machines that are crowded or slow. Each then has a `RankMoved`, or stays.
+    MoveBegun {
+        ranks: Vec<Rank>,
+        from: Vec<String>,
+        to: Vec<String>,
+    },
+    MoveCalledOff {
+        ranks: Vec<Rank>,
+        reason: String,
+    },
+    MachineSlow {
+        machine: String,
+        /// Of the median speed of the machines.
+        percent: u32,
+    },
+    MachineKeepsUp {
+        machine: String,
+    },
+    /// These machines had more than their share of checkpoints and receipts to keep, and others take some.
+    CopiesSpread {
+        machines: Vec<String>,
+    },
 }
 
 /// What follows "is stopped", and what to do about it on the rank's machine.
@@ -245,6 +267,27 @@ impl fmt::Display for What {
             What::DrainBegun { machines } => write!(f, "draining {}", list(machines.iter())),
             What::RankMoved { rank, incarnation, machine } => {
                 write!(f, "rank {rank} moves to {machine} as incarnation {incarnation}")
+            }
+            What::MoveBegun { ranks, from, to } => {
+                write!(
+                    f,
+                    "relieving {}: moving {} to {}",
+                    list(from.iter()),
+                    name_ranks(ranks),
+                    list(to.iter())
+                )
+            }
+            What::MoveCalledOff { ranks, reason } => {
+                write!(f, "the move of {} is put off: {reason}", name_ranks(ranks))
+            }
+            What::MachineSlow { machine, percent } => write!(
+                f,
+                "warning: machine {machine} runs at {percent}% of the others' speed. Look there for another \
+                 process, a CPU quota or a throttled processor"
+            ),
+            What::MachineKeepsUp { machine } => write!(f, "machine {machine} is no longer slow"),
+            What::CopiesSpread { machines } => {
+                write!(f, "other machines take over some copies and receipts from {}", list(machines.iter()))
             }
             What::MachineDrained { machine } => {
                 write!(f, "machine {machine} is drained, and has left the job")

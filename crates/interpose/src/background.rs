@@ -44,6 +44,10 @@ impl Background {
         self.of_script.iter().chain(&self.latest).min_by_key(|it| it.is_trusted)
     }
 
+    pub fn is_any(&self) -> bool {
+        self.worst().is_some()
+    }
+
     /// Why the rank could not be restored after a failure. It continues a sentence that starts with the rank's name.
     pub fn hindrance(&self) -> Option<String> {
         let name = &self.worst().filter(|it| !it.is_trusted)?.name;

@@ -40,6 +40,7 @@ mod identity;
 mod last_words;
 mod lease;
 mod limits;
+mod moving;
 mod outage;
 mod patch;
 mod random_device;
@@ -124,8 +125,12 @@ pub struct Outside {
     pub has_had_helpers: bool,
     /// Whether the rank may have a file mapped that it can write to. A capture shows when it has none.
     pub has_writable_mapping: bool,
+    /// Whether it has used a message queue, or System V shared memory or semaphores.
+    has_used_ipc: bool,
     /// What the user has been told already.
     warned: Vec<&'static str>,
+    /// After [`Session::before_capture`]: why the rank had better not be moved unasked.
+    pub reluctance: Option<String>,
 }
 
 impl Outside {
@@ -146,6 +151,8 @@ impl Outside {
             has_had_helpers: false,
             has_writable_mapping: false,
             warned: Vec::new(),
+            has_used_ipc: false,
+            reluctance: None,
         }
     }
 
@@ -263,6 +270,8 @@ impl Session<'_> {
         self.outside.files.early_mappings.note_capture();
         self.prepare_files_for_capture();
         self.look_at_background();
+        self.outside.reluctance = self.find_reluctance();
+        affinity::follow_daemon();
         self.outside.alarm = None;
         self.outside.clocks.note_capture();
         time::freeze();

@@ -348,6 +348,7 @@ pub fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
         if session.intend(Question::about(call.number, 0), |_| ()).in_doubt {
             session.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
         }
+        session.outside.has_used_ipc = true;
         session.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
         session.recorder.await_lease();
     });

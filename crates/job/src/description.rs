@@ -57,6 +57,9 @@ pub struct Description {
     pub checkpoint_every: Option<Duration>,
     pub archive_every: Option<Duration>,
     pub keep_archives: u32,
+    /// How long the job must have been calm before ranks and copies move by themselves. `None` for never.
+    #[serde(default)]
+    pub rebalance_after: Option<Duration>,
     pub on_event: Option<EventHook>,
     /// Whether the console restarts a rank early in the run.
     pub rehearses: bool,
@@ -162,6 +165,7 @@ impl Description {
             ("store", self.store.is_absolute()),
             ("checkpoint_every", self.checkpoint_every.is_none_or(is_time)),
             ("archive_every", self.archive_every.is_none_or(is_time)),
+            ("rebalance_after", self.rebalance_after.is_none_or(is_time)),
             ("keep_archives", self.keep_archives >= regrow_control::LEAST_ARCHIVES_KEPT),
             ("log_memory", self.log_memory.is_none_or(|bytes| (1 << 20..=MOST_LOG_MEMORY).contains(&bytes))),
             ("log_spill", self.log_spill <= 1 << 52),
@@ -204,6 +208,7 @@ impl Description {
             carries: self.carries(),
             copies: Default::default(),
             keep_archives: self.keep_archives,
+            rebalance_after: self.rebalance_after,
             wait_for_machines: self.wait_for_machines,
             failure_timeout: self.failure_timeout,
             past: self.resumed.as_ref().map(|resumed| resumed.past.clone()),

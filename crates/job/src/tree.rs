@@ -97,7 +97,10 @@ mod tests {
             let mut hasher = DefaultHasher::new();
             seed.hash(&mut hasher);
             let (name, rack, address) = (String::new(), String::new(), ([127, 0, 0, 1], 1).into());
-            (MachineId(hasher.finish()), Machine { name, rack, address, pid: 0, platform: 0, lost: false })
+            (
+                MachineId(hasher.finish()),
+                Machine { name, rack, address, pid: 0, platform: 0, size: Default::default(), lost: false },
+            )
         };
         let roster = Roster {
             machines: std::sync::Arc::new((0..machines).map(machine).collect()),

@@ -34,6 +34,7 @@ fn description() -> Description {
         checkpoint_every: Some(Duration::from_secs(30)),
         archive_every: None,
         keep_archives: 2,
+        rebalance_after: None,
         on_event: None,
         rehearses: false,
         resumed: None,

@@ -52,6 +52,7 @@ pub struct DaemonState {
     pub registry: Arc<Registry>,
     pub workers: Workers,
     pub stops: StopDetector,
+    pub pace: Option<crate::pace::PaceMeter>,
     pub member: Member,
     pub vault: Vault,
     pub archivist: Archivist,

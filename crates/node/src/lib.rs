@@ -11,6 +11,7 @@
 //! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
+//! | pace | measures how fast this machine is |
 //! | leftovers | waits for what a rank has left running at its exit |
 //! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
@@ -55,6 +56,7 @@ mod metrics;
 mod notice;
 mod oom;
 mod orphans;
+mod pace;
 #[expect(unsafe_code, reason = "runs between fork and exec")]
 mod process;
 mod rank_process;

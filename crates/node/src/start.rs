@@ -117,8 +117,17 @@ pub fn start(
 
     let name = options.name.clone();
     let platform = regrow_snapshot::platform();
-    let machine =
-        roster::Machine { name: name.clone(), rack, address, pid: std::process::id(), platform, lost: false };
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let size = roster::Size { cores, memory: crate::available_memory() };
+    let machine = roster::Machine {
+        name: name.clone(),
+        rack,
+        address,
+        pid: std::process::id(),
+        platform,
+        size,
+        lost: false,
+    };
     let notify_of_view = notify.clone();
     let may_found = !options.has_served && (options.is_launched || !description.has_launcher);
     let mut config = description.config(me, machine, job.claim(&name) && may_found);
@@ -183,6 +192,9 @@ pub fn start(
             launcher,
             registry: Arc::new(poll.registry().try_clone()?),
             workers,
+            pace: (description.rebalance_after.filter(|_| description.protection))
+                .map(|after| crate::pace::PaceMeter::spawn(me, member.clone(), after))
+                .transpose()?,
             stops: StopDetector::spawn(member.clone())?,
             member,
             vault,

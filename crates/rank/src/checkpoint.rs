@@ -86,6 +86,9 @@ impl Checkpointer {
                 if let Some(reason) = flaw.clone().or(roots) {
                     daemon.tell(&Record::Rooted(reason));
                 }
+                if let Some(reason) = outside.reluctance.clone() {
+                    daemon.tell(&Record::Reluctant(reason));
+                }
                 if let Some(flaw) = flaw {
                     daemon.tell(&Record::Flawed(flaw));
                 }

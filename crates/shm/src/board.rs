@@ -81,6 +81,7 @@ struct Layout {
     fences: [u8; FENCE_KINDS],
     pause: [u64; 2],
     is_machine_marked: u32,
+    cpus: [u64; 16],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
 }
@@ -782,6 +783,17 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_pause(&self, pause: [u64; 2]) {
         self.write_despite_limit(pause.map(u64::to_ne_bytes).as_flattened(), at!(pause));
+    }
+
+    /// The set of CPUs to which the daemon has moved the rank since it started it, if it has.
+    pub fn cpus(&self) -> Option<[u64; 16]> {
+        let mut words = [[0; 8]; 16];
+        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), at!(cpus));
+        Some(words.map(u64::from_ne_bytes)).filter(|&cpus| cpus != [0; 16])
+    }
+
+    pub fn set_cpus(&self, cpus: [u64; 16]) {
+        self.write_despite_limit(cpus.map(u64::to_ne_bytes).as_flattened(), at!(cpus));
     }
 
     /// Whether this incarnation's fence of that kind stands.

@@ -79,6 +79,8 @@ pub enum Record {
         cleared: Clearance,
         at: Moment,
     },
+    /// Why a restore of the capture that is being finished might go wrong.
+    Reluctant(String),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

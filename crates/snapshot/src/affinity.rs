@@ -22,6 +22,11 @@ pub(crate) fn note_given() {
     }
 }
 
+/// Another process has moved this one's threads to `cpus`.
+pub fn note_moved(cpus: Cpus) {
+    PRESENT.iter().zip(cpus).for_each(|(word, bits)| word.store(bits, SeqCst));
+}
+
 /// What the program has chosen for this thread, by the first numbers. `None` if it has left that to the launcher.
 pub(crate) fn save() -> Option<Cpus> {
     let (own, first, present) = (of_this_thread(), load(&FIRST), load(&PRESENT));
@@ -41,7 +46,7 @@ pub fn at_present(cpus: Cpus) -> Cpus {
 }
 
 /// A set that reaches beyond `from` was not made from it, and stays as it is.
-fn translate(cpus: Cpus, from: Cpus, to: Cpus) -> Cpus {
+pub fn translate(cpus: Cpus, from: Cpus, to: Cpus) -> Cpus {
     if !is_within(cpus, from) {
         return cpus;
     }

@@ -268,8 +268,15 @@ pub fn samples() -> Vec<Vec<u8>> {
 
 fn start(carries: bool) -> (Machine, Alone) {
     let (name, address) = (String::from("alone"), ([127, 0, 0, 1], 1).into());
-    let machine =
-        roster::Machine { name: name.clone(), rack: name.clone(), address, pid: 0, platform: 0, lost: false };
+    let machine = roster::Machine {
+        name: name.clone(),
+        rack: name.clone(),
+        address,
+        pid: 0,
+        platform: 0,
+        size: Default::default(),
+        lost: false,
+    };
     let mut ledger = Ledger::new(1, true).carrying(carries);
     ledger.apply(
         0,

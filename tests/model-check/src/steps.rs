@@ -88,8 +88,15 @@ impl Steps {
         let berth = |index: usize| {
             let name = format!("n{index}");
             let address = ([127, 0, 0, 1], index as u16).into();
-            let machine =
-                Machine { name: name.clone(), rack: name.clone(), address, pid: 0, platform: 0, lost: false };
+            let machine = Machine {
+                name: name.clone(),
+                rack: name.clone(),
+                address,
+                pid: 0,
+                platform: 0,
+                size: Default::default(),
+                lost: false,
+            };
             let ranks = ranks.min(index as Rank)..ranks.min(index as Rank + 1);
             Berth { name, ranks, machine: Some((machine_id(index), machine)), voter: None }
         };

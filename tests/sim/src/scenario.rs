@@ -44,6 +44,7 @@ pub struct Scenario {
     pub origin: Option<Archive>,
     pub failure_timeout: Duration,
     pub wait_for_machines: Duration,
+    pub rebalance_after: Option<Duration>,
 
     /// The least time that a packet takes. The most is twice that, in fair weather.
     pub latency: Duration,
@@ -107,6 +108,9 @@ pub struct Focus {
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
+    /// Bring lost machines back and make some slow, so that ranks move by themselves, and aim faults at those moves
+    #[arg(long)]
+    pub rebalancing: bool,
     /// Write archives in every run, with ranks that are away for seconds. Stop some, and go on from an archive in a second run
     #[arg(long)]
     pub archives: bool,
@@ -155,6 +159,7 @@ impl Scenario {
             origin: None,
             failure_timeout: Duration::from_millis(600),
             wait_for_machines: Duration::from_secs(20),
+            rebalance_after: None,
             latency: Duration::from_micros(100),
             reaction: Duration::from_micros(10),
             round: Duration::ZERO,
@@ -178,6 +183,15 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
+        if focus.rebalancing {
+            let rng = &mut Rng::new(seed.rotate_left(24) ^ 3);
+            (scenario.rebalance_after, scenario.replaced) = (Some(rng.millis(1, 300)), 100);
+            scenario.spares = scenario.spares.min(rng.pick(&[0, 0, 1]));
+            scenario.faults = faults::amid_moves(&scenario.faults, rng);
+            if !scenario.workload.contains(|&op| op == Op::Linger) {
+                scenario.workload.linger(0);
+            }
+        }
         if focus.remarks {
             scenario.workload.follow_prints_with(&[Op::Remark]);
         }

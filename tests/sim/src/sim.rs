@@ -65,7 +65,18 @@ impl Sim {
         for (slot, founder) in sim.env.scenario.founders().into_iter().enumerate() {
             let platform = u64::from(slot == 0 && sim.env.scenario.odd_platform);
             let (name, rack, address) = (founder.name, founder.rack, founder.address);
-            sim.boot(roster::Machine { name, rack, address, pid: 0, platform, lost: false }, true);
+            sim.boot(
+                roster::Machine {
+                    name,
+                    rack,
+                    address,
+                    pid: 0,
+                    platform,
+                    size: Default::default(),
+                    lost: false,
+                },
+                true,
+            );
         }
         if let Some(origin) = sim.env.scenario.origin.clone() {
             sim.console.carry_over(&origin, &mut sim.env);
@@ -206,6 +217,7 @@ impl Sim {
                 wait_for_machines: scenario.wait_for_machines,
                 wait_for_founders: Duration::from_secs(10),
                 failure_timeout: scenario.failure_timeout,
+                rebalance_after: scenario.rebalance_after,
                 past: scenario.past(),
                 ..regrow_control::Config::new(id, description, ranks, scenario.replicas, founders)
             };
@@ -270,6 +282,16 @@ impl Sim {
             let report = Proposal::Store { machine: here.id, report: here.vault.reports, trouble };
             self.env.count("reports on stores");
             self.propose(node, report);
+        }
+    }
+
+    /// Every daemon reports its pace, and this one's is a third of the others'.
+    pub(crate) fn slow_down(&mut self, slow: Node) {
+        self.env.observe(Fact::SlowedDown(self.daemons[slow].here.id));
+        for node in 0..self.daemons.len() {
+            let (machine, report) = (self.daemons[node].here.id, self.env.now.as_nanos() as u64);
+            let pace = roster::Pace { processors: node as u64, speed: if node == slow { 1 } else { 3 } };
+            self.propose(node, Proposal::Pace { machine, report, pace });
         }
     }
 

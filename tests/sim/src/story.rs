@@ -170,6 +170,12 @@ impl Story {
         self
     }
 
+    /// A machine with a new name joins, in the rack of one that is dead.
+    pub fn add_spare_for(&mut self, dead: MachineId) -> &mut Story {
+        self.0.replace(node(dead), false);
+        self
+    }
+
     pub fn drain(&mut self, machine: MachineId) -> &mut Story {
         self.0.drain(&[node(machine)]);
         self

@@ -250,6 +250,9 @@ pub struct ResumeOptions {
     /// How long to wait for silent machines that hold the only copies [default: as before]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub wait_for_machines: Option<Duration>,
+    /// How long all must be calm before ranks leave crowded or slow machines, or `never` [default: as before]
+    #[arg(long, value_name = "TIME", value_parser = values::time_or_never)]
+    pub rebalance_after: Option<values::TimeOrNever>,
     /// The number of ranks, which cannot change
     #[arg(short = 'n', long, value_name = "N", hide = true)]
     pub ranks: Option<u32>,
@@ -312,6 +315,9 @@ pub struct JobOptions {
     /// How long a machine may be silent before its ranks are restarted elsewhere
     #[arg(long, value_name = "TIME", default_value = "3s", value_parser = duration)]
     pub failure_timeout: Duration,
+    /// How long all must be calm before ranks leave crowded or slow machines for idle ones, or `never`
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = values::time_or_never)]
+    pub rebalance_after: values::TimeOrNever,
     /// `off` keeps no log, receipts or checkpoints: for measuring what they cost
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]

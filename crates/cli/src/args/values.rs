@@ -24,6 +24,13 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
+/// Under this name, clap does not take it for an option that may be left out.
+pub type TimeOrNever = Option<Duration>;
+
+pub fn time_or_never(text: &str) -> Result<TimeOrNever, String> {
+    (text != "never").then(|| duration(text)).transpose()
+}
+
 pub fn size(text: &str) -> Result<u64, String> {
     let text = text.trim();
     // A bare K, M or G is a power of two, as it is to Slurm and to `ulimit`.

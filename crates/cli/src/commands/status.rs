@@ -2,6 +2,7 @@
 
 use crate::args::Question;
 use crate::contact::survey::Survey;
+use crate::words::imbalance::Imbalance;
 use crate::words::lateness::{self, Delay};
 use crate::words::{Result, answer, count, say, spans, story, tuning, way_on};
 use bytesize::ByteSize;
@@ -22,6 +23,8 @@ struct Status<'a> {
     doubts: &'a [Doubt],
     /// The machines whose stores are full or nearly so.
     full_stores: Vec<&'a str>,
+    #[serde(flatten)]
+    balance: Imbalance<'a>,
     /// The newest, which `regrow resume` would go on from.
     archive: Option<Archived>,
     /// The number of the one that is being made.
@@ -111,6 +114,7 @@ pub fn status(question: &Question) -> Result<i32> {
         end: survey.end.as_ref(),
         doubts: &survey.view.roster.doubts,
         full_stores: survey.view.roster.full_stores.iter().map(|&id| survey.view.roster.name(id)).collect(),
+        balance: if survey.end.is_none() { Imbalance::of(&survey.view.roster) } else { Imbalance::default() },
         archive: job.newest_archive(),
         archiving: archives.attempt.filter(|_| survey.end.is_none()).map(|attempt| attempt.number),
         stopping: archives.is_stopping && survey.end.is_none(),
@@ -271,6 +275,7 @@ impl Status<'_> {
                 .into_iter()
                 .chain(doubts)
                 .chain(stores)
+                .chain(self.balance.lines().into_iter().map(|line| format!("\n{line}")))
                 .chain(archive)
                 .chain(archiving)
                 .chain(chosen)

@@ -102,6 +102,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         checkpoint_every: options.checkpoint_every,
         archive_every: options.archive_every,
         keep_archives: options.keep_archives,
+        rebalance_after: options.rebalance_after,
         on_event: event_hook(options.on_event.as_deref().unwrap_or_default())?,
         rehearses: options.rehearse,
         log_memory: options.log_memory,

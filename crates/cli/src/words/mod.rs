@@ -1,6 +1,7 @@
 //! Regrow's own lines. They go to stderr, because stdout belongs to the program.
 
 pub mod event_json;
+pub mod imbalance;
 pub mod lateness;
 pub mod story;
 pub mod timeline;

@@ -43,13 +43,25 @@ pub fn line(what: &What) -> String {
     let mut what = what.clone();
     if let What::Waiting { machines, .. }
     | What::DrainBegun { machines }
+    | What::CopiesSpread { machines }
     | What::DrainCalledOff { machines, .. }
     | What::Rehearsal { machines, .. } = &mut what
         && !machines.is_empty()
     {
         *machines = vec![names(machines.iter().map(String::as_str).collect())];
     }
-    what.to_string()
+    let named = |machines: &[String]| names(machines.iter().map(String::as_str).collect());
+    match &what {
+        What::MoveBegun { ranks: moving, from, to } => {
+            format!(
+                "relieving {}: moving {} to {}",
+                named(from),
+                ranks(&moving.iter().copied().collect()),
+                named(to)
+            )
+        }
+        _ => what.to_string(),
+    }
 }
 
 pub fn is_same_episode(a: &Event, b: &Event) -> bool {

@@ -34,7 +34,15 @@ fn status(sandbox: &Sandbox) -> Value {
 
 fn view(job: &JobDir, end: Option<End>) -> View {
     let address = job.description().hosts[0].address;
-    let machine = Machine { name: "m0".into(), rack: "r0".into(), address, pid: 7, platform: 0, lost: false };
+    let machine = Machine {
+        name: "m0".into(),
+        rack: "r0".into(),
+        address,
+        pid: 7,
+        platform: 0,
+        size: Default::default(),
+        lost: false,
+    };
     let placement = Placement { machine: ME, incarnation: 0, sets: vec![], recovering: false, exit: None };
     let (version, state) = if end.is_some() { (2, JobState::Finished) } else { (1, JobState::Running) };
     let roster = Roster {

@@ -234,6 +234,8 @@ impl Control {
             let tick_us = pace::tick(&self.config).as_micros() as u64;
             let silent_ms = self.inquests.longest_silence(self.tick).saturating_mul(tick_us) / 1000;
             commands.extend(verdict.map(|silence| Command::Silence(Silence { silent_ms, ..silence })));
+            let unix_ms = self.unix_ms_at_zero + self.now.as_millis() as u64;
+            commands.extend(self.ledger().due_balance_review(unix_ms).map(Command::ReviewBalance));
         }
         if std::mem::take(&mut self.agenda.review_links) {
             commands.extend(self.ledger().next_link_review().map(Command::ReviewLinks));

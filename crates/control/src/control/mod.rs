@@ -90,6 +90,7 @@ impl Control {
                     Ledger::new(config.k, config.protected)
                         .carrying(config.carries)
                         .storing(config.copies)
+                        .rebalancing_after(config.rebalance_after)
                         .keeping_archives(config.keep_archives),
                     Ledger::going_on_from,
                 ),

@@ -69,6 +69,7 @@ impl Ledger {
                 self.call_off(&self.roster.preparing(), "the job is stopping".into());
             }
             Step::Begin { number } => {
+                self.call_moves_off("an archive comes first");
                 let archives = &mut self.revise().archives;
                 archives.attempt =
                     Some(Attempt { number, phase: Phase::Preparing, is_last: archives.is_stopping });

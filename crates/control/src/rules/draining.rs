@@ -99,10 +99,10 @@ impl Ledger {
         self.roster.orders.drains.keys().copied().filter(|&id| self.roster.is_draining(id)).collect()
     }
 
-    /// The drain that `rank` has to get ready for, and the set that its checkpoint has to be on.
+    /// The drain or move that `rank` has to get ready for, and the set that its checkpoint has to be on.
     pub(super) fn awaited_of(&self, rank: Rank) -> Option<(u64, u64)> {
         let placement = self.roster.placement(rank)?;
-        self.roster.prepares_for(placement.machine).zip(placement.sets.last().map(|set| set.version))
+        self.roster.order_for(rank).zip(placement.sets.last().map(|set| set.version))
     }
 
     pub(super) fn is_movable(&self, rank: Rank) -> bool {

@@ -77,7 +77,12 @@ impl Ledger {
     /// The machines that get ranks and replicas only if no other can.
     pub(super) fn doubted(&self) -> BTreeSet<MachineId> {
         let shunned = self.live().filter(|(_, it)| self.links.shunned.get(&it.name) > Some(&self.unix_ms));
-        shunned.map(|(id, _)| id).chain(self.failing()).chain(self.draining()).collect()
+        let slow = self.roster.balance.slow.keys().copied();
+        shunned.map(|(id, _)| id).chain(self.failing()).chain(self.draining()).chain(slow).collect()
+    }
+
+    pub(super) fn has_bad_links(&self) -> bool {
+        !self.links.bad.is_empty()
     }
 
     pub(super) fn is_link_news(&self, ends: Ends, urgency: Urgency) -> bool {
@@ -197,7 +202,7 @@ impl Ledger {
         ));
     }
 
-    fn rank_counts(&self) -> BTreeMap<MachineId, usize> {
+    pub(super) fn rank_counts(&self) -> BTreeMap<MachineId, usize> {
         let mut counts = BTreeMap::new();
         self.roster
             .ranks

@@ -1,5 +1,6 @@
 //! Machines come and go: the start, joining, and the verdict on silence.
 
+use super::balancing::FAILURE_COMES_FIRST;
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
 use super::{Berth, Ledger, Silence, partners};
@@ -62,6 +63,11 @@ impl Ledger {
         };
         Arc::make_mut(&mut self.roster).ranks = homes.into_iter().map(unplaced).collect();
         self.partners = partners::found(self.copies.widest_set(self.k), &self.seats);
+        let blocks = berths
+            .iter()
+            .filter(|berth| !berth.ranks.is_empty())
+            .map(|berth| (berth.ranks.start, berth.machine.as_ref().map(|it| it.0)));
+        Arc::make_mut(&mut Arc::make_mut(&mut self.roster).balance).blocks = blocks.collect();
         self.repair_partners();
         self.append_sets();
         // Nothing has been carried yet, so there is nothing to sweep.
@@ -99,6 +105,7 @@ impl Ledger {
         self.revise();
         self.mark_lost(&predecessors, "a new daemon has taken its place", 0);
         self.admit(id, machine, None, born);
+        self.begin_probation(id);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
         self.replace(&predecessors);
     }
@@ -166,6 +173,7 @@ impl Ledger {
             let reason = if was_doomed { format!("{reason}, in a rehearsal") } else { reason.into() };
             self.record(What::MachineLost { machine, rack, reason, silent_ms });
             self.note_lost_holder(id);
+            self.note_failure(id);
             self.strike_off(id);
             self.degraded = self.protected;
         }
@@ -181,6 +189,8 @@ impl Ledger {
         self.births.remove(&id);
         self.signalled.remove(&id);
         self.forget_store(id);
+        self.forget_pace(id);
+        self.stir();
         self.links.forget(id);
         self.voters.strike(id);
         Arc::make_mut(&mut Arc::make_mut(&mut self.roster).departed).push_back(id);
@@ -193,6 +203,9 @@ impl Ledger {
     fn replace(&mut self, lost: &BTreeSet<MachineId>) {
         if let Some(report) = self.obstacle(&BTreeSet::new()) {
             return self.halt(report);
+        }
+        if !lost.is_empty() {
+            self.call_moves_off(FAILURE_COMES_FIRST);
         }
         self.review_drains();
         self.repair_partners();

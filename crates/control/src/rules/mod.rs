@@ -4,6 +4,7 @@
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
 mod archives;
+mod balancing;
 mod copies;
 mod crashes;
 mod draining;
@@ -14,12 +15,16 @@ mod partners;
 mod placing;
 mod ranks;
 mod rehearsing;
+mod relief;
 mod safety;
 mod seats;
+mod slowness;
+mod spreading;
 mod stores;
 mod sweeps;
 
 use crate::{Event, JobState, What};
+use balancing::Balancing;
 use links::Links;
 use ranks::RankNotes;
 use regrow_protocol::roster::{End, Finish, Machine, Proposal, Roster, Shortage};
@@ -59,6 +64,8 @@ pub enum Command {
     },
     /// Time has passed, while links are bad. Reviews are numbered.
     ReviewLinks(u64),
+    /// Time has passed, and ranks may be due to move. These are numbered too.
+    ReviewBalance(u64),
 }
 
 /// One founder's part in the start.
@@ -121,6 +128,7 @@ pub struct Ledger {
     /// The number of each live machine's latest report on its store.
     store_reports: BTreeMap<MachineId, u64>,
     links: Links,
+    balancing: Balancing,
     /// The last machine that a rank has left for its file server's errors, and when.
     bad_mount: Option<(MachineId, u64)>,
     notes: BTreeMap<Rank, RankNotes>,
@@ -157,6 +165,7 @@ impl Ledger {
             restarts: BTreeMap::new(),
             store_reports: BTreeMap::new(),
             links: Links::default(),
+            balancing: Balancing::default(),
             bad_mount: None,
             notes: BTreeMap::new(),
             finishes: BTreeMap::new(),
@@ -181,6 +190,7 @@ impl Ledger {
                 Command::Silence(silence) => self.judge(silence),
                 Command::Propose(proposal) => self.grant(proposal),
                 Command::ReviewLinks(_) => self.links.review(),
+                Command::ReviewBalance(_) => self.review_balance(),
                 Command::Voters { elected, learners } => {
                     self.voters.elected.clone_from(elected);
                     self.voters.learners.clone_from(learners);
@@ -188,6 +198,7 @@ impl Ledger {
             }
         }
         self.advance_drains();
+        self.advance_moves();
         self.end_recounts();
         // While more machines are being lost, what the job can lose is about to change, and is no news.
         if self.degraded && self.roster.end.is_none() && self.suspects.is_empty() && self.is_repaired() {
@@ -208,6 +219,7 @@ impl Ledger {
             Command::Silence(silence) => !self.is_news(silence),
             Command::Propose(proposal) => !self.is_open(proposal),
             Command::ReviewLinks(number) => Some(*number) != self.next_link_review(),
+            Command::ReviewBalance(number) => *number != self.next_balance_review(),
             Command::Voters { elected, learners } => self.voters.are(elected, learners),
         }
     }

@@ -1,6 +1,7 @@
 //! What daemons propose about their ranks.
 
 use super::Ledger;
+use super::balancing::FIRST_ORDER;
 use super::crashes::{Crashes, signal_name};
 use super::placing::Loads;
 use super::safety::{NOTHING_WRONG, list};
@@ -49,6 +50,7 @@ impl Ledger {
             Proposal::Interrupt { .. } => true,
             &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
+            &Proposal::Pace { machine, report, .. } => self.is_pace_news(machine, report),
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
@@ -63,7 +65,7 @@ impl Ledger {
                     && !self.is_movable(incarnation_id.rank)
             }),
             Proposal::Immovable { incarnation_id, order, .. } => {
-                holds(incarnation_id, &|rank| self.roster.prepares_for(rank.machine) == Some(*order))
+                holds(incarnation_id, &|_| self.roster.order_for(incarnation_id.rank) == Some(*order))
             }
             Proposal::Commit { round } | Proposal::GiveUpRound { round } => *round == self.roster.round,
             Proposal::Swept { era } => *era == self.roster.era && !self.is_swept(),
@@ -112,6 +114,7 @@ impl Ledger {
 
     pub(super) fn grant(&mut self, proposal: &Proposal) {
         match *proposal {
+            _ if self.undo_move_for(proposal) => {}
             Proposal::Crashed { incarnation_id, signal, progress, circumstance } => {
                 self.crashed(incarnation_id.rank, signal, progress, circumstance)
             }
@@ -160,6 +163,7 @@ impl Ledger {
             Proposal::Commit { round } => {
                 let roster = self.revise();
                 (roster.committed, roster.round) = (round, round + 1);
+                self.spread_duties();
             }
             Proposal::Terminated { incarnation_id } => {
                 self.notes.entry(incarnation_id.rank).or_default().is_terminated = true
@@ -208,9 +212,13 @@ impl Ledger {
             Proposal::Movable { incarnation_id, order, set } => {
                 self.notes.entry(incarnation_id.rank).or_default().movable = Some((order, set));
             }
+            Proposal::Immovable { incarnation_id, order, ref reason } if order >= FIRST_ORDER => {
+                self.stay_behind(incarnation_id.rank, reason)
+            }
             Proposal::Immovable { incarnation_id, ref reason, .. } => {
                 self.stay_for(incarnation_id.rank, reason)
             }
+            Proposal::Pace { machine, report, pace } => self.note_pace(machine, report, pace),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Store { machine, report, ref trouble } => {
                 self.note_store(machine, report, trouble.as_ref())
@@ -265,6 +273,7 @@ impl Ledger {
 
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
+        self.note_restart(rank);
         if self.is_doomed(rank) {
             self.orders_mut().doomed_ranks.retain(|incarnation_id| incarnation_id.rank != rank);
         }
@@ -394,6 +403,11 @@ impl Ledger {
     pub(super) fn is_doomed(&self, rank: Rank) -> bool {
         let incarnation = self.roster.ranks[rank as usize].incarnation;
         self.roster.orders.doomed_ranks.contains(&IncarnationId { rank, incarnation })
+    }
+
+    pub(super) fn is_ending(&self, rank: Rank) -> bool {
+        self.roster.ranks[rank as usize].exit.is_some()
+            || self.notes.get(&rank).is_some_and(|notes| notes.is_terminated)
     }
 
     pub(super) fn home(&self, rank: Rank) -> MachineId {

@@ -26,6 +26,8 @@ impl Ledger {
             What::StoreHasRoom { machine }
         };
         self.record(what);
+        self.call_moves_off("a store has filled, or has room again");
+        self.stir();
         self.repair_partners();
         self.append_sets();
     }

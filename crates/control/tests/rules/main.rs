@@ -1,5 +1,6 @@
 //! The rules alone, as stories. Machine `i` is named `m{i}`, and hosts the ranks `2i` and `2i + 1`.
 
+mod balancing;
 mod copies;
 mod losses;
 mod orders;
@@ -18,7 +19,15 @@ struct Job(Ledger);
 
 fn machine(id: u64, rack: u64) -> Machine {
     let address = ([10, 0, 0, 1], id as u16).into();
-    Machine { name: format!("m{id}"), rack: format!("r{rack}"), address, pid: 0, platform: 0, lost: false }
+    Machine {
+        name: format!("m{id}"),
+        rack: format!("r{rack}"),
+        address,
+        pid: 0,
+        platform: 0,
+        size: Default::default(),
+        lost: false,
+    }
 }
 
 fn ids<const N: usize>(ids: [u64; N]) -> BTreeSet<MachineId> {

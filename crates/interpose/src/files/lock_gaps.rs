@@ -236,6 +236,16 @@ pub fn check_for_others(call: Syscall) {
 }
 
 impl Session<'_> {
+    /// Live. An outsider may be waiting for any lock but HDF5's, and that one needs a shared job directory.
+    pub(crate) fn reluctance_of_locks(&self) -> Option<String> {
+        let locked = self.locked_files();
+        let fd = locked
+            .iter()
+            .find(|&&fd| !is_hdf5(fd))
+            .or_else(|| locked.first().filter(|_| self.may_have_copy()))?;
+        Some(format!("has a lock on {}, which would be free meanwhile", self.outside.files.table[*fd].name()))
+    }
+
     /// Live, while the rank has its lock on `fd`.
     pub(super) fn see(&mut self, fd: RawFd) -> Option<Seen> {
         let (moment, version) =

@@ -409,6 +409,9 @@ impl Session<'_> {
             && at.host.is_some()
             && matches!(kind, Kind::Regular | Kind::Input)
             && !is_change(flags);
+        if may_be_copied {
+            files.own_disk.note_read(&at.path);
+        }
         let digest = may_be_copied.then(|| files.own_disk.digest(at.id, file)).flatten();
         let mut found = Found {
             kind,

@@ -61,6 +61,10 @@ pub struct OwnDisk {
     written_elsewhere: BTreeSet<Vec<u8>>,
     /// Of files that the rank has opened for reading, so that each is read for this only once.
     digests: BTreeMap<FileId, (Version, u128)>,
+    /// Whether the rank has ever been captured, and a file that it has read from an own disk since. What it reads only as
+    /// it starts, it is unlikely to need again.
+    was_captured: bool,
+    late_input: Option<Vec<u8>>,
 }
 
 impl OwnDisk {
@@ -96,6 +100,16 @@ impl OwnDisk {
         Some(self.digests[&id].1)
     }
 
+    pub fn note_read(&mut self, path: &[u8]) {
+        if self.was_captured
+            && self.late_input.is_none()
+            && inventory::viewer(&board()).is_private(path)
+            && !self.written.contains_key(path)
+        {
+            self.late_input = Some(path.into());
+        }
+    }
+
     pub fn remember(&mut self, path: Vec<u8>, host: u32) {
         if self.written.len() >= MOST_REMEMBERED {
             self.root = Some((path, host));
@@ -129,6 +143,11 @@ impl Files {
         let path = paths.next().filter(|_| self.own_disk.may_move)?;
         Some(format!("has {} on its machine's own disk", show(path)))
     }
+
+    pub fn reluctance_of_own_disk(&self) -> Option<String> {
+        let path = show(self.own_disk.late_input.as_ref()?);
+        Some(format!("reads {path} from its machine's own disk, which another machine may lack"))
+    }
 }
 
 impl Session<'_> {
@@ -157,7 +176,7 @@ impl Session<'_> {
     }
 
     /// Live. Whether this machine's job directory may be only a copy.
-    fn may_have_copy(&self) -> bool {
+    pub(super) fn may_have_copy(&self) -> bool {
         self.may_lack_logs() && self.outside.files.claims.lacks_a_rank() != Ok(false)
     }
 
@@ -180,6 +199,7 @@ impl Session<'_> {
 
     /// Live, before a capture. It makes no receipt, and what fails is tried again at the next.
     pub(super) fn take_stock(&mut self) {
+        self.outside.files.own_disk.was_captured = true;
         if self.outside.files.own_disk.may_move
             && let Ok(root) = self.find_root()
         {

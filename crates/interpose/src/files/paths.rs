@@ -287,9 +287,9 @@ impl crate::Session<'_> {
             self.in_job_directory(|log| log.open(SYSTEM_CHANGED, rustix::fs::OFlags::empty()));
             self.warn_once("system", || {
                 format!(
-                    "changes {}, though what ranks read of the operating system is not recorded. The job will halt if \
-                     any rank fails",
-                    show(changed)
+                    "changes {}, though what ranks read of the operating system is not recorded. {}",
+                    show(changed),
+                    regrow_protocol::halt::IF_ANY_RANK_FAILS
                 )
             });
         }

@@ -38,6 +38,10 @@ impl Claims {
         self.own.range(bytes_of(cpu)).count()
     }
 
+    pub fn of(&self, rank: Rank) -> Vec<Cpu> {
+        self.own.iter().filter(|&(_, &owner)| owner == rank).map(|(byte, _)| byte / DEPTH).collect()
+    }
+
     /// False if the CPU has got another claim since it was `counted`.
     pub fn add(&mut self, cpu: Cpu, counted: usize, rank: Rank) -> bool {
         let take = |byte: &u32| {

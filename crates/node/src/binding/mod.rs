@@ -2,11 +2,13 @@
 
 mod choice;
 mod claims;
+mod rebinding;
 #[cfg(test)]
 #[expect(clippy::disallowed_methods, reason = "has no event loop")]
 mod tests;
 mod topology;
 
+pub use rebinding::rebind;
 pub use topology::Topology;
 
 use crate::blocking::Blocking;
@@ -14,7 +16,7 @@ use choice::Place;
 use claims::Claims;
 use regrow_job::Description;
 use regrow_job::binding::{Binding, Cpu};
-use regrow_protocol::Rank;
+use regrow_protocol::{Rank, Time};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -25,6 +27,8 @@ const ATTEMPTS: usize = 64;
 pub struct Binder {
     topology: Topology,
     claims: Claims,
+    /// For CPUs that have become free.
+    next_look: Time,
 }
 
 impl Binder {
@@ -42,13 +46,23 @@ impl Binder {
             ))
         };
         let claims = Claims::new(File::options().write(true).open(path).map_err(explain)?);
-        Ok(Some(Binder { topology: Topology::own()?, claims }))
+        Ok(Some(Binder { topology: Topology::own()?, claims, next_look: Time::ZERO }))
     }
 
     /// The CPUs on which `rank` is to run on the machine `name`, which is this one. There are none if it is not bound.
     pub fn bind(&mut self, job: &Description, name: &str, rank: Rank) -> Vec<Cpu> {
         let binding = job.program_of(rank).binding.as_ref();
         binding.map(|binding| self.claim(binding, place(job, name, rank), rank)).unwrap_or_default()
+    }
+
+    /// Binds `rank` anew if it shares a CPU, and need not.
+    fn find_free(&mut self, job: &Description, name: &str, rank: Rank) -> Option<Vec<Cpu>> {
+        let (binding, own) = (job.program_of(rank).binding.as_ref()?, self.claims.of(rank));
+        let others = |cpu| self.claims.count(cpu) - usize::from(own.contains(&cpu));
+        let is_free = |cpus: &[Cpu]| cpus.iter().all(|&cpu| others(cpu) == 0);
+        let best =
+            || choice::share(binding, place(job, name, rank), &self.topology.only(&binding.only), others);
+        (!is_free(&own) && is_free(&best())).then(|| self.bind(job, name, rank))
     }
 
     pub fn release(&mut self, rank: Rank) {

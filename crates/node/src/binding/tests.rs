@@ -23,7 +23,11 @@ impl Computer {
 
     fn daemon(&self, cpus: impl IntoIterator<Item = Cpu>) -> Binder {
         let claims = Claims::new(File::create(self.0.path().join("claims")).unwrap());
-        Binder { topology: Topology::read(self.0.path(), cpus.into_iter()), claims }
+        Binder {
+            next_look: Default::default(),
+            topology: Topology::read(self.0.path(), cpus.into_iter()),
+            claims,
+        }
     }
 }
 

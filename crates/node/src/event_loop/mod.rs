@@ -138,6 +138,11 @@ impl EventLoop {
                 .values()
                 .map(|rank_process| (rank_process.incarnation_id, rank_process.processes())),
         );
+        if let Some(pace) = &mut self.state.pace {
+            let running = self.state.rank_processes.values().filter(|it| it.is_communicating());
+            pace.tick(now, running.map(|it| (it.pid(), &it.cpus[..])));
+        }
+        crate::binding::rebind(&mut self.state, now);
         if let Some(metrics) = &mut self.metrics {
             metrics.tick(&self.machine, &self.state, &self.view, now);
         }

@@ -34,7 +34,8 @@ fn start(machines: usize, ranks: u32) -> Vec<Daemon> {
     let daemon = |((listener, udp), founder): ((Listener, _), &Founder)| {
         let credentials = Credentials::fresh(key.clone(), true);
         let Founder { name, address, rack, .. } = founder.clone();
-        let machine = Machine { name, rack, address, pid: 0, platform: 0, lost: false };
+        let machine =
+            Machine { name, rack, address, pid: 0, platform: 0, size: Default::default(), lost: false };
         let config = Config::new(credentials.me, machine, ranks, 3, founders.clone());
         let member = Member::spawn(config, udp, credentials.clone(), || {}).unwrap();
         let (id, adopter) = (credentials.me, member.clone());

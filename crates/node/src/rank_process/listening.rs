@@ -249,6 +249,7 @@ impl RankProcess {
                 self.rooting = Some(reason.clone());
                 news.events.push(RankEvent::Rooted(reason));
             }
+            Record::Reluctant(reason) => news.events.push(RankEvent::Reluctant(reason)),
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
                 if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
@@ -266,7 +267,10 @@ impl RankProcess {
                     let _ = inherited.set_len(0);
                 }
                 self.log.close_pages();
-                news.events.extend(self.board.has_standing_passing_fence().then_some(RankEvent::StillFenced));
+                if self.board.has_standing_passing_fence() {
+                    let reason = "has just done something that cannot be repeated".into();
+                    news.events.extend([RankEvent::StillFenced, RankEvent::Reluctant(reason)]);
+                }
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),

@@ -31,6 +31,8 @@ pub enum RankEvent {
     UsedOutside,
     /// Comes just before a capture that could not be restored on another machine, and says why.
     Rooted(String),
+    /// Likewise if it only might not be, which is enough to refuse a move that nobody has asked for.
+    Reluctant(String),
     /// A fence stands that the capture which follows does not end.
     StillFenced,
     /// It answered [`request_capture`](super::RankProcesses::request_capture).

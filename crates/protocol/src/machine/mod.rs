@@ -388,8 +388,9 @@ impl Machine {
     /// Starts the checkpoints that are needed, in a round where that can be done, and reports on the round.
     fn advance_round(&mut self, now: Time, world: &mut impl World) {
         let cx = context!(self, now, world);
-        if cx.roster.prepares_for(cx.config.me).is_some() {
-            let is_any_away = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_away(cx));
+        if cx.roster.prepares_for(cx.config.me).is_some() || !cx.roster.balance.moves.is_empty() {
+            let is_any_away =
+                hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.delays_move(cx));
             hosted_ranks_mut(&mut self.slots)
                 .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, cx));
         }

@@ -102,6 +102,7 @@ impl super::Roster {
     pub fn may_begin_archive(&self) -> bool {
         self.archives.attempt.is_none()
             && self.preparing().is_empty()
+            && self.balance.moves.is_empty()
             && self.ranks.distinct().all(|rank| !rank.recovering)
     }
 }

@@ -4,10 +4,12 @@
 //! [`Proposal`]. The rules that turn proposals into the next roster are in `regrow-control`.
 
 mod archives;
+mod balance;
 mod orders;
 mod placements;
 
 pub use archives::{Archived, Archives, Attempt, Phase, Step};
+pub use balance::{Balance, Occupancy, Pace, Size};
 pub use orders::{Drain, Failure, Order, Orders, Task, Victims};
 pub use placements::Placements;
 
@@ -53,6 +55,8 @@ pub struct Roster {
     pub full_stores: Arc<BTreeSet<MachineId>>,
     pub archives: Archives,
     pub orders: Arc<Orders>,
+    #[serde(default)]
+    pub balance: Arc<Balance>,
     /// Why the job's answer may be wrong. With any, it ends with 1 in place of 0.
     pub doubts: Arc<Vec<Doubt>>,
     /// The machines from or on which no rank can be restarted without a doubt, each with the text of that.
@@ -74,6 +78,8 @@ pub struct Machine {
     pub pid: u32,
     /// Machines with equal values compute the same bits, so a rank may move between them.
     pub platform: u64,
+    #[serde(default)]
+    pub size: Size,
     /// Final: a lost machine's ranks have been replaced, and nothing that it holds counts.
     pub lost: bool,
 }
@@ -235,14 +241,16 @@ pub enum Proposal {
     Archive(Step),
     /// From the user, through `regrow drain` or `regrow kill`.
     Order(Order),
-    /// The rank is held at a checkpoint that is on k members of this set, for the drain with this number.
+    /// The rank is held at a checkpoint that is on k members of this set, for the drain or move with this number.
     Movable { incarnation_id: IncarnationId, order: u64, set: u64 },
-    /// Call that drain off. `reason` completes a sentence that starts with the rank's name.
+    /// Call that off. `reason` completes a sentence that starts with the rank's name.
     Immovable { incarnation_id: IncarnationId, order: u64, reason: String },
     /// The program acts on a SIGTERM from outside the job. Halt the job if it would end with 0.
     Terminated { incarnation_id: IncarnationId },
     /// Every receipt is saved that was carried before all machines had heard of this era. Void once that has ended.
     Swept { era: u64 },
+    /// How fast this machine has lately been. The greatest `report` counts.
+    Pace { machine: MachineId, report: u64, pace: Pace },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.

@@ -129,7 +129,18 @@ impl Lone {
     pub fn new(config: Config) -> Lone {
         let machines = [ME, B, C, D, E].map(|id| {
             let (name, address) = (format!("n{}", id.0), ([127, 0, 0, 1], 0).into());
-            (id, roster::Machine { rack: name.clone(), name, address, pid: 1, platform: 0, lost: false })
+            (
+                id,
+                roster::Machine {
+                    rack: name.clone(),
+                    name,
+                    address,
+                    pid: 1,
+                    platform: 0,
+                    size: Default::default(),
+                    lost: false,
+                },
+            )
         });
         let mut lone = Lone {
             machine: Machine::new(config),

@@ -93,6 +93,7 @@ pub enum Fact<'a> {
     /// The machine died, or was paused or cut off.
     Failed(MachineId),
     DrainOrdered(MachineId),
+    SlowedDown(MachineId),
     Crashed(IncarnationId),
     BeyondLimits,
     /// More machines than the job can lose have been cut off, and will come back.
@@ -440,7 +441,7 @@ impl Checkers {
 
     /// How often each kind of outcome was foreseen or corrected, before something that left a rank, and what was carried.
     pub fn tally(&self) -> impl Iterator<Item = (&&'static str, &u64)> {
-        self.saved.tally.iter().chain(&self.carried.tally)
+        self.saved.tally.iter().chain(&self.carried.tally).chain(&self.survivors.tally)
     }
 
     /// The machines whose loss would take with it receipts that the rank has made.

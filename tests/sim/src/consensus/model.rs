@@ -41,6 +41,7 @@ impl Model {
             .carrying(env.scenario.carries())
             .storing(env.scenario.copies);
         let ledger = env.scenario.past().iter().fold(ledger, Ledger::going_on_from);
+        let ledger = ledger.rebalancing_after(env.scenario.rebalance_after);
         Model { ledger, silent_since: BTreeMap::new(), is_judging: false }
     }
 
@@ -111,6 +112,9 @@ impl Model {
     fn review(&mut self, env: &mut Env) {
         let (timeout, wait) = (env.scenario.failure_timeout, env.scenario.wait_for_machines);
         after(timeout / 6, Event::Review, env);
+        if let Some(number) = self.ledger.due_balance_review(env.now.as_millis() as u64) {
+            later(Event::Decide(Command::ReviewBalance(number)), env);
+        }
         let mut silence = Silence::default();
         for &id in self.ledger.roster().machines.keys() {
             if self.ledger.roster().is_lost(id) || !env.network.is_silent(node(id)) {

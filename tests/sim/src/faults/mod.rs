@@ -41,6 +41,8 @@ pub enum Fault {
     KillConsole,
     /// The user orders a machine or a rack drained, whatever state the job is in. It costs no budget.
     Drain,
+    /// One machine reports that it is slow, and all others that they are not.
+    SlowDown,
     /// Beyond the limits: k or more machines die at once.
     Massacre,
     /// Beyond the limits: a rank crashes, and no copy of its checkpoints is intact.
@@ -85,7 +87,7 @@ pub enum Moment {
     NewGround,
     Forward,
     Settle,
-    /// A rank is ready to leave a machine that is being drained.
+    /// A rank is ready to leave its machine.
     Movable,
 }
 
@@ -120,6 +122,7 @@ impl Fault {
             Fault::SlowDisks => "fault: disks slow",
             Fault::KillConsole => "fault: console killed",
             Fault::Drain => "drains ordered",
+            Fault::SlowDown => "fault: machine slow",
             Fault::Massacre => "fault: too many lost",
             Fault::DamageEveryCopy => "fault: every copy damaged",
             Fault::LoseOddMachine => "fault: no matching machine left",
@@ -268,6 +271,21 @@ pub(crate) fn amid_drains(faults: &[(Trigger, Fault)], rng: &mut Rng) -> Vec<(Tr
             all.push((when, fault));
         } else {
             all.extend([(when, Fault::Drain), (Trigger::At(rng.pick(&moments), rng.below(2)), fault)]);
+        }
+    }
+    all
+}
+
+/// The same faults, each after a reason for ranks to move by themselves, and many aimed at that move.
+pub(crate) fn amid_moves(faults: &[(Trigger, Fault)], rng: &mut Rng) -> Vec<(Trigger, Fault)> {
+    use Moment::*;
+    let mut all = Vec::new();
+    for &(when, fault) in faults {
+        all.push((Trigger::Repaired, rng.pick(&[Fault::LoseMachines, Fault::LoseMachines, Fault::SlowDown])));
+        let triggers = [when, Trigger::At(rng.pick(&[Capture, Deposit, Seal, Fetch, Restart, Settle]), 0)];
+        match rng.below(3) {
+            0 => all.extend([(Trigger::Repaired, Fault::ResetLinks), (Trigger::At(Movable, 0), fault)]),
+            _ => all.extend([(Trigger::At(Movable, 0), Fault::ResetLinks), (rng.pick(&triggers), fault)]),
         }
     }
     all

@@ -202,6 +202,7 @@ impl Sim {
                 victims.retain(|&it| it == first || is_rack && self.daemons[it].description.rack == *rack);
                 self.drain(&victims);
             }
+            Fault::SlowDown => self.slow_down(first),
             Fault::Massacre => {
                 self.env.observe(Fact::BeyondLimits);
                 self.lose(&victims);

@@ -225,6 +225,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         has_own_store: old.has_own_store && options.store.is_none(),
         archive_every: options.archive_every.or(old.archive_every),
         keep_archives: options.keep_archives.unwrap_or(old.keep_archives),
+        rebalance_after: options.rebalance_after.unwrap_or(old.rebalance_after),
         on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
         rehearses: false,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),

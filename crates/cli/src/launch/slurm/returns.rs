@@ -67,8 +67,15 @@ mod tests {
         let address = ([127, 0, 0, 1], 1).into();
         let daemons = [("dead", true), ("back", true), ("back", false), ("drained", true), ("lent", true)];
         for (id, (name, lost)) in (0..).map(MachineId).zip(daemons) {
-            let machine =
-                Machine { name: name.into(), rack: String::new(), address, pid: 0, platform: 0, lost };
+            let machine = Machine {
+                name: name.into(),
+                rack: String::new(),
+                address,
+                pid: 0,
+                platform: 0,
+                size: Default::default(),
+                lost,
+            };
             Arc::make_mut(&mut roster.machines).insert(id, machine);
             Arc::make_mut(&mut roster.departed).extend(lost.then_some(id));
         }

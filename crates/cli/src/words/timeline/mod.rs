@@ -4,6 +4,7 @@
 pub mod examples;
 mod failure;
 mod leg;
+mod moves;
 mod summary;
 
 pub use failure::{Failure, Outcome};
@@ -20,6 +21,7 @@ pub struct Timeline {
     /// In order, and never overlapping.
     pub failures: Vec<Failure>,
     pub archives: Vec<Archived>,
+    moves: moves::Moves,
     /// How many machines the job had, from each of these times on.
     pub machines: Vec<(u64, u32)>,
     /// The events that are no part of a failure, and no archive.
@@ -63,6 +65,7 @@ impl Timeline {
                 timeline.note_unexplained_end();
             }
             timeline.follow_file_waits(event);
+            timeline.moves.follow(event);
             timeline.add(event);
         }
         match (timeline.legs.last_mut().filter(|leg| leg.end.is_none()), present) {

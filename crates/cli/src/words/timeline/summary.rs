@@ -26,6 +26,10 @@ impl Timeline {
             let what = if lines.len() > 1 { "of that was spent" } else { "was lost" };
             lines.push(format!("{} {what} waiting for a file server or a disk", duration(waited)));
         }
+        if self.moves.ranks > 0 {
+            let (ranks, took) = (count(self.moves.ranks, "rank"), duration(self.moves.took_ms));
+            lines.push(format!("moved {ranks} off crowded or slow machines, which took {took}"));
+        }
         if self.redone_ms() > 0 {
             lines.push(format!("done again after resuming from archives: {}", duration(self.redone_ms())));
         }

@@ -136,7 +136,15 @@ impl Cluster {
     pub fn boot_as(&mut self, machine: usize, first_life: bool) {
         let id = MachineId(self.rng.random());
         let (name, rack) = (format!("m{machine}"), self.rack(machine));
-        let described = Machine { name, rack, address: address(machine), pid: 0, platform: 0, lost: false };
+        let described = Machine {
+            name,
+            rack,
+            address: address(machine),
+            pid: 0,
+            platform: 0,
+            size: Default::default(),
+            lost: false,
+        };
         let config = Config {
             first_life,
             shares_directory: self.shares_directory,

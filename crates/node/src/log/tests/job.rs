@@ -112,6 +112,7 @@ impl Job {
                 address,
                 pid: 0,
                 platform: 0,
+                size: Default::default(),
                 lost: false,
             };
             let first = |index: u32| (index * shape.ranks).div_ceil(MACHINES);

@@ -335,6 +335,7 @@ impl HostedRank {
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::StillFenced => self.is_still_fenced = true,
             RankEvent::Rooted(reason) => self.moving.note_roots(reason),
+            RankEvent::Reluctant(reason) => self.moving.note_reluctance(reason),
             RankEvent::WantsCheckpoint => {
                 // The rank waits for it, so the need must outlast whatever is in the way now.
                 self.need_checkpoint(crate::message::Pressure::Filling, cx);

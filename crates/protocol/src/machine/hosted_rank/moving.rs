@@ -1,9 +1,9 @@
-//! Gets a rank ready to leave a machine that is being drained.
+//! Gets a rank ready to leave a machine that is being drained, or is crowded or slow.
 //!
 //! The move itself is a restart like any other. What makes it safe is that there is nothing to replay: all
 //! that the rank does after its last capture is put aside unseen. It gets no receipt, so nothing that follows
 //! from it is released and no lease is granted, and the successor does it as if for the first time.
-//! If the drain is called off, the rank goes on from there, and has only waited.
+//! If the move is called off, the rank goes on from there, and has only waited.
 
 use super::{HostedRank, Stage};
 use crate::Time;
@@ -14,14 +14,18 @@ use std::time::Duration;
 
 /// The least that a rank gets to reach a durable checkpoint. Its neighbours on the machine may be waiting.
 const LEAST_PATIENCE: Duration = Duration::from_secs(60);
+/// The share of a machine's memory that ranks may take who come to it unasked. The rest is for their checkpoints and logs.
+const PERCENT_OF_MEMORY: u64 = 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Moving {
-    /// The drain that it is getting ready for, and since when.
+    /// The drain or move that it is getting ready for, and since when.
     order: Option<(u64, Time)>,
     step: Step,
     /// Why the capture that is about to be reported could not be restored.
     roots: Option<String>,
+    /// Why it might not be.
+    reluctance: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -67,17 +71,25 @@ impl Moving {
     pub fn note_roots(&mut self, reason: String) {
         self.roots = Some(reason);
     }
+
+    pub fn note_reluctance(&mut self, reason: String) {
+        self.reluctance = Some(reason);
+    }
 }
 
 impl HostedRank {
     pub(super) fn follow_drain(&mut self, cx: &mut Context<impl World>) {
         // An archive needs a capture of every rank, which one that is held could not give. None begins meanwhile.
         let may_begin = cx.roster.end.is_none() && cx.roster.archives.attempt.is_none();
-        let order = cx.roster.prepares_for(cx.config.me).filter(|_| may_begin);
+        let order = cx.roster.order_for(self.incarnation_id.rank).filter(|_| may_begin);
         if order != self.moving.order.map(|(order, _)| order) {
             self.moving.order = order.map(|order| (order, cx.now));
             self.take_step(if order.is_some() { Step::Waiting } else { Step::Staying }, cx);
         }
+    }
+
+    pub fn delays_move(&self, cx: &Context<impl World>) -> bool {
+        self.moving.order.is_some() && self.is_away(cx)
     }
 
     /// Ranks that are away go first.
@@ -93,14 +105,30 @@ impl HostedRank {
 
     /// Call once a capture has been pinned.
     pub(super) fn hold_if_moving(&mut self, cx: &mut Context<impl World>) {
+        let risk = self.risk_of_unasked_move(cx);
         match (&self.moving.step, self.moving.roots.take()) {
             (Step::Staying | Step::Waiting | Step::Held { .. }, _) => {}
             (_, Some(roots)) => {
                 self.refuse_to_move(format!("could not be restored elsewhere, because it {roots}"), cx)
             }
+            _ if let Some(risk) = risk => self.refuse_to_move(risk, cx),
             (Step::Trimming { .. }, None) => self.moving.step = Step::Trimming { is_captured: true },
             (Step::Capturing, None) => self.moving.step = Step::Held { aside: Vec::new(), reported: None },
         }
+    }
+
+    fn risk_of_unasked_move(&mut self, cx: &Context<impl World>) -> Option<String> {
+        let (reluctance, moves) = (self.moving.reluctance.take(), &cx.roster.balance.moves);
+        let to = *moves.get(&self.incarnation_id.rank)?;
+        let ranks = moves.values().filter(|&&other| other == to).count() + cx.roster.ranks.on(to).count();
+        let image_len = self.checkpoint_replicator.latest().map_or(0, |(_, manifest)| manifest.image_len);
+        let memory = |id| cx.roster.machines.get(&id).map_or(0, |machine| machine.size.memory);
+        let (there, here) = (
+            memory(to) / ranks as u64,
+            memory(cx.config.me) / cx.roster.ranks.on(cx.config.me).count() as u64,
+        );
+        let is_too_small = there < here && (1..image_len).contains(&(there / 100 * PERCENT_OF_MEMORY));
+        reluctance.or(is_too_small.then(|| format!("might not fit in the memory of {}", cx.roster.name(to))))
     }
 
     pub(super) fn tick_moving(&mut self, cx: &mut Context<impl World>) {
