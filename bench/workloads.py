@@ -65,6 +65,7 @@ def build(program, mpi, tools):
         subprocess.run(fortran, cwd=out, check=True)
     else:
         sources = [(BENCH if program == "halo" else programs) / f"{program}.c", programs / "stopwatch.c"]
+        sources += [programs / "own_core.c"] * (program in ("pingpong", "allreduce", "exchanges"))
         sources += [programs / "partners.c"] * (program == "rival")
         subprocess.run([*compiler, *sources, "-pthread", "-lm", "-o", out / program], check=True)
     return out / program

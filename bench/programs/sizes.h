@@ -1,6 +1,7 @@
 /* Times an operation at each size from 8 B to 4 MiB. Rank 0 prints `SIZE bytes microseconds` for each.
  *
  * The program takes -s for the number of operations at the smallest size, and -b for the largest size in bytes.
+ * With -p each rank has a core of its own.
  */
 #pragma once
 #include "state.h"
@@ -9,6 +10,8 @@
 
 /* Over TCP, this many bytes take about as long as an empty message, so each size gets about the same time. */
 enum { MOST_MIB = 4, BYTES_PER_LATENCY = 32 << 10, FEWEST_REPEATS = 10 };
+
+void take_own_core(int rank);
 
 /* It returns the words that it received. */
 typedef const uint64_t *operation(struct state *state, int words, int rank);
@@ -20,10 +23,11 @@ static inline int time_each_size(int argc, char **argv, const char *name, operat
     int rank;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    for (int option; (option = getopt(argc, argv, "s:b:")) != -1;) {
+    for (int option; (option = getopt(argc, argv, "s:b:p")) != -1;) {
         switch (option) {
         case 's': most_repeats = atol(optarg); break;
         case 'b': largest = atol(optarg); break;
+        case 'p': take_own_core(rank); break;
         default: MPI_Abort(MPI_COMM_WORLD, 2);
         }
     }
@@ -31,6 +35,7 @@ static inline int time_each_size(int argc, char **argv, const char *name, operat
     seed(&state, rank);
     /* The ranks connect, and spread over the cores. */
     for (int turn = 0; turn < 1000; turn++) reduce(&state);
+    for (int turn = 0; turn < 200; turn++) operate(&state, 512, rank), usleep(2500);
     for (size_t n = 0; n < sizeof sizes / sizeof *sizes && sizes[n] <= largest; n++) {
         int words = sizes[n] / 8;
         long repeats = FEWEST_REPEATS + most_repeats * BYTES_PER_LATENCY / (BYTES_PER_LATENCY + sizes[n]);
