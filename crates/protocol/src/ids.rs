@@ -93,7 +93,8 @@ impl Mark {
     }
 }
 
-fn crc(so_far: u32, bytes: &[u8]) -> u32 {
+#[inline]
+pub(crate) fn crc(so_far: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(so_far);
     hasher.update(bytes);
     hasher.finalize()

@@ -16,6 +16,7 @@ mod leaving;
 mod link;
 mod lost_link;
 mod owner_lock;
+mod program_buffer;
 mod recorder;
 mod runtime;
 mod stack;
@@ -24,16 +25,19 @@ mod start;
 pub use abort::abort;
 pub use call_name::name_call;
 pub use leaving::send_unless_finalized;
+pub use program_buffer::Scattered;
 pub use regrow_interpose::CLOCK_RESOLUTION;
-pub use regrow_protocol::rank::{Address, Pattern, Request, Status};
+pub use regrow_protocol::rank::{Address, Pattern, Payload, Request, Status};
+pub use runtime::end_call;
 pub use stack::apart;
 
+use program_buffer::ProgramBuffer;
 use regrow_interpose::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::Record;
-use runtime::{ProgramBuffer, Runtime, through_signals, try_with, with};
+use runtime::{Runtime, through_signals, try_with, with};
 
 regrow_snapshot::interpose_locks!();
 
@@ -129,12 +133,12 @@ pub fn unrecorded_seconds() -> f64 {
 }
 
 /// Copies `payload` into the sender log. The send is then complete.
-pub fn send(address: Address, payload: &[u8]) {
+pub fn send(address: Address, payload: &dyn Payload) {
     with(|runtime| runtime.send(address, payload, false));
 }
 
 /// Like `send`, with a request that completes once a receive has matched the message.
-pub fn send_synchronous(address: Address, payload: &[u8]) -> Request {
+pub fn send_synchronous(address: Address, payload: &dyn Payload) -> Request {
     with(|runtime| runtime.send(address, payload, true)).expect("a synchronous send has a request")
 }
 
@@ -145,6 +149,16 @@ pub fn send_synchronous(address: Address, payload: &[u8]) -> Request {
 pub unsafe fn receive(pattern: Pattern, buffer: *mut u8, capacity: usize) -> Request {
     // SAFETY: the caller's promise.
     let buffer = unsafe { ProgramBuffer::new(buffer, capacity) };
+    with(|runtime| runtime.receive(pattern, buffer))
+}
+
+/// Posts a receive into memory that is not in one piece.
+///
+/// # Safety
+/// `memory` must stay valid until the request completes. Any thread that calls in may write to it.
+pub unsafe fn receive_scattered(pattern: Pattern, memory: *const dyn Scattered) -> Request {
+    // SAFETY: the caller's promise.
+    let buffer = unsafe { ProgramBuffer::scattered(memory) };
     with(|runtime| runtime.receive(pattern, buffer))
 }
 

@@ -1,7 +1,7 @@
 //! What a rank is connected to: its daemon, or nothing but itself.
 
 use regrow_protocol::lateness::Occasion;
-use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::{Mark, Rank};
 use regrow_shm::{RankEnd, Record};
 use std::time::Duration;
@@ -83,23 +83,30 @@ pub fn die(reason: &str) -> ! {
 }
 
 impl Port for Link {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         match self {
             Link::Daemon(daemon) => daemon.take(consume),
             Link::Alone { unread, .. } if unread.is_empty() => None,
             Link::Alone { unread, end } => {
-                end.position += unread.len() as u64;
-                Some(consume(0, &std::mem::take(unread), *end))
+                *end = end.after(unread);
+                Some(consume(Arrival {
+                    source: 0,
+                    bytes: &std::mem::take(unread),
+                    end: *end,
+                    is_digested: true,
+                }))
             }
         }
     }
 
-    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
+    fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
         match self {
-            Link::Daemon(daemon) => daemon.append(to, parts),
+            Link::Daemon(daemon) => daemon.append(to, len, fill),
             Link::Alone { unread, .. } => {
-                parts.iter().for_each(|part| unread.extend_from_slice(part));
-                parts.iter().map(|part| part.len()).sum()
+                let start = unread.len();
+                unread.resize(start + len, 0);
+                fill(&mut unread[start..]);
+                len
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Lets the world outside use the rank's receipts.
 
 use crate::link::Link;
-use crate::runtime::ProgramBuffer;
+use crate::program_buffer::ProgramBuffer;
 use regrow_protocol::rank::{Engine, Recalled, Stall};
 use regrow_protocol::receipt::{Call, Outcome};
 use regrow_shm::Record;

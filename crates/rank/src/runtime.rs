@@ -10,10 +10,11 @@ use crate::guest;
 use crate::hold_out::HoldOut;
 use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
+use crate::program_buffer::ProgramBuffer;
 use crate::recorder::Recorder;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait};
 use regrow_protocol::halt::diverged;
-use regrow_protocol::rank::{Address, Answer, Buffer, Engine, Pattern, Query, Request, Stall, Timing};
+use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
 use rustix::io::FdFlags;
@@ -33,30 +34,6 @@ const EAGER_POLLS: u32 = 16;
 
 /// How long a diverted call that may go unrecorded waits for another thread to leave MPI.
 const BRIEF: Duration = Duration::from_millis(1);
-
-/// Memory of the program's that a receive may write to.
-pub struct ProgramBuffer {
-    start: *mut u8,
-    capacity: usize,
-}
-
-impl ProgramBuffer {
-    /// # Safety
-    /// `start` must stay valid for writes of `capacity` bytes until the receive completes.
-    pub unsafe fn new(start: *mut u8, capacity: usize) -> ProgramBuffer {
-        ProgramBuffer { start, capacity }
-    }
-}
-
-impl Buffer for ProgramBuffer {
-    fn write(&mut self, offset: u64, bytes: &[u8]) {
-        let len = bytes.len().min(self.capacity.saturating_sub(offset as usize));
-        if len > 0 {
-            // SAFETY: this lies within the capacity that was promised to `new`.
-            unsafe { self.start.add(offset as usize).copy_from_nonoverlapping(bytes.as_ptr(), len) };
-        }
-    }
-}
 
 pub struct Runtime {
     engine: Engine<ProgramBuffer>,
@@ -95,6 +72,22 @@ static IS_TORN: AtomicBool = AtomicBool::new(false);
 static IS_RANKS_CHILD: AtomicBool = AtomicBool::new(false);
 /// Whether it is also part of a job. It then shares the rank's link to the daemon, and to use that would wreck the rank.
 static SHARES_LINK: AtomicBool = AtomicBool::new(false);
+
+/// Whether the MPI call that is under way has sent a long message.
+static WILL_LINGER: AtomicBool = AtomicBool::new(false);
+
+/// Call before returning to the program. The rank may stay for a while, to ship the long messages that it has sent.
+#[inline]
+pub fn end_call() {
+    #[cold]
+    #[inline(never)]
+    fn linger() {
+        with(Runtime::linger);
+    }
+    if WILL_LINGER.load(Relaxed) {
+        linger();
+    }
+}
 
 /// Call in a child of `fork`, before anything else. Its parent's other threads are not there to give up their locks.
 pub extern "C" fn after_fork() {
@@ -312,19 +305,23 @@ impl Runtime {
         }
     }
 
-    pub fn send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> Option<Request> {
+    pub fn send(&mut self, address: Address, payload: &dyn Payload, synchronous: bool) -> Option<Request> {
         self.prepare_to_communicate();
-        // Programs send flags that a signal handler may set meanwhile. The checksum must be of the bytes that go.
-        let mut room = [const { std::mem::MaybeUninit::uninit() }; 4096];
-        let payload = match room.get_mut(..payload.len()) {
-            Some(room) => std::hint::black_box(room.write_copy_of_slice(payload)),
-            None => payload,
-        };
         let mut sending = self.engine.start_send(address, payload, synchronous);
         self.drive(Stay::Send, None, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
         // Replay may end in a visit, and what follows that must not get ahead of this message.
         while self.replays_threads() && self.repeat_visit(Stay::Send) {}
+        if self.link.daemon().is_some_and(|daemon| daemon.will_linger()) {
+            WILL_LINGER.store(true, Relaxed);
+        }
         sending.request
+    }
+
+    fn linger(&mut self) {
+        WILL_LINGER.store(false, Relaxed);
+        while self.link.daemon().is_some_and(|daemon| daemon.linger()) {
+            self.engine.take_arrivals(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
+        }
     }
 
     pub fn send_last_messages(&mut self) {

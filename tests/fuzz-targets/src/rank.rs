@@ -2,8 +2,10 @@
 
 use crate::{decode_all, encode};
 use regrow_protocol::forecast::{Forecast, Outcomes};
-use regrow_protocol::rank::envelope::{Envelope, Header};
-use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall, Timing};
+use regrow_protocol::rank::envelope::{Envelope, Header, trailer};
+use regrow_protocol::rank::{
+    Address, Arrival, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Stall, Timing,
+};
 use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::{Mark, ORIGIN, Rank};
 use serde::{Deserialize, Serialize};
@@ -62,15 +64,16 @@ struct Link {
 }
 
 impl Port for Link {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         let (source, bytes) = self.inbox.pop_front()?;
         let end = &mut self.ends[source as usize];
         *end = end.after(&bytes);
-        Some(consume(source, &bytes, *end))
+        Some(consume(Arrival { source, bytes: &bytes, end: *end, is_digested: source == 0 }))
     }
 
-    fn append(&mut self, _: Rank, parts: [&[u8]; 2]) -> usize {
-        parts[0].len() + parts[1].len()
+    fn append(&mut self, _: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
+        fill(&mut vec![0; len]);
+        len
     }
 
     fn report(&mut self, _: Report) {}
@@ -97,8 +100,11 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
         match step {
             Step::Arrive { source, bytes } => link.inbox.push_back((rank(source), bytes)),
             Step::ArriveSealed { source, tag, len, synchronous, payload } => {
-                let header = Header::Message(Envelope { context: 0, tag, len, synchronous }).encode(&payload);
-                link.inbox.push_back((rank(source), [&header, &payload[..]].concat()));
+                let waiting = link.inbox.iter().filter(|piece| piece.0 == rank(source));
+                let start =
+                    waiting.fold(link.ends[rank(source) as usize], |mark, piece| mark.after(&piece.1));
+                let envelope = Envelope { context: 0, tag, len, synchronous };
+                link.inbox.push_back((rank(source), sealed(start, envelope, &payload)));
             }
             Step::Receive { source, tag } => {
                 requests.push(engine.receive(
@@ -135,14 +141,25 @@ fn run(receipts: Vec<u8>, steps: &[u8]) -> Result<(), Stall> {
     Ok(())
 }
 
-fn message(synchronous: bool, payload: &[u8]) -> Vec<u8> {
-    let envelope = Envelope { context: 0, tag: 0, len: payload.len() as u64, synchronous };
-    [&Header::Message(envelope).encode(payload), payload].concat()
+fn sealed(start: Mark, envelope: Envelope, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = [&Header::Message(envelope).encode(), payload].concat();
+    bytes.extend(trailer(start.after(&bytes).digest));
+    bytes
+}
+
+/// A stream of these payloads, each with whether it is synchronous.
+fn messages(payloads: &[(bool, &[u8])]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for &(synchronous, payload) in payloads {
+        let envelope = Envelope { context: 0, tag: 0, len: payload.len() as u64, synchronous };
+        bytes.extend(sealed(Mark::START.after(&bytes), envelope, payload));
+    }
+    bytes
 }
 
 pub fn samples() -> Vec<Vec<u8>> {
-    let acknowledgement = Header::Acknowledgement(ORIGIN).encode(&[]).to_vec();
-    let bytes = [message(true, &[7, 7]), message(false, &[]), acknowledgement].concat();
+    let mut bytes = messages(&[(true, &[7, 7]), (false, &[])]);
+    bytes.extend(Header::Acknowledgement(ORIGIN).encode());
     let receipts = encode(&[
         Receipt::Delivery { source: 1, sequence: ORIGIN, receive: ORIGIN },
         Receipt::Decided { call: ORIGIN + 1, outcome: Outcome::Several(vec![0]) },
@@ -162,7 +179,7 @@ pub fn samples() -> Vec<Vec<u8>> {
         Step::Capture,
     ]);
     let samples = [receipts, Vec::new()].map(|receipts| [encode(&receipts), steps.clone()].concat());
-    let forecasts = [100_000, u64::MAX].map(|time| forecast_sample(time, message(false, &[]).repeat(6)));
+    let forecasts = [100_000, u64::MAX].map(|time| forecast_sample(time, messages(&[(false, &[][..]); 6])));
     [samples, forecasts].concat()
 }
 

@@ -4,7 +4,9 @@ use crate::Step;
 use crate::process::{MOST_RANKS, Streams};
 use regrow_protocol::forecast::Forecast;
 use regrow_protocol::machine::RankEvent;
-use regrow_protocol::rank::{Address, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Request, Stall};
+use regrow_protocol::rank::{
+    Address, Arrival, Buffer, Engine, HowMany, Pattern, Port, Query, Report, Request, Stall,
+};
 use regrow_protocol::receipt::{Call, Outcome};
 use regrow_protocol::{Destination, Incarnation, Mark, Rank};
 use std::collections::VecDeque;
@@ -139,12 +141,15 @@ impl Buffer for Byte {
 }
 
 impl Port for Link<'_> {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        self.inbox.pop_front().map(|(source, bytes, end)| consume(source, &bytes, end))
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
+        self.inbox
+            .pop_front()
+            .map(|(source, bytes, end)| consume(Arrival { source, bytes: &bytes, end, is_digested: true }))
     }
 
-    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
-        let bytes = parts.concat();
+    fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
+        let mut bytes = vec![0; len];
+        fill(&mut bytes);
         self.sent[to as usize].extend(&bytes);
         self.events.push(RankEvent::Appended { to: Destination::Rank(to), len: bytes.len() as u64 });
         bytes.len()

@@ -30,7 +30,11 @@ pub fn anytime<const EXCLUSIVE: bool>(
         if EXCLUSIVE {
             regrow_rank::name_call(name);
         }
-        match implementation() {
+        let outcome = implementation();
+        if EXCLUSIVE {
+            regrow_rank::end_call();
+        }
+        match outcome {
             Ok(()) => SUCCESS,
             Err(error) => {
                 on_failure();

@@ -57,7 +57,11 @@ pub async fn all_to_all(link: Link<'_>, source: Source<'_>, to: &Blocks) {
             with_block(link.rank(), &mut |block| link.deliver(block, &to.of(link.rank())));
         }
     }
-    let send = |peer| with_block(peer, &mut |block| link.across().send(peer, block));
+    let send = |peer| match source {
+        Source::Each(blocks) => link.across().send_data(peer, &blocks.of(peer)),
+        Source::Same(block) => link.across().send_data(peer, block),
+        Source::InPlace => link.across().send(peer, &saved[peer]),
+    };
     pairwise(link, &unsent, send, &expected, to).await;
 }
 

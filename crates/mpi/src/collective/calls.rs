@@ -103,7 +103,7 @@ pub fn bcast(
         let Some(data) = data.as_ref().filter(|data| data.len() > 0) else { return };
         match role {
             Role::Root => spread::broadcast_from_root(link.rooted_at(link.rank()), &data.packed()),
-            Role::RemoteRoot => link.across().send(0, &data.packed()),
+            Role::RemoteRoot => link.across().send_data(0, data),
             Role::Member { root } => {
                 let mut bytes = data.room();
                 spread::broadcast(link.rooted_at(root), &mut bytes).await;
@@ -137,7 +137,7 @@ fn gather_blocks(
             rooted::gather_as_root(link.rooted_at(link.rank()), all).await;
         }
         (Role::Member { root }, Some(own), _) => rooted::gather_as_member(link.rooted_at(root), own).await,
-        (Role::RemoteMember { root }, Some(own), _) => link.across().send(root, &own.packed()),
+        (Role::RemoteMember { root }, Some(own), _) => link.across().send_data(root, own),
         (Role::RemoteRoot, _, Some(all)) => {
             let members = link.across();
             members.finish((0..members.size()).map(|member| members.post(member, &all.of(member)))).await;
@@ -163,7 +163,7 @@ fn scatter_blocks(
         (Role::Member { root }, Some(own), _) => rooted::scatter_as_member(link.rooted_at(root), own).await,
         (Role::RemoteMember { root }, Some(own), _) => link.finish([link.across().post(root, own)]).await,
         (Role::RemoteRoot, _, Some(all)) => {
-            (0..link.across().size()).for_each(|member| link.across().send(member, &all.of(member).packed()));
+            (0..link.across().size()).for_each(|member| link.across().send_data(member, &all.of(member)));
         }
         _ => {}
     }))

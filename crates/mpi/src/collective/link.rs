@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use regrow_rank::{Address, Pattern, Request};
+use regrow_rank::{Address, Pattern, Payload, Request};
 
 use super::Hierarchy;
 use crate::comm::Comm;
@@ -92,8 +92,11 @@ impl<'a> Link<'a> {
     }
 
     pub fn send(self, to: usize, payload: &[u8]) {
-        let payload = if self.channel.is_spoiled.get() { &[] } else { payload };
-        regrow_rank::send(self.address(to), payload);
+        self.send_data(to, &payload);
+    }
+
+    pub fn send_data(self, to: usize, payload: &dyn Payload) {
+        regrow_rank::send(self.address(to), if self.channel.is_spoiled.get() { &[] } else { payload });
     }
 
     pub fn address(self, to: usize) -> Address {
@@ -189,7 +192,6 @@ impl<'a> Link<'a> {
         for incoming in posted {
             let matched = progress::completion(incoming.request).await;
             self.fit(matched.len as usize, incoming.capacity);
-            incoming.finish(matched);
         }
     }
 

@@ -27,7 +27,7 @@ fn exchange(sent: Sent, from: Described, to: Described, comm: Handle<Comm>) -> R
         for (block, destination) in destinations.iter().enumerate() {
             if let Some(destination) = *destination {
                 let block = if matches!(sent, Sent::OneBlockEach) { block } else { 0 };
-                link.send(destination, &from.of(block).packed());
+                link.send_data(destination, &from.of(block));
             }
         }
         link.finish(posted).await;

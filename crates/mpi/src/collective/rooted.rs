@@ -65,7 +65,7 @@ pub async fn gather_as_member(link: Link<'_>, own: &Data) {
         if waits_for_turn(link.rank()) {
             link.receive(0, &mut []).await;
         }
-        link.send(0, &own.packed());
+        link.send_data(0, own);
     }
 }
 
@@ -101,7 +101,7 @@ pub fn scatter_as_root(link: Link<'_>, all: &Blocks) {
     for member in 1..link.size() {
         let block = all.of(link.rank_of(member));
         if goes_directly(&block) {
-            link.send(member, &block.packed());
+            link.send_data(member, &block);
         }
     }
 }

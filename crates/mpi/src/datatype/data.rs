@@ -3,6 +3,8 @@
 use std::ops::{ControlFlow, Deref, DerefMut};
 use std::rc::Rc;
 
+use regrow_rank::{Payload, Scattered};
+
 use super::Datatype;
 use super::layout::{Layout, Run};
 use super::shape::product;
@@ -123,29 +125,23 @@ impl Data {
 
     /// Packs as much as fits.
     pub fn pack_into(&self, packed: &mut [u8]) {
-        let start = packed.as_mut_ptr();
-        // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
-        self.each_piece(packed.len(), |block, position, len| unsafe {
-            block.copy_to(start.add(position), len)
-        });
+        self.read(0, packed);
     }
 
     /// Unpacks as much as there is, and as fits.
     pub fn unpack(&self, packed: &[u8]) {
-        let start = packed.as_ptr();
-        // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
-        self.each_piece(packed.len(), |block, position, len| unsafe {
-            block.copy_from(start.add(position), len)
-        });
+        self.write(0, packed);
     }
 
-    /// Gives `visit` the address, packed position and length of each block in the first `limit` packed bytes.
-    fn each_piece(&self, limit: usize, visit: impl Fn(*mut u8, usize, usize) + Copy) {
+    /// Gives `visit` the address, position and length of each block in the `limit` packed bytes that follow `offset`.
+    #[inline]
+    fn each_piece(&self, offset: usize, limit: usize, visit: impl Fn(*mut u8, usize, usize) + Copy) {
+        let limit @ 1.. = limit.min(self.len().saturating_sub(offset)) else { return };
         if let Some(start) = self.contiguous() {
-            return visit(start, 0, limit.min(self.len()));
+            return visit(start.wrapping_add(offset), 0, limit);
         }
         let (shape, mut position) = (&self.datatype.shape, 0);
-        let _ = shape.layout.each_run(0, self.count, shape.extent(), &mut |run| {
+        let _ = shape.layout.each_run_after(offset, 0, self.count, shape.extent(), &mut |run| {
             let (first, room) =
                 (self.buffer.address().wrapping_offset(run.offset as isize), limit - position);
             let times = if run.len * run.times <= room { run.times } else { room / run.len };
@@ -162,6 +158,30 @@ impl Data {
             }
             visit(next, position, limit - position);
             ControlFlow::Break(())
+        });
+    }
+}
+
+impl Payload for Data {
+    fn size(&self) -> usize {
+        self.len()
+    }
+
+    fn read(&self, offset: usize, packed: &mut [u8]) {
+        let start = packed.as_mut_ptr();
+        // SAFETY: a block is valid by the buffer's promise, and `position + len` is within `packed`.
+        self.each_piece(offset, packed.len(), |block, position, len| unsafe {
+            block.copy_to(start.add(position), len)
+        });
+    }
+}
+
+impl Scattered for Data {
+    fn write(&self, offset: usize, packed: &[u8]) {
+        let start = packed.as_ptr();
+        // SAFETY: as for reading.
+        self.each_piece(offset, packed.len(), |block, position, len| unsafe {
+            block.copy_from(start.add(position), len)
         });
     }
 }

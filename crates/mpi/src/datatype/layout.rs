@@ -9,9 +9,22 @@ use std::rc::Rc;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Layout {
     Empty,
-    Block { offset: i64, len: usize },
-    Repeat { offset: i64, times: usize, stride: i64, part: Rc<Layout> },
-    List { offset: i64, parts: Rc<[Layout]> },
+    Block {
+        offset: i64,
+        len: usize,
+    },
+    Repeat {
+        offset: i64,
+        times: usize,
+        stride: i64,
+        part: Rc<Layout>,
+    },
+    /// `ends` says where each part ends in the packed form.
+    List {
+        offset: i64,
+        parts: Rc<[Layout]>,
+        ends: Rc<[usize]>,
+    },
 }
 
 /// Equal blocks at equal distances, such as a halo's column. Copying them is one tight loop.
@@ -59,7 +72,70 @@ impl Layout {
         }
         match parts.len() {
             0 | 1 => parts.pop().unwrap_or(Self::Empty),
-            _ => Self::List { offset: 0, parts: parts.into() },
+            _ => {
+                let ends = parts.iter().scan(0_usize, |end, part| {
+                    *end = end.saturating_add(part.len());
+                    Some(*end)
+                });
+                Self::List { offset: 0, ends: ends.collect(), parts: parts.into() }
+            }
+        }
+    }
+
+    /// Packed, in bytes.
+    fn len(&self) -> usize {
+        match self {
+            Self::Empty => 0,
+            Self::Block { len, .. } => *len,
+            Self::Repeat { times, part, .. } => times * part.len(),
+            Self::List { ends, .. } => ends[ends.len() - 1],
+        }
+    }
+
+    /// Like [`each_run`](Self::each_run), without the first `skipped` bytes. It takes no time to pass over those.
+    pub fn each_run_after(
+        &self,
+        skipped: usize,
+        origin: i64,
+        times: usize,
+        stride: i64,
+        visit: &mut impl FnMut(Run) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let mut whole_from = 0;
+        if skipped > 0 {
+            let len = self.len();
+            whole_from = skipped.div_ceil(len);
+            self.rest_of_copy(skipped % len, origin + (skipped / len) as i64 * stride, visit)?;
+        }
+        self.each_run(origin + whole_from as i64 * stride, times - whole_from, stride, visit)
+    }
+
+    /// Visits what is left of a copy that has been begun.
+    fn rest_of_copy(
+        &self,
+        skipped: usize,
+        origin: i64,
+        visit: &mut impl FnMut(Run) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        match *self {
+            _ if skipped == 0 => ControlFlow::Continue(()),
+            Self::Empty => ControlFlow::Continue(()),
+            Self::Block { offset, len } => visit(Run {
+                offset: origin + offset + skipped as i64,
+                len: len - skipped,
+                times: 1,
+                stride: 0,
+            }),
+            Self::Repeat { offset, times, stride, ref part } => {
+                part.each_run_after(skipped, origin + offset, times, stride, visit)
+            }
+            Self::List { offset, ref parts, ref ends } => {
+                let first = ends.partition_point(|&end| end <= skipped);
+                let mut skipped = skipped + parts[first].len() - ends[first];
+                parts[first..].iter().try_for_each(|part| {
+                    part.each_run_after(std::mem::take(&mut skipped), origin + offset, 1, 0, visit)
+                })
+            }
         }
     }
 
@@ -78,7 +154,7 @@ impl Layout {
             Self::Repeat { offset, times, stride, ref part } => {
                 origins.try_for_each(|origin| part.each_run(origin + offset, times, stride, visit))
             }
-            Self::List { offset, ref parts } => origins.try_for_each(|origin| {
+            Self::List { offset, ref parts, .. } => origins.try_for_each(|origin| {
                 parts.iter().try_for_each(|part| match *part {
                     Self::Block { offset: own, len } => {
                         visit(Run { offset: origin + offset + own, len, times: 1, stride: 0 })

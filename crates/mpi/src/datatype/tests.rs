@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use proptest::prelude::*;
+use regrow_rank::Payload;
 
 use super::{Data, Datatype, Element, Shape, external, predefined};
 use crate::abi::Buffer;
@@ -43,7 +44,7 @@ fn blocks(shape: &Shape) -> Vec<(i64, usize)> {
 
 proptest! {
     #[test]
-    fn packing_may_stop_at_any_byte((shape, map) in shapes(), limit in 0..200_usize) {
+    fn packing_may_start_and_stop_at_any_byte((shape, map) in shapes(), limit in 0..200_usize) {
         const MIDDLE: i64 = 1024;
         let mut memory: Vec<_> = (0..2 * MIDDLE).map(|at| (at % 251) as u8).collect();
         let places = map.iter().flat_map(|&(at, element)| at..at + element.size() as i64);
@@ -53,7 +54,12 @@ proptest! {
         let data = Data::of(buffer, 1, Datatype::new(shape, 0, Vec::new(), Vec::new()).into()).unwrap();
         let mut packed = vec![0xff; expected.len() + 1];
         data.pack_into(&mut packed[..expected.len()]);
-        prop_assert_eq!(packed, [expected, vec![0xff]].concat());
+        prop_assert_eq!(packed, [&expected[..], &[0xff]].concat());
+        for offset in 0..expected.len() {
+            let mut rest = vec![0xff; expected.len() - offset];
+            data.read(offset, &mut rest);
+            prop_assert_eq!(rest, &expected[offset..]);
+        }
     }
 
     #[test]

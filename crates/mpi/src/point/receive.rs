@@ -65,7 +65,6 @@ impl Receiving {
         let (matched, capacity) = (progress::wait(self.request()), self.incoming.capacity);
         let status = super::status(&self.comm, matched);
         let mismatch = self.incoming.mismatch(status.bytes);
-        self.incoming.finish(matched);
         super::to_self::note_received(matched.source);
         match mismatch {
             Some(error) => Outcome { status, error: Some(error.on(&self.comm)) },
@@ -75,12 +74,12 @@ impl Receiving {
 
     /// Lets the receive complete with nobody to see its status.
     pub fn abandon(self, mut sections: Vec<Section>) {
-        if !self.incoming.is_staged() && sections.is_empty() {
+        if !self.incoming.is_scattered() && sections.is_empty() {
             return regrow_rank::forget(self.request());
         }
         progress::spawn(async move {
-            let matched = progress::completion(self.request()).await;
-            self.incoming.finish(matched);
+            progress::completion(self.request()).await;
+            drop(self);
             sections.iter_mut().for_each(Section::copy_out);
         });
     }

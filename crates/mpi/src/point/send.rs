@@ -35,12 +35,12 @@ impl Send {
     #[inline(always)]
     pub fn standard(&self) {
         if let Some(address) = self.address {
-            regrow_rank::send(address, &self.data.packed());
+            regrow_rank::send(address, &self.data);
         }
     }
 
     fn synchronous(&self) -> Option<regrow_rank::Request> {
-        Some(regrow_rank::send_synchronous(self.address?, &self.data.packed()))
+        Some(regrow_rank::send_synchronous(self.address?, &self.data))
     }
 
     fn start_synchronous(&self) -> State {

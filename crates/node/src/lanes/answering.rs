@@ -49,7 +49,7 @@ impl Answering {
         mut socket: Connection,
         processes: &mut Processes,
     ) -> io::Result<()> {
-        let (memory, file) = LaneMemory::create()?;
+        let (memory, file) = LaneMemory::create(1)?;
         let kept = KeptAsks::new(memory);
         reply(&mut socket, &from)?;
         for process in processes.values_mut().filter(|it| by.contains(&it.incarnation_id)) {

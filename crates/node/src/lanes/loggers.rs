@@ -205,7 +205,7 @@ impl Asking {
         now: Time,
         io: &mut DaemonIo,
     ) -> io::Result<Asking> {
-        let ((memory, file), alarm) = (LaneMemory::create()?, create_alarm()?);
+        let ((memory, file), alarm) = (LaneMemory::create(1)?, create_alarm()?);
         let token = crate::tokens::of_rank(from.rank);
         io.state.registry.register(&mut SourceFd(&alarm.as_raw_fd()), token, Interest::READABLE)?;
         let files = [file.as_fd(), alarm.as_fd()].into_iter().chain(sockets.iter().map(|(_, it)| it.as_fd()));

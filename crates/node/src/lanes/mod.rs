@@ -261,9 +261,9 @@ impl Lanes {
         io: &mut DaemonIo,
     ) {
         self.retire(|lane| (lane.from.rank, lane.machine) == (from.rank, there), machine, now, io);
-        let Ok((memory, file)) = LaneMemory::create() else { return };
         let (has_receivers, has_sender) = (there == io.state.me, socket.is_none() || there != io.state.me);
         let to = Vec::from_iter(to.iter().copied().take(MOST_STREAMS));
+        let Ok((memory, file)) = LaneMemory::create(to.len()) else { return };
         let mut lane = Lane {
             from,
             to,

@@ -18,8 +18,11 @@ use std::time::Duration;
 const FIRST_REMINDER: Duration = Duration::from_millis(50);
 const LAST_REMINDER: Duration = Duration::from_millis(1600);
 
-/// Released bytes that a rank means to ship by itself are left to it for this long.
+/// Released bytes that a rank means to ship by itself are left to it for this long. A long backlog is left for a multiple of
+/// that, since its receiver may be busy sending as much.
 const LEFT_TO_RANK: Duration = Duration::from_millis(2);
+const LONG_BACKLOG: u64 = 256 << 10;
+const LARGEST_MULTIPLE: u64 = 16;
 
 /// A restarted sender did not repeat what it sent the first time.
 pub struct Diverged;
@@ -382,7 +385,9 @@ impl Outgoing {
         }
         let is_kept = (kept_from..self.released).contains(&self.sent);
         outlet.waiting_since = is_kept.then(|| outlet.waiting_since.unwrap_or(cx.now));
-        let is_late = outlet.waiting_since.is_some_and(|since| cx.now >= since + LEFT_TO_RANK);
+        let multiple = LARGEST_MULTIPLE.min(1 + self.released.saturating_sub(self.sent) / LONG_BACKLOG);
+        let is_late =
+            outlet.waiting_since.is_some_and(|since| cx.now >= since + LEFT_TO_RANK * multiple as u32);
         if is_late { self.released } else { self.released.min(kept_from) }
     }
 

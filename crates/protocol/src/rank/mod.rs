@@ -8,12 +8,14 @@ mod blocked;
 mod engine;
 pub mod envelope;
 mod mailbox;
+mod pending_send;
 mod predictor;
 mod replay_log;
 mod requests;
 
 pub use blocked::{Blocked, Need};
-pub use engine::{Engine, PendingSend};
+pub use engine::Engine;
+pub use pending_send::PendingSend;
 pub use predictor::Timing;
 
 use crate::lateness::Occasion;
@@ -48,6 +50,36 @@ pub struct Status {
     /// The message's full length. What did not fit in the buffer was dropped.
     pub len: u64,
     pub cancelled: bool,
+}
+
+/// What a send takes its bytes from.
+pub trait Payload {
+    fn size(&self) -> usize;
+
+    /// Fills `room` with the bytes from `offset` on.
+    fn read(&self, offset: usize, room: &mut [u8]);
+}
+
+impl<T: AsRef<[u8]> + ?Sized> Payload for T {
+    #[inline]
+    fn size(&self) -> usize {
+        self.as_ref().len()
+    }
+
+    #[inline]
+    fn read(&self, offset: usize, room: &mut [u8]) {
+        room.copy_from_slice(&self.as_ref()[offset..][..room.len()]);
+    }
+}
+
+/// The next piece of some source's stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival<'a> {
+    pub source: Rank,
+    pub bytes: &'a [u8],
+    pub end: Mark,
+    /// Whether `end` was worked out from this very copy of the bytes. If not, the engine does that again.
+    pub is_digested: bool,
 }
 
 /// Where a receive puts its payload.
@@ -118,8 +150,8 @@ impl Stall {
 
 fn report_damaged_message(source: Rank) -> String {
     format!(
-        "a message from rank {source} does not fit its checksum. That rank has overwritten it, by a wild \
-         pointer or during the send, or else its replay has diverged. Check the program's bounds"
+        "a message from rank {source} does not fit its checksum. That rank has overwritten it by a wild \
+         pointer, or else its replay has diverged. Check the program's bounds"
     )
 }
 
@@ -172,11 +204,11 @@ pub struct Capture {
 
 /// A rank's link to its daemon.
 pub trait Port {
-    /// Passes the next piece of some source's stream, and the mark at its end, to `consume`.
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T>;
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T>;
 
-    /// Appends as much of `parts` to the sender log as there is room for, and says how much.
-    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize;
+    /// Appends as many of `len` bytes to the sender log as there is room for, and says how many. `fill` writes them
+    /// there, a part at a time, and returns the stream's digest after each.
+    fn append(&mut self, to: Rank, len: usize, fill: impl FnMut(&mut [u8]) -> u32) -> usize;
 
     fn report(&mut self, report: Report);
 

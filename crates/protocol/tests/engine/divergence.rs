@@ -3,9 +3,11 @@
 use crate::solo::{
     ANY, Solo, acknowledgement, from, message, probe, synchronous_message, test_any, wait_any,
 };
+use regrow_protocol::Mark;
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
-use regrow_protocol::rank::{Answer, Report, Stall};
+use regrow_protocol::rank::envelope::trailer;
+use regrow_protocol::rank::{Address, Answer, Report, Stall};
 use std::fmt::Debug;
 
 #[track_caller]
@@ -16,16 +18,66 @@ fn assert_diverged(result: Result<impl Debug, Stall>) {
 #[test]
 fn no_byte_of_a_message_can_change_unnoticed() {
     for whole in [message(0), message(200), synchronous_message(), acknowledgement()] {
-        for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        for (bit, is_digested) in (0..8 * whole.len()).flat_map(|bit| [(bit, false), (bit, true)]) {
             let (mut receiver, mut bytes) = (Solo::plain(), whole.clone());
-            bytes[at] ^= 1 << bit;
+            receiver.link.is_digested = is_digested;
+            bytes[bit / 8] ^= 1 << (bit % 8);
             let request = receiver.post(from(1));
             for piece in bytes.chunks(50) {
                 receiver.hear(1, piece);
             }
-            assert_eq!(receiver.wait(request), Err(Stall::Damaged(1)), "bit {bit} of byte {at}");
+            assert_eq!(receiver.wait(request), Err(Stall::Damaged(1)), "bit {bit}");
         }
     }
+}
+
+#[test]
+fn a_byte_that_changes_in_the_inbox_after_the_daemon_has_digested_it_is_noticed() {
+    let whole = message(200);
+    for at in 0..whole.len() {
+        let mut receiver = Solo::plain();
+        whole.chunks(50).for_each(|piece| _ = receiver.hear(1, piece));
+        receiver.link.inbox[at / 50].1[at % 50] ^= 1;
+        let request = receiver.post(from(1));
+        assert_eq!(receiver.wait(request), Err(Stall::Damaged(1)), "byte {at}");
+    }
+}
+
+#[test]
+fn an_unexpected_message_completes_no_receive_before_its_trailer_has_been_checked() {
+    let whole = message(8);
+    for at in 1..whole.len() {
+        let mut receiver = Solo::plain();
+        receiver.hear(1, &whole[..at]);
+        receiver.engine.take_arrivals(&mut receiver.link).unwrap();
+        let request = receiver.post(from(1));
+        assert_eq!(receiver.wait(request), Err(Stall::Pending), "with {at} bytes");
+        receiver.hear(1, &whole[at..]);
+        assert_eq!(receiver.wait(request).map(|status| status.len), Ok(8));
+    }
+}
+
+#[test]
+fn a_buffer_that_changes_while_its_send_waits_for_room_still_makes_a_sound_message() {
+    let (mut sender, mut receiver) = (Solo::plain(), Solo::plain());
+    let mut sending = sender.engine.start_send(Address { to: 0, context: 0, tag: 0 }, &[0; 9], false);
+    let has_ended = (0..100).any(|byte| {
+        sender.link.room = Some(1);
+        sender.engine.poll_send(&mut sender.link, &mut sending, &[byte; 9]).is_ok()
+    });
+    receiver.hear(1, &sender.link.appended);
+    assert!(has_ended && receiver.receive(from(1)) == 1);
+}
+
+#[test]
+fn a_trailer_hides_no_earlier_difference_from_the_streams_digest() {
+    // All is affine, so nothing is lost if the images of the 32 bits are independent.
+    let after = |digest| Mark { digest, ..Mark::START }.after(&trailer(digest)).digest;
+    let mut basis = Vec::new();
+    for bit in 0..32 {
+        basis.push(basis.iter().fold(after(1 << bit) ^ after(0), |rest: u32, it| rest.min(rest ^ it)));
+    }
+    assert!(!basis.contains(&0));
 }
 
 #[test]

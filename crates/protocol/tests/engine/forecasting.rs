@@ -199,7 +199,7 @@ fn a_message_that_overtakes_very_many_gets_a_receipt() {
         let mut last = sender.engine.start_send(Address { to: 0, context: 0, tag: 1 }, &[], false);
         sender.engine.poll_send(&mut sender.link, &mut last, &[]).unwrap();
         rank.hear_from(std::iter::repeat_n(1, overtaken));
-        rank.hear(1, &sender.link.appended);
+        rank.hear_message(1, &sender.link.appended);
         rank.receive(Pattern { tag: Some(1), ..from(1) });
         assert_eq!(rank.receipts().filter(|it| matches!(it, Receipt::Delivery { .. })).count(), receipts);
     }
@@ -249,7 +249,11 @@ fn a_match_that_a_receipt_proves_is_repeated_before_it_is_within_reach() {
     }
     let run = |rank: &mut Solo| {
         rank.hear_from([1; BETWEEN]);
-        rank.hear(1, &sender.link.appended);
+        sender
+            .link
+            .appended
+            .chunks(sender.link.appended.len() / 2)
+            .for_each(|it| _ = rank.hear_message(1, it));
         let requests = [from(1), ANY].map(|pattern| rank.post(Pattern { tag: Some(1), ..pattern }));
         (0..BETWEEN).for_each(|_| _ = rank.receive(Pattern { tag: Some(0), ..from(1) }));
         requests.map(|request| rank.wait(request).map(|status| status.source))

@@ -21,7 +21,7 @@ fn a_request_that_is_freed_gives_up_its_buffer_once_it_is_complete() {
 fn a_source_stays_throttled_until_half_of_its_backlog_has_been_received() {
     let mut rank = Solo::plain();
     for _ in 0..10 {
-        rank.hear(1, &message(UNEXPECTED_LIMIT / 10));
+        rank.hear_message(1, &message(UNEXPECTED_LIMIT / 10));
     }
     rank.ask(probe(from(2))).unwrap();
     assert_eq!(rank.times_reported(Report::Throttle(1)), 1);
@@ -37,7 +37,7 @@ fn a_source_stays_throttled_until_half_of_its_backlog_has_been_received() {
 fn a_capture_takes_what_is_in_the_inbox_so_that_its_senders_may_free_it() {
     let mut rank = Solo::plain();
     rank.hear_from([1; 1000]);
-    let end = rank.hear(1, &message(8));
+    let end = rank.hear_message(1, &message(8));
     rank.receive(ANY);
     rank.receive(ANY);
 

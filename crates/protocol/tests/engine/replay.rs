@@ -1,6 +1,9 @@
 //! A faithful replay is told what its predecessor was.
 
-use crate::solo::{ANY, Solo, acknowledgement, from, probe, synchronous_message, test_any, wait_any};
+use crate::solo::{
+    ANY, Solo, acknowledgement, from, message, moved, probe, synchronous_message, test_any, wait_any,
+};
+use regrow_protocol::Mark;
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
 use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Report, Stall};
@@ -72,7 +75,8 @@ fn a_file_call_does_not_wait_for_room_and_its_acknowledgement_still_precedes_the
         let mut second = owing(first.successor(), after);
         second.link.room = None;
         second.send(1);
-        assert_eq!(first.link.appended, [acknowledgement(), crate::solo::message(8)].concat());
+        let message = moved(&message(8), Mark::START.after(&acknowledgement()));
+        assert_eq!(first.link.appended, [acknowledgement(), message].concat());
         assert_eq!(second.link.appended, first.link.appended);
     }
 }
@@ -156,7 +160,10 @@ fn a_receive_that_is_never_waited_for_is_filled_as_early_as_it_was_the_first_tim
         let mut source = Solo::plain();
         let mut sending = source.engine.start_send(Address { to: 0, context: 0, tag: 1 }, &[], false);
         source.engine.poll_send(&mut source.link, &mut sending, &[]).unwrap();
-        rank.hear(1, &if later == Later::Acknowledgement { acknowledgement() } else { source.link.appended });
+        match later {
+            Later::Acknowledgement => rank.hear(1, &acknowledgement()),
+            _ => rank.hear_message(1, &source.link.appended),
+        };
         rank.wait(flag).unwrap();
         assert_eq!(rank.buffers_in_use(), 0, "{later:?}");
         rank.read(7).unwrap();

@@ -1,9 +1,10 @@
 //! One real [`Engine`]. The test plays its program, its daemon and every other rank.
 
 use regrow_protocol::forecast::{Forecast, Outcomes};
+use regrow_protocol::rank::envelope::{TRAILER, trailer};
 use regrow_protocol::rank::{
-    Address, Answer, Buffer, Engine, HowMany, Pattern, Port, Query, Recalled, Report, Request, Stall, Status,
-    Timing,
+    Address, Answer, Arrival, Buffer, Engine, HowMany, Pattern, Port, Query, Recalled, Report, Request,
+    Stall, Status, Timing,
 };
 use regrow_protocol::receipt::{Call, Outcome, Receipt};
 use regrow_protocol::{Mark, Rank};
@@ -54,19 +55,23 @@ pub struct Link {
     pub reports: Vec<Report>,
     /// How many more bytes the sender log takes, if it is nearly full.
     pub room: Option<usize>,
+    pub is_digested: bool,
 }
 
 impl Port for Link {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
-        self.inbox.pop_front().map(|(source, bytes, end)| consume(source, &bytes, end))
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
+        self.inbox.pop_front().map(|(source, bytes, end)| {
+            consume(Arrival { source, bytes: &bytes, end, is_digested: self.is_digested })
+        })
     }
 
-    fn append(&mut self, _: Rank, parts: [&[u8]; 2]) -> usize {
-        let mut bytes = parts.concat();
+    fn append(&mut self, _: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
+        let mut bytes = vec![0; len];
         if let Some(room) = &mut self.room {
             bytes.truncate(*room);
             *room -= bytes.len();
         }
+        fill(&mut bytes);
         self.appended.extend(&bytes);
         bytes.len()
     }
@@ -149,9 +154,14 @@ impl Solo {
         end.position
     }
 
+    /// The same for a message that was made as the first of a stream, and so needs another trailer.
+    pub fn hear_message(&mut self, source: Rank, message: &[u8]) -> u64 {
+        self.hear(source, &moved(message, self.streams[source as usize]))
+    }
+
     pub fn hear_from(&mut self, sources: impl IntoIterator<Item = Rank>) {
         let message = message(8);
-        sources.into_iter().for_each(|source| _ = self.hear(source, &message));
+        sources.into_iter().for_each(|source| _ = self.hear_message(source, &message));
     }
 
     /// The daemon's verdict that no predecessor can have had more of this stream.
@@ -244,7 +254,13 @@ impl Solo {
     }
 }
 
-/// What a send of `len` bytes adds to its stream.
+/// A message as it would be at `start` in a stream.
+pub fn moved(message: &[u8], start: Mark) -> Vec<u8> {
+    let body = &message[..message.len() - TRAILER];
+    [body, &trailer(start.after(body).digest)].concat()
+}
+
+/// What a send of `len` bytes adds to an empty stream.
 pub fn message(len: usize) -> Vec<u8> {
     let mut sender = Solo::plain();
     sender.try_send(0, len, false).expect("the log has room");

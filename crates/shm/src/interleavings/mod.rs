@@ -71,7 +71,7 @@ fn deliver(daemon: &mut DaemonEnd, piece: &[u8]) {
 }
 
 fn receive(rank: &mut RankEnd, expected: &[u8]) {
-    while rank.take(|_, piece, _| assert_eq!(piece, expected)).is_none() {
+    while rank.take(|piece| assert_eq!(piece.bytes, expected)).is_none() {
         rank.wait(Duration::ZERO);
     }
 }
@@ -157,7 +157,11 @@ fn a_rank_that_is_out_of_pages_hears_of_one() {
             assert_eq!(daemon.pages().bytes(span), b"tide");
         },
         |rank| {
-            while rank.append(0, [b"ti", b"de"]) == 0 {
+            let fill = |room: &mut [u8]| {
+                room.copy_from_slice(b"tide");
+                0
+            };
+            while rank.append(0, 4, fill) == 0 {
                 rank.wait(Duration::ZERO);
             }
         },

@@ -126,7 +126,8 @@ impl Inlet {
 /// Zeros do not pass for a mark.
 #[inline]
 fn sealed(mark: Mark, commits: u64) -> u64 {
-    u64::from(!fold(mark.position ^ commits.rotate_left(32), mark.digest)) << 32 | u64::from(mark.digest)
+    u64::from(!fold(mark.position ^ commits.rotate_left(32), mark.digest.into())) << 32
+        | u64::from(mark.digest)
 }
 
 #[cfg(all(test, not(loom)))]

@@ -18,14 +18,16 @@ pub fn frames(bytes: &[u8]) {
 }
 
 pub fn frame_samples() -> Vec<Vec<u8>> {
-    let encode =
-        |stream, bytes| [&Frame { stream, position: 9, carried: 1, bytes }.header()[..], bytes].concat();
+    let encode = |stream, bytes| {
+        let frame = Frame { stream, position: 9, carried: 1, digest: (stream == 3).then_some(5), bytes };
+        [&frame.header()[..], bytes].concat()
+    };
     vec![[encode(3, &[7; 20]), encode(0, &[]), encode(CARRIED, &[2; 9]), encode(1, &[1])].concat()]
 }
 
 /// The bytes are repeated over the whole header. Then the daemon does all that it ever does with a lane's memory.
 pub fn memory(bytes: &[u8]) {
-    let (memory, file) = LaneMemory::create().expect("there is memory");
+    let (memory, file) = LaneMemory::create(1).expect("there is memory");
     let wild = bytes.repeat(
         ((MOST_STREAMS + 1) * (size_of::<Outlet>() + size_of::<Stream>())).div_ceil(bytes.len().max(1)),
     );

@@ -1,8 +1,10 @@
 //! The memfd of one lane on one machine. Pages that are never touched cost nothing, as a sender's are if it has a socket.
 //!
 //! ```text
-//! | outlets | the rest of the header | an unfinished frame | ring of stream 0 | ring of stream 1 | ...
+//! | outlets | the rest of the header | an unfinished frame | rings of stream 0 | rings of stream 1 | ...
 //! ```
+//!
+//! A stream begins in a narrow ring, which takes little memory and cache. If long messages overrun that, it moves to a wide one for good.
 //!
 //! A record in a ring is a [frame](super::frame). Every rank on the lane can write all of this memory but the outlets,
 //! so nothing in it is believed without its checksum.
@@ -20,13 +22,17 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 pub const MOST_STREAMS: usize = 32;
 pub(super) const RING: usize = 256 << 10;
+pub(super) const WIDE_RING: usize = 1 << 20;
 /// A logger lane has one ring, which its daemon may leave unread for a tick.
-pub(super) const ASK_RING: usize = 4 * RING;
+pub(super) const ASK_RING: usize = WIDE_RING;
 
 const UNFINISHED_AT: usize = size_of::<Header>().next_multiple_of(4096);
 const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
 const RINGS_AT: usize = (UNFINISHED_AT + LONGEST_FRAME).next_multiple_of(4096);
-const SIZE: usize = RINGS_AT + MOST_STREAMS * RING;
+
+const fn size_for(streams: usize) -> usize {
+    RINGS_AT + streams * (RING + WIDE_RING)
+}
 
 /// Where a rank maps its lanes, away from the program's own mappings and from its link.
 const ASIDE: usize = 0x2300 << 32;
@@ -39,8 +45,9 @@ pub(super) const fn cost(len: usize) -> u64 {
     footprint(HEADER + len) as u64
 }
 
-/// The credit with which a stream starts. A ring wastes less than one record where it wraps.
-pub(super) const FIRST_CREDIT: u64 = RING as u64 - cost(LONGEST_PIECE);
+/// The credit with which a stream starts. A ring wastes less than one record where it wraps, and the frame that
+/// widens it needs no credit.
+pub(super) const FIRST_CREDIT: u64 = RING as u64 - cost(LONGEST_PIECE) - cost(0);
 
 #[repr(C, align(128))]
 struct Line<T>(T);
@@ -55,7 +62,9 @@ pub struct Stream {
     /// What all its pieces may cost together, which is zero until the receiver has the lane. A sender on another machine
     /// has been told the second figure.
     credit: Line<[AtomicU64; 2]>,
-    ring: Positions,
+    /// Nonzero once frames go to the wide ring.
+    is_wide: Line<AtomicU32>,
+    rings: [Positions; 2],
 }
 
 #[repr(C)]
@@ -67,7 +76,10 @@ struct Header {
     streams: [Stream; MOST_STREAMS],
 }
 
-pub struct LaneMemory(*mut u8);
+pub struct LaneMemory {
+    start: *mut u8,
+    size: usize,
+}
 
 // SAFETY: the mapping is plain memory, and what is shared in it is reached through atomics or under its lock.
 unsafe impl Send for LaneMemory {}
@@ -82,14 +94,23 @@ impl Stream {
     pub(super) fn credit_told(&self) -> &AtomicU64 {
         &self.credit.0[1]
     }
+
+    #[inline]
+    pub(super) fn is_wide(&self) -> bool {
+        self.is_wide.0.load(Relaxed) != 0
+    }
+
+    pub(super) fn widen(&self) {
+        self.is_wide.0.store(1, Relaxed);
+    }
 }
 
 impl LaneMemory {
     /// Also returns the file, for the [`Grant`](super::Grant)s.
-    pub fn create() -> io::Result<(LaneMemory, OwnedFd)> {
+    pub fn create(streams: usize) -> io::Result<(LaneMemory, OwnedFd)> {
         let file = rustix::fs::memfd_create("regrow-lane", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
-        rustix::fs::ftruncate(&file, SIZE as u64)?;
+        rustix::fs::ftruncate(&file, size_for(streams) as u64)?;
         // A rank that shrank the file would make the daemon fault.
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
         Ok((LaneMemory::map(file.as_fd(), 0)?, file))
@@ -100,20 +121,24 @@ impl LaneMemory {
         file: BorrowedFd,
         others: impl Iterator<Item = &'a LaneMemory> + Clone,
     ) -> io::Result<LaneMemory> {
-        let is_free = |&address: &usize| others.clone().all(|other| other.0.addr() != address);
-        LaneMemory::map(file, (ASIDE..).step_by(SIZE).find(is_free).expect("there are few lanes"))
+        let is_free = |&address: &usize| others.clone().all(|other| other.start.addr() != address);
+        LaneMemory::map(
+            file,
+            (ASIDE..).step_by(size_for(MOST_STREAMS)).find(is_free).expect("there are few lanes"),
+        )
     }
 
     fn map(file: BorrowedFd, address: usize) -> io::Result<LaneMemory> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let (size, access) = (rustix::fs::fstat(file)?.st_size as usize, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: without `MAP_FIXED` the address is only a hint, so nothing is overwritten.
-        Ok(LaneMemory(unsafe { mmap(address as *mut _, SIZE, access, MapFlags::SHARED, file, 0) }?.cast()))
+        let start = unsafe { mmap(address as *mut _, size, access, MapFlags::SHARED, file, 0) }?.cast();
+        Ok(LaneMemory { start, size })
     }
 
     #[inline]
     fn header(&self) -> &Header {
         // SAFETY: the mapping starts with a header, for which any bytes are valid.
-        unsafe { &*self.0.cast() }
+        unsafe { &*self.start.cast() }
     }
 
     #[inline]
@@ -179,7 +204,8 @@ impl LaneMemory {
         let [_, unfinished] = &self.header().reading.0;
         self.try_locked(|| {
             // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
-            let kept = unsafe { std::slice::from_raw_parts_mut(self.0.add(UNFINISHED_AT), LONGEST_FRAME) };
+            let kept =
+                unsafe { std::slice::from_raw_parts_mut(self.start.add(UNFINISHED_AT), LONGEST_FRAME) };
             let len = LONGEST_FRAME.min(unfinished.load(Relaxed) as usize);
             buffer[..len].copy_from_slice(&kept[..len]);
             let rest = read(buffer, len);
@@ -191,9 +217,12 @@ impl LaneMemory {
     /// # Safety
     /// It must not outlive the mapping. Only the stream's receiver may read it. Only its sender may write it, or else
     /// a rank within [`try_reading`](Self::try_reading).
-    pub(super) unsafe fn ring(&self, index: usize) -> Ring {
-        // SAFETY: `stream` checks the index, and the caller promises the rest.
-        unsafe { Ring::new(&self.stream(index).ring, self.0.add(RINGS_AT + index * RING), RING) }
+    pub(super) unsafe fn ring(&self, index: usize, is_wide: bool) -> Ring {
+        assert!(size_for(index + 1) <= self.size, "the lane has no such stream");
+        let (offset, capacity) = if is_wide { (RING, WIDE_RING) } else { (0, RING) };
+        let positions = &self.stream(index).rings[usize::from(is_wide)];
+        // SAFETY: that lies within the mapping, and the caller promises the rest.
+        unsafe { Ring::new(positions, self.start.add(size_for(index) + offset), capacity) }
     }
 
     /// The one ring of a logger lane.
@@ -201,14 +230,14 @@ impl LaneMemory {
     /// # Safety
     /// Likewise, but only the daemon may read it.
     pub(super) unsafe fn ask_ring(&self) -> Ring {
-        // SAFETY: it takes the place of the first few streams' rings, and the caller promises the rest.
-        unsafe { Ring::new(&self.stream(0).ring, self.0.add(RINGS_AT), ASK_RING) }
+        // SAFETY: the caller's promise.
+        unsafe { self.ring(0, true) }
     }
 }
 
 impl Drop for LaneMemory {
     fn drop(&mut self) {
         // SAFETY: whatever points into the mapping is owned together with it.
-        let _ = unsafe { munmap(self.0.cast(), SIZE) };
+        let _ = unsafe { munmap(self.start.cast(), self.size) };
     }
 }

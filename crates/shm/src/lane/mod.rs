@@ -32,7 +32,7 @@ pub(crate) use loggers::{AnsweringLane, AskingLanes};
 pub use loggers::{CopiedAsks, KeptAsks, MOST_ASKED, create_alarm};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::IncomingLanes;
-pub(crate) use sending::{Cargo, OutgoingLanes};
+pub(crate) use sending::{Cargo, LONG_MESSAGE, OutgoingLanes};
 
 /// The most streams that reach one rank by lanes, which bounds its rings.
 pub const MOST_INLETS: usize = 32;

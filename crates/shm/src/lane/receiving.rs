@@ -2,36 +2,37 @@
 
 use super::frame::{CARRIED, Frame, HEADER, count_carried};
 use super::grant::Socket;
-use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, cost};
-use crate::Address;
+use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, WIDE_RING, cost};
+use super::wire::ring::Rings;
 use crate::carrying::Carrying;
-use crate::ring::{Corrupt, Reader, Writer};
-use crate::{fd, sync};
+use crate::ring::{Corrupt, Reader};
+use crate::{Address, fd};
 use regrow_protocol::lane::{Fit, Merger};
-use regrow_protocol::rank::Report;
+use regrow_protocol::rank::{Arrival, Report};
 use regrow_protocol::{Mark, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-/// Credit is given back in steps of this size. If that takes a write, it is left for a moment with nothing else to do,
-/// until twice as much is owed.
-const CREDIT_STEP: u64 = RING as u64 / 4;
-const LONGEST_READ: usize = 128 << 10;
+const LONGEST_READ: usize = 192 << 10;
+/// A lane that has brought a frame of this length gets a buffer of its own, which saves its frames two copies.
+const LONG_FRAME: usize = 8 << 10;
 
 struct Lane {
     source: Rank,
     index: usize,
     ring: Reader,
-    /// A copy of the oldest frame in the ring. Other ranks could change the original after it was checked.
-    oldest: Vec<u8>,
-    /// Once that has been checked: its position in the stream, if it is a piece, and where the ring goes on.
-    checked: Option<(Option<u64>, u64)>,
+    is_wide: bool,
+    /// Frames are checked and taken only from here, since other ranks could change them in the ring.
+    private: Vec<u8>,
+    /// The whole frames in that which have yet to be taken. They come before any in the ring, and some may be for other streams.
+    untaken: Range<usize>,
     /// Counts the frames of carried receipts that have been kept.
     carried: u16,
-    /// Whether the oldest piece in the ring cannot be taken yet.
+    /// Whether the oldest piece cannot be taken yet.
     is_blocked: bool,
     /// The credit that the sender could have, and what was last put in the lane's memory.
     credit: u64,
@@ -43,7 +44,7 @@ struct Lane {
 struct Connection {
     socket: Socket,
     has_ended: bool,
-    rings: Vec<(Writer, Address)>,
+    rings: Rings,
 }
 
 pub struct IncomingLanes {
@@ -95,22 +96,21 @@ impl IncomingLanes {
         doorbells: Vec<Address>,
     ) {
         // SAFETY: the memory is kept beside the rings. This rank reads its own, and writes only in `try_reading`.
-        let ring = |index| unsafe { memory.ring(index) };
-        let rings = (0..).zip(doorbells).map(|(index, doorbell)| (ring(index).writer(), doorbell));
-        let connection = socket.map(|socket| Connection { socket, has_ended: false, rings: rings.collect() });
+        let (ring, rings) = unsafe { (memory.ring(index, false).reader(), Rings::new(&memory, doorbells)) };
+        let connection = socket.map(|socket| Connection { socket, has_ended: false, rings });
         if connection.is_some() {
             self.buffer.resize(LONGEST_READ, 0);
         }
-        let (ring, credit) = (ring(index).reader(), FIRST_CREDIT);
         let mut lane = Lane {
             source,
             index,
             ring,
-            oldest: Vec::new(),
-            checked: None,
+            is_wide: false,
+            private: Vec::new(),
+            untaken: 0..0,
             carried: 0,
             is_blocked: false,
-            credit,
+            credit: FIRST_CREDIT,
             credit_given: 0,
             connection,
             memory,
@@ -162,60 +162,35 @@ impl IncomingLanes {
         }
     }
 
-    /// Passes the next piece of some stream to `consume`, or gives that back.
+    /// Passes the next piece of some stream to `consume`.
     #[inline]
-    pub fn take<T, F: FnOnce(Rank, &[u8], Mark) -> T>(
-        &mut self,
-        carrying: &mut Carrying,
-        consume: F,
-    ) -> Option<T> {
+    pub fn take<T>(&mut self, carrying: &mut Carrying, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         for _ in 0..self.lanes.len() {
             self.turn = if self.turn + 1 < self.lanes.len() { self.turn + 1 } else { 0 };
             let lane = &mut self.lanes[self.turn];
             lane.is_blocked = false;
-            while let Some((at, next)) =
-                lane.peek().inspect_err(|_| lane.memory.note_broken()).unwrap_or_else(|_| {
+            if !lane.has_mail() {
+                continue;
+            }
+            match lane.next_piece(&mut self.merger, carrying) {
+                Ok(Some((fresh, end))) => {
+                    let bytes = &lane.private[fresh];
+                    return Some(consume(Arrival { source: lane.source, bytes, end, is_digested: true }));
+                }
+                Ok(None) => {}
+                Err(Corrupt) => {
+                    lane.memory.note_broken();
                     lane.is_blocked = true;
-                    None
-                })
-            {
-                let bytes = &lane.oldest[HEADER..];
-                let len = bytes.len();
-                let Some(at) = at else {
-                    // In a lane that is broken, an earlier frame may be missing.
-                    let is_open =
-                        || !lane.memory.is_broken() && lane.memory.stream(lane.index).inlet.is_open();
-                    if !carrying.keep(bytes, is_open) {
-                        lane.memory.note_broken();
-                        lane.is_blocked = true;
-                        break;
-                    }
-                    count_carried(&mut lane.carried);
-                    lane.pass(next, len);
-                    continue;
-                };
-                match self.merger.fit(lane.source, at, bytes) {
-                    Fit::Stale => lane.pass(next, len),
-                    Fit::Next(fresh, end) if lane.memory.stream(lane.index).inlet.commit(end) => {
-                        self.merger.advance(lane.source, end);
-                        let consumed = consume(lane.source, fresh, end);
-                        lane.pass(next, len);
-                        return Some(consumed);
-                    }
-                    Fit::Early | Fit::Next(..) => {
-                        lane.is_blocked = true;
-                        break;
-                    }
                 }
             }
         }
         None
     }
 
-    /// Whether a ring has something that was not there at the last [`take`](Self::take).
+    /// Whether a lane has something that was not there at the last [`take`](Self::take).
     #[inline]
     pub fn has_mail(&mut self) -> bool {
-        self.lanes.iter_mut().any(|lane| !lane.is_blocked && lane.ring.refresh())
+        self.lanes.iter_mut().any(Lane::has_mail)
     }
 
     /// Moves what the sockets have into the rings.
@@ -230,7 +205,7 @@ impl IncomingLanes {
         self.is_poll_refused = ready.is_err();
         if !matches!(ready, Ok(1..)) {
             let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
-            lanes.find(|lane| lane.untold() >= CREDIT_STEP).into_iter().for_each(Lane::tell_credit);
+            lanes.find(|lane| lane.untold() >= lane.credit_step()).into_iter().for_each(Lane::tell_credit);
         }
         if ready == Ok(0) {
             return;
@@ -242,17 +217,7 @@ impl IncomingLanes {
             .zip(&self.polled_lanes)
             .filter(|(it, _)| ready.is_err() || !it.revents().is_empty())
         {
-            let Lane { connection: Some(connection), memory, index: own, .. } = &mut self.lanes[index] else {
-                continue;
-            };
-            memory.try_reading(&mut self.buffer, |buffer, unfinished| {
-                connection.read(memory, *own, buffer, unfinished).unwrap_or_else(|Corrupt| {
-                    // Whatever follows a bad frame fails its check, or is a piece with a true position.
-                    memory.note_broken();
-                    (connection.has_ended, has_ended) = (true, true);
-                    0..0
-                })
-            });
+            has_ended |= self.lanes[index].read_socket(&mut self.buffer).is_err();
         }
         if has_ended {
             self.list_sockets();
@@ -275,30 +240,109 @@ impl IncomingLanes {
 
 impl Lane {
     #[inline]
-    fn peek(&mut self) -> Result<Option<(Option<u64>, u64)>, Corrupt> {
-        if self.checked.is_none()
-            && let Some((record, next)) = self.ring.peek()?
-        {
-            record.clone_into(&mut self.oldest);
-            let mut rest = &self.oldest[..];
-            let frame = Frame::split_off(&mut rest, MOST_STREAMS)?;
-            let frame = frame.filter(|frame| frame.streams() >> self.index & 1 == 1 && rest.is_empty());
-            let at = match frame.ok_or(Corrupt)? {
-                Frame { stream: CARRIED, .. } => None,
-                Frame { position, carried, .. } if carried == self.carried => Some(position),
-                _ => return Err(Corrupt),
-            };
-            self.checked = Some((at, next));
+    fn has_mail(&mut self) -> bool {
+        !self.is_blocked && (!self.untaken.is_empty() || self.ring.refresh())
+    }
+
+    /// Commits the next fresh bytes of the stream. Gives their place in `private`, and the mark at their end.
+    #[inline]
+    fn next_piece(
+        &mut self,
+        merger: &mut Merger,
+        carrying: &mut Carrying,
+    ) -> Result<Option<(Range<usize>, Mark)>, Corrupt> {
+        while !self.untaken.is_empty() || self.copy_from_ring()? {
+            let mut rest = &self.private[self.untaken.clone()];
+            let frame = Frame::split_off(&mut rest, MOST_STREAMS)?.ok_or(Corrupt)?;
+            let (len, next) = (frame.bytes.len(), self.untaken.end - rest.len());
+            let inlet = &self.memory.stream(self.index).inlet;
+            if frame.streams() >> self.index & 1 == 0 {
+                self.untaken.start = next;
+            } else if frame.is_widening() {
+                // SAFETY: as in `add`.
+                self.ring = unsafe { self.memory.ring(self.index, true) }.reader();
+                (self.is_wide, self.untaken.start) = (true, next);
+            } else if frame.stream == CARRIED {
+                // In a lane that is broken, an earlier frame may be missing.
+                let is_open = || !self.memory.is_broken() && inlet.is_open();
+                if frame.digest.is_some() || !carrying.keep(frame.bytes, is_open) {
+                    return Err(Corrupt);
+                }
+                count_carried(&mut self.carried);
+                self.pass(next, len);
+            } else {
+                match merger.fit(self.source, frame.position, frame.bytes) {
+                    _ if frame.carried != self.carried => return Err(Corrupt),
+                    Fit::Stale => self.pass(next, len),
+                    Fit::Next(_, end) if frame.digest != Some(end.digest) => return Err(Corrupt),
+                    Fit::Next(fresh, end) if inlet.commit(end) => {
+                        let fresh = next - fresh.len()..next;
+                        merger.advance(self.source, end);
+                        self.pass(next, len);
+                        return Ok(Some((fresh, end)));
+                    }
+                    Fit::Early | Fit::Next(..) => {
+                        self.is_blocked = true;
+                        break;
+                    }
+                }
+            }
         }
-        Ok(self.checked)
+        Ok(None)
+    }
+
+    /// Says whether there was a frame.
+    #[inline]
+    fn copy_from_ring(&mut self) -> Result<bool, Corrupt> {
+        let copied = self.ring.pop(|record| {
+            if self.private.len() < record.len() {
+                self.private.resize(record.len(), 0);
+            }
+            self.private[..record.len()].copy_from_slice(record);
+            self.untaken = 0..record.len();
+        })?;
+        Ok(copied.is_some())
+    }
+
+    /// Moves what the socket has into the rings. It fails when the connection has just ended.
+    fn read_socket(&mut self, common: &mut [u8]) -> Result<(), Corrupt> {
+        let Lane { connection: Some(connection), memory, index, ring, private, untaken, .. } = self else {
+            return Ok(());
+        };
+        let is_private = private.len() >= LONG_FRAME && Range::is_empty(untaken);
+        if is_private {
+            private.resize(LONGEST_READ, 0);
+        }
+        let buffer = if is_private { private } else { common };
+        memory.try_reading(buffer, |buffer, unfinished| {
+            // While this rank has the lock, nobody adds to its ring.
+            let keeps_own = is_private && !ring.refresh();
+            let Ok(rest) = connection.read(memory, *index, keeps_own, buffer, unfinished) else {
+                // Whatever follows a bad frame fails its check, or is a piece with a true position.
+                memory.note_broken();
+                connection.has_ended = true;
+                return 0..0;
+            };
+            if keeps_own {
+                *untaken = 0..rest.start;
+            }
+            rest
+        });
+        if connection.has_ended { Err(Corrupt) } else { Ok(()) }
+    }
+
+    /// Credit is given back in steps of this size. If that takes a write, it is left for a moment with nothing else to do,
+    /// until twice as much is owed.
+    #[inline]
+    fn credit_step(&self) -> u64 {
+        (if self.is_wide { WIDE_RING } else { RING }) as u64 / 4
     }
 
     #[inline]
-    fn pass(&mut self, next: u64, len: usize) {
-        self.checked = None;
-        self.ring.advance(next);
+    fn pass(&mut self, next: usize, len: usize) {
+        self.untaken.start = next;
         self.credit += cost(len);
-        if self.credit >= self.credit_given + CREDIT_STEP / 4 {
+        if self.credit >= self.credit_given + self.credit_step() / 4 {
             self.give_credit();
         }
     }
@@ -306,7 +350,7 @@ impl Lane {
     fn give_credit(&mut self) {
         self.credit_given = self.credit;
         self.memory.stream(self.index).credit().store(self.credit, Release);
-        if self.connection.is_some() && self.untold() >= 2 * CREDIT_STEP {
+        if self.connection.is_some() && self.untold() >= 2 * self.credit_step() {
             self.tell_credit();
         }
     }
@@ -320,12 +364,12 @@ impl Lane {
         let Some(Connection { socket, rings, .. }) = &self.connection else { return };
         self.memory.try_locked(|| {
             let mut frames = [[0; HEADER]; MOST_STREAMS];
-            for (index, frame) in frames.iter_mut().enumerate().take(rings.len()) {
+            for (index, frame) in frames.iter_mut().enumerate().take(rings.streams()) {
                 let credit = self.memory.stream(index).credit().load(Acquire);
                 self.memory.stream(index).credit_told().store(credit, Relaxed);
-                *frame = Frame { stream: index, position: credit, carried: 0, bytes: &[] }.header();
+                *frame = Frame::new(index, credit, &[]).header();
             }
-            let frames = frames[..rings.len()].as_flattened();
+            let frames = frames[..rings.streams()].as_flattened();
             if rustix::net::send(socket, frames, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
                 != Ok(frames.len())
             {
@@ -336,14 +380,15 @@ impl Lane {
 }
 
 impl Connection {
-    /// Returns the part of `buffer` that is not a whole frame yet.
+    /// Returns the part of `buffer` that is not a whole frame yet. If it `keeps_own`, the `own` stream's ring gets none of the others.
     fn read(
         &mut self,
         memory: &LaneMemory,
         own: usize,
+        keeps_own: bool,
         buffer: &mut [u8],
         unfinished: usize,
-    ) -> Result<std::ops::Range<usize>, Corrupt> {
+    ) -> Result<Range<usize>, Corrupt> {
         let end = match rustix::net::recv(self.socket.as_fd(), &mut buffer[unfinished..], RecvFlags::DONTWAIT)
         {
             Ok((len @ 1.., _)) => unfinished + len,
@@ -351,23 +396,13 @@ impl Connection {
             Ok(_) | Err(_) => return Err(Corrupt),
         };
         let (mut rest, mut stirred) = (&buffer[..end], 0u64);
-        while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.len())?) {
-            let mut streams = frame.streams();
-            stirred |= streams;
-            while streams != 0 {
-                let (ring, _) = &mut self.rings[streams.trailing_zeros() as usize];
-                ring.resume();
-                if !ring.push([&unsplit[..HEADER + frame.bytes.len()]]) {
-                    return Err(Corrupt);
-                }
-                streams &= streams - 1;
-            }
+        while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.streams())?) {
+            self.rings.resume(frame.streams() & !stirred);
+            stirred |= frame.streams();
+            let header = unsplit.first_chunk().expect("a frame has a header");
+            self.rings.push(header, &frame, u64::from(keeps_own) << own, memory).map_err(|_| Corrupt)?;
         }
-        for (index, (_, doorbell)) in self.rings.iter().enumerate() {
-            if stirred >> index & 1 == 1 && index != own && memory.stream(index).receiver.ring() {
-                sync::wake_rank(doorbell, fd::inherited(fd::WAKE));
-            }
-        }
+        self.rings.wake(stirred & !(1 << own), memory);
         Ok(end - rest.len()..end)
     }
 }

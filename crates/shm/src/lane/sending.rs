@@ -1,14 +1,15 @@
 //! The lanes on which a rank ships, straight from the pages of its sender log.
 
-use super::frame::{Frame, LONGEST_PIECE, count_carried};
+use super::batching::Batching;
+use super::frame::{CARRIED, Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
-use super::memory::{FIRST_CREDIT, LaneMemory, cost};
-use super::wire::ring::copy_to_ring;
+use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING, cost};
+use super::wire::ring::Rings;
 use super::wire::tcp::Connection;
+use super::wire::{Broken, Wire};
 use crate::Address;
 use crate::carrying::Carrying;
 use crate::layout::Mapping;
-use crate::ring::Writer;
 use regrow_protocol::Rank;
 use regrow_protocol::carry::Due;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
@@ -16,8 +17,12 @@ use std::ops::Range;
 
 /// A batch of this many bytes gains nothing by growing, and its receiver can start on it.
 const FULL_BATCH: usize = 48 << 10;
+/// The parts of one message share a write up to this. Each write costs the receiver a look too.
+const FULL_WRITE: usize = 112 << 10;
+/// A message of this length may widen its stream's ring, and its sender [stays](crate::RankEnd::linger) to ship it.
+pub const LONG_MESSAGE: usize = 16 << 10;
 /// A stream that is further behind than this is left to the daemon.
-const MOST_PIECES: usize = 4096;
+const MOST_PIECES: usize = 8192;
 
 /// What a rank ships from.
 pub struct Cargo<'a> {
@@ -26,27 +31,49 @@ pub struct Cargo<'a> {
     pub carrying: &'a mut Carrying,
 }
 
-/// A place is an offset in the sender log.
-pub struct Stream {
-    pub index: usize,
+/// Where a piece starts in the sender log, and the stream's digest at its end.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    start: usize,
+    digest: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Width {
+    #[default]
+    Narrow,
+    /// It has had a long message, and widens when it runs out of credit.
+    MayWiden,
+    Wide,
+}
+
+#[derive(Default)]
+struct Stream {
+    index: usize,
     /// The position of this incarnation's first byte.
     origin: u64,
-    pub backlog: Backlog<usize>,
-    pub credit: u64,
+    backlog: Backlog<Place>,
+    /// As the receiver counts it, which is for a narrow ring.
+    credit: u64,
     spent: u64,
+    width: Width,
+    /// Whether the rank has sent it a long message in this call, and what it had spent when the rank last waited for it in vain.
+    has_long_message: bool,
+    given_up_at: Option<u64>,
     /// What it has had of the rank's table, and in how many frames.
     cursor: u64,
     carried: u16,
 }
 
-enum Way {
-    Rings(Vec<(Writer, Address)>),
-    Socket(Box<Connection>),
-}
-
 struct Lane {
     streams: Vec<Stream>,
-    way: Way,
+    wire: Box<dyn Wire>,
+    /// For a wire on which each post is dear.
+    batching: Option<Box<Batching>>,
+    /// The bytes that have been appended since the last post.
+    batched: usize,
+    /// A bit for each stream of the last post, until all of that has left.
+    posted: u64,
     /// Whether anything has yet to leave.
     is_busy: bool,
     memory: LaneMemory,
@@ -80,9 +107,7 @@ impl OutgoingLanes {
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.lanes
-            .iter()
-            .filter_map(|lane| if let Way::Socket(it) = &lane.way { Some(&it.socket) } else { None })
+        self.lanes.iter().filter_map(|lane| lane.wire.socket())
     }
 
     pub fn add(
@@ -96,32 +121,21 @@ impl OutgoingLanes {
         for (index, (rank, origin)) in to.iter().enumerate().filter_map(|(index, to)| Some((index, (*to)?))) {
             self.routes[rank as usize] = Some((self.lanes.len() as u8, streams.len() as u8));
             memory.outlet(index).keep_from(origin + self.appended[rank as usize]);
-            streams.push(Stream {
-                index,
-                origin,
-                backlog: Backlog::default(),
-                credit: 0,
-                spent: 0,
-                cursor: 0,
-                carried: 0,
-            });
+            streams.push(Stream { index, origin, ..Stream::default() });
         }
-        let way = match socket {
-            Some(socket) => Way::Socket(Box::new(Connection::new(socket))),
+        let batching = socket.is_some().then(|| Box::new(Batching::new()));
+        let wire: Box<dyn Wire> = match socket {
+            Some(socket) => Box::new(Connection::new(socket)),
             // SAFETY: the memory is kept beside the rings, and this rank is their sender.
-            None => Way::Rings(
-                (0..).zip(doorbells).map(|(at, it)| (unsafe { memory.ring(at) }.writer(), it)).collect(),
-            ),
+            None => Box::new(unsafe { Rings::new(&memory, doorbells) }),
         };
-        self.lanes.push(Lane { streams, way, is_busy: false, memory });
+        self.lanes.push(Lane { streams, wire, batching, batched: 0, posted: 0, is_busy: false, memory });
     }
 
     /// Their mappings and sockets did not come back.
     pub fn discard_after_restore(self) {
         for lane in self.lanes {
-            if let Way::Socket(connection) = lane.way {
-                std::mem::forget(connection.socket);
-            }
+            lane.wire.discard_after_restore();
             std::mem::forget(lane.memory);
         }
     }
@@ -140,7 +154,7 @@ impl OutgoingLanes {
     pub fn forget(&mut self, log: Range<usize>) {
         for lane in self.lanes.iter_mut().filter(|lane| lane.is_busy) {
             for stream in &mut lane.streams {
-                let stale = stream.backlog.pieces.iter().rposition(|piece| log.contains(&piece.place));
+                let stale = stream.backlog.pieces.iter().rposition(|piece| log.contains(&piece.place.start));
                 stale.into_iter().for_each(|last| stream.leave_to_daemon(last + 1, &lane.memory));
             }
         }
@@ -169,57 +183,67 @@ impl OutgoingLanes {
         self.routes[to as usize].is_some()
     }
 
-    /// Takes note of bytes that are now in the log, and says whether they have a lane.
+    /// Call before a [`LONG_MESSAGE`] is appended.
+    pub fn expect_long_message(&mut self, to: Rank) {
+        let Some((lane, stream)) = self.routes[to as usize] else { return };
+        let stream = &mut self.lanes[usize::from(lane)].streams[usize::from(stream)];
+        stream.has_long_message = true;
+        if stream.width == Width::Narrow {
+            stream.width = Width::MayWiden;
+        }
+    }
+
+    /// Takes note of bytes that are now in the log, no more than fit in a frame. `digest` is their stream's after them.
     #[inline]
-    pub fn append(&mut self, to: Rank, log: Range<usize>, needs: Clearance) -> bool {
+    pub fn append(&mut self, to: Rank, log: Range<usize>, digest: u32, needs: Clearance) {
         let (offset, len) = (self.appended[to as usize], log.len() as u64);
         self.appended[to as usize] += len;
-        let Some((lane, stream)) = self.routes[to as usize] else { return false };
+        let Some((lane, stream)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
         let stream = &mut lane.streams[usize::from(stream)];
         match stream.backlog.pieces.back_mut() {
             // A piece never crosses the end of a page, which is what `forget` goes by.
             Some(last)
                 if last.needs == needs
-                    && last.place + last.len as usize == log.start
+                    && last.place.start + last.len as usize == log.start
+                    && last.len + len <= LONGEST_PIECE as u64
                     && !log.start.is_multiple_of(self.page_size) =>
             {
-                last.len += len;
+                (last.len, last.place.digest) = (last.len + len, digest);
             }
             _ => stream.backlog.pieces.push_back(Piece {
                 at: stream.origin + offset,
                 len,
                 needs,
-                place: log.start,
+                place: Place { start: log.start, digest },
             }),
         }
         if stream.backlog.pieces.len() > MOST_PIECES {
             stream.leave_to_daemon(1, &lane.memory);
         }
-        if let Way::Socket(connection) = &mut lane.way {
-            connection.batched += log.len();
-        }
+        lane.batched += log.len();
         (lane.is_busy, self.is_stirred) = (true, true);
-        true
     }
 
-    /// Ships what has just been appended for `to`, unless it should wait for more. `is_whole` ends a message.
+    /// Ships what has just been appended for `to`, unless it should wait for more. Its message has `left` bytes to go.
     #[inline]
-    pub fn ship_latest(&mut self, to: Rank, is_whole: bool, cargo: &mut Cargo) {
+    pub fn ship_latest(&mut self, to: Rank, left: usize, cargo: &mut Cargo) {
         let Some((lane, _)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
-        if let Way::Socket(it) = &mut lane.way {
-            if !is_whole {
-                it.batching.note_part(crate::clock);
-            }
-            let may_wait = !is_whole || it.batching.should_wait(to, crate::clock());
-            if may_wait && it.batched < FULL_BATCH {
+        if let Some(batching) = &mut lane.batching {
+            let should_wait = if left == 0 {
+                batching.should_wait(to, crate::clock()) && lane.batched < FULL_BATCH
+            } else {
+                batching.note_part(crate::clock);
+                lane.batched < FULL_WRITE || left < FULL_BATCH
+            };
+            if should_wait {
                 return;
             }
         }
         lane.ship(cargo);
-        if let Way::Socket(connection) = &mut lane.way {
-            connection.batching.note_written(crate::clock());
+        if let Some(batching) = &mut lane.batching {
+            batching.note_written(crate::clock());
         }
     }
 
@@ -230,8 +254,8 @@ impl OutgoingLanes {
             return;
         }
         for lane in &mut self.lanes {
-            if let Way::Socket(connection) = &mut lane.way {
-                connection.batching.end(crate::clock);
+            if let Some(batching) = &mut lane.batching {
+                batching.end(crate::clock);
             }
             if lane.is_busy {
                 lane.ship(cargo);
@@ -243,8 +267,26 @@ impl OutgoingLanes {
     /// Whether something could not be shipped when that was tried.
     #[inline]
     pub fn is_stuck(&self) -> bool {
-        let is_batching = |lane: &Lane| matches!(&lane.way, Way::Socket(it) if it.batching.is_waiting());
-        self.is_stirred && self.lanes.iter().any(|lane| lane.is_busy && !is_batching(lane))
+        self.is_stirred && self.lanes.iter().any(Lane::is_stuck)
+    }
+
+    /// `None` unless long messages are stuck, and their receivers have taken anything since they were last waited for.
+    /// It changes whenever any of that is shipped.
+    pub fn progress(&self) -> Option<u64> {
+        let stuck = self.lanes.iter().filter(|lane| lane.is_stuck()).flat_map(|lane| {
+            lane.streams.iter().filter(|it| !it.backlog.pieces.is_empty() || lane.posted >> it.index & 1 == 1)
+        });
+        let awaited = stuck.filter(|it| it.has_long_message && it.given_up_at != Some(it.spent));
+        awaited.map(|stream| stream.spent).reduce(u64::wrapping_add)
+    }
+
+    /// The rank stops waiting for the long messages that it has sent.
+    pub fn end_long_messages(&mut self, is_giving_up: bool) {
+        for stream in self.lanes.iter_mut().flat_map(|lane| &mut lane.streams) {
+            if std::mem::take(&mut stream.has_long_message) && is_giving_up {
+                stream.given_up_at = Some(stream.spent);
+            }
+        }
     }
 }
 
@@ -255,54 +297,59 @@ impl Stream {
         }
     }
 
-    /// The next bytes that may leave, if there is credit for them and for `extra`: their position and their place in the log.
+    /// The next bytes that may leave: their position, their place and their length.
     #[inline]
-    fn next(&mut self, memory: &LaneMemory, cleared: Clearance, extra: u64) -> Option<(u64, Range<usize>)> {
+    fn due(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Place, usize)> {
         self.backlog.pieces.front()?;
         let Some(at) = memory.outlet(self.index).next() else {
             self.backlog.pieces.clear();
             return None;
         };
         let piece = self.backlog.next(at, cleared)?;
-        let len = LONGEST_PIECE.min((piece.at + piece.len - at) as usize);
-        let start = piece.place + (at - piece.at) as usize;
-        (self.spent + extra + cost(len) <= self.credit).then_some((at, start..start + len))
+        let sent = (at - piece.at) as usize;
+        Some((at, Place { start: piece.place.start + sent, ..piece.place }, piece.len as usize - sent))
     }
 
-    /// Claims the next bytes that may leave, and gives their frame and their place in the log. It must be [ready](prepare).
+    /// Whether there are any, and credit for them and for `extra`.
     #[inline]
-    pub fn claim<'a>(
-        &mut self,
-        memory: &LaneMemory,
-        log: &'a Mapping,
-        cleared: Clearance,
-    ) -> Option<(Frame<'a>, Range<usize>)> {
-        let (position, place) = self.next(memory, cleared, 0)?;
-        if !memory.outlet(self.index).claim(position, place.len() as u64) {
+    fn is_ready(&mut self, memory: &LaneMemory, cleared: Clearance, extra: u64) -> bool {
+        self.due(memory, cleared).is_some_and(|(.., len)| self.can_afford(extra + cost(len)))
+    }
+
+    #[inline]
+    fn can_afford(&self, cost: u64) -> bool {
+        let widening = if self.width == Width::Wide { (WIDE_RING - RING) as u64 } else { 0 };
+        self.spent + cost <= self.credit.saturating_add(widening)
+    }
+
+    /// Claims the next bytes that may leave, and gives their frame. It must have been [prepared](prepare).
+    #[inline]
+    fn claim<'a>(&mut self, memory: &LaneMemory, log: &'a Mapping, cleared: Clearance) -> Option<Frame<'a>> {
+        let (position, Place { start, digest }, len) = self.due(memory, cleared)?;
+        if !self.can_afford(cost(len)) || !memory.outlet(self.index).claim(position, len as u64) {
             return None;
         }
-        self.spent += cost(place.len());
-        Some((
-            Frame { stream: self.index, position, carried: self.carried, bytes: log.written(place.clone()) },
-            place,
-        ))
+        self.spent += cost(len);
+        let bytes = log.written(start..start + len);
+        Some(Frame { stream: self.index, position, carried: self.carried, digest: Some(digest), bytes })
     }
 
-    pub fn is_short_of_credit(&self) -> bool {
-        self.credit < self.spent + FIRST_CREDIT / 2
+    #[inline]
+    fn is_short_of_credit(&self) -> bool {
+        !self.can_afford(FIRST_CREDIT / 2)
     }
 }
 
 /// Begins a write. Gives a bit for each stream that is ready to be claimed from, and any frame that must go first.
 #[inline]
-pub fn prepare<'a>(
+fn prepare<'a>(
     streams: &mut [Stream],
     memory: &LaneMemory,
     cargo: &'a mut Cargo,
 ) -> (u64, Option<Frame<'a>>) {
     let (cleared, mut ready, mut least) = (cargo.cleared, 0, u64::MAX);
     for stream in streams.iter_mut() {
-        if stream.next(memory, cleared, 0).is_some() {
+        if stream.is_ready(memory, cleared, 0) {
             (ready, least) = (ready | 1 << stream.index, least.min(stream.cursor));
         }
     }
@@ -320,7 +367,7 @@ pub fn prepare<'a>(
     };
     let mut addressed = 0;
     for stream in candidates.filter(|stream| stream.cursor < cursor) {
-        if stream.next(memory, cleared, cost(bytes.len())).is_some() {
+        if stream.is_ready(memory, cleared, cost(bytes.len())) {
             (stream.cursor, stream.spent) = (cursor, stream.spent + cost(bytes.len()));
             count_carried(&mut stream.carried);
             addressed |= 1 << stream.index;
@@ -328,28 +375,63 @@ pub fn prepare<'a>(
             ready &= !(1 << stream.index);
         }
     }
-    (ready, (addressed != 0).then_some(Frame::of_carried(addressed, bytes)))
+    (ready, (addressed != 0).then_some(Frame::new(CARRIED, addressed, bytes)))
 }
 
 impl Lane {
+    #[inline]
+    fn is_stuck(&self) -> bool {
+        self.is_busy && !self.batching.as_ref().is_some_and(|it| it.is_waiting())
+    }
+
     fn ship(&mut self, cargo: &mut Cargo) {
-        let Lane { streams, way, memory, .. } = self;
-        let is_stuck = match way {
-            Way::Rings(rings) => {
-                for stream in streams.iter_mut().filter(|stream| !stream.backlog.pieces.is_empty()) {
-                    let (ring, receiver) = &mut rings[stream.index];
-                    copy_to_ring(stream, ring, receiver, memory, cargo);
-                }
-                false
+        self.batched = 0;
+        let is_flushed = self.post_all(cargo).unwrap_or_else(|Broken| {
+            self.memory.note_broken();
+            for stream in &mut self.streams {
+                self.memory.outlet(stream.index).close();
             }
-            Way::Socket(connection) => {
-                if connection.ship(streams, memory, cargo).is_err() {
-                    memory.note_broken();
-                    streams.iter().for_each(|stream| _ = memory.outlet(stream.index).close());
-                }
-                !connection.unwritten.is_empty()
+            true
+        });
+        self.is_busy = !is_flushed || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
+    }
+
+    /// Posts all that may leave, unless the wire is full. Says whether all that was posted has left.
+    #[inline]
+    fn post_all(&mut self, cargo: &mut Cargo) -> Result<bool, Broken> {
+        let Lane { streams, wire, memory, posted, .. } = self;
+        let (memory, log, cleared) = (&*memory, cargo.log, cargo.cleared);
+        'posting: while wire.flush()? {
+            let (shipped, mut is_any_due) = (std::mem::take(posted), false);
+            for stream in streams.iter().filter(|stream| shipped >> stream.index & 1 == 1) {
+                memory.outlet(stream.index).note_shipped();
             }
-        };
-        self.is_busy = is_stuck || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
+            for stream in streams.iter_mut() {
+                let Some((.., len)) = stream.due(memory, cleared) else { continue };
+                is_any_due = true;
+                if stream.is_short_of_credit() {
+                    stream.credit = wire.credit(stream.index, memory)?;
+                    // Its credit is zero until the receiver has the lane.
+                    if stream.width == Width::MayWiden && stream.credit > 0 && !stream.can_afford(cost(len)) {
+                        stream.width = Width::Wide;
+                        wire.post(&mut std::iter::once(Frame::widening(stream.index)), memory)?;
+                        continue 'posting;
+                    }
+                }
+            }
+            let Some((ready @ 1.., mut carried)) = is_any_due.then(|| prepare(streams, memory, cargo)) else {
+                return Ok(true);
+            };
+            *posted = ready;
+            let mut ready = streams.iter_mut().filter(|stream| ready >> stream.index & 1 == 1).peekable();
+            let mut claim = || loop {
+                match ready.peek_mut()?.claim(memory, log, cleared) {
+                    None => _ = ready.next(),
+                    frame => return frame,
+                }
+            };
+            wire.post(&mut std::iter::from_fn(|| carried.take().or_else(&mut claim)), memory)?;
+        }
+        Ok(false)
     }
 }

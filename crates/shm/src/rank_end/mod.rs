@@ -4,6 +4,7 @@ mod capture;
 mod handover;
 mod lanes;
 mod lease;
+mod linger;
 mod loggers;
 mod outbox;
 mod port;
@@ -71,6 +72,8 @@ pub struct RankEnd {
     lane_changes: u32,
     releases: u32,
     is_away: bool,
+    /// How long it may still wait with nothing to do, for the long messages of this call.
+    may_linger: Duration,
     /// Whether room has been made in the inbox, which the daemon may be waiting for.
     has_taken: bool,
     /// Whether a receipt has been made since an effect was last permitted.
@@ -135,6 +138,7 @@ impl RankEnd {
             lane_changes: 0,
             releases: 0,
             is_away: false,
+            may_linger: Duration::ZERO,
             has_taken: false,
             has_unsaved: setup.incarnation > 0,
             has_stamped: false,

@@ -94,6 +94,9 @@ impl RankEnd {
     /// Call before returning to the program.
     #[inline]
     pub fn leave(&mut self) {
+        if self.will_linger() {
+            return self.wake_daemon();
+        }
         self.mind_before_leaving();
         self.step_away();
     }

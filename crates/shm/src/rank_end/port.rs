@@ -2,15 +2,16 @@
 
 use super::RankEnd;
 use crate::holds::Hold;
+use crate::lane::LONG_MESSAGE;
 use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
 use crate::tally::Counted;
+use regrow_protocol::Rank;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::lateness::{Occasion, Reason};
-use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::receipt::{Receipt, is_glance};
-use regrow_protocol::{Mark, Rank};
 use rustix::process::{Resource, getrlimit};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -18,6 +19,8 @@ const CORRUPT: &str = "the program has overwritten the memory that it shares wit
 
 /// The daemon is woken once this few empty pages are left.
 const FEW_PAGES: u64 = 32;
+/// A message is copied, digested and shipped this much at a time. That stays in the nearest cache, and the receiver works meanwhile.
+const PART: usize = 16 << 10;
 
 impl RankEnd {
     /// Reports a receipt that the daemon need not decode.
@@ -89,12 +92,12 @@ fn map_ahead(mapping: &mut Mapping, setup: &Setup, page: u32) {
 }
 
 impl Port for RankEnd {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         while let Some((record, next)) = self.inbox.peek().expect(CORRUPT) {
             let (source, bytes, end) = split_piece(record).expect(CORRUPT);
             self.has_taken = true;
             if let Some(fresh) = self.receiving.merger.trim(source, bytes, end) {
-                let consumed = consume(source, fresh, end);
+                let consumed = consume(Arrival { source, bytes: fresh, end, is_digested: false });
                 self.inbox.advance(next);
                 return Some(consumed);
             }
@@ -107,10 +110,13 @@ impl Port for RankEnd {
         consumed
     }
 
-    fn append(&mut self, to: Rank, mut parts: [&[u8]; 2]) -> usize {
+    fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
         let (mut appended, mut held_for) = (0, None);
         self.needs_page = false;
         self.end_polling();
+        if self.is_away && len >= LONG_MESSAGE && self.sending.has_lane_to(to) {
+            self.set_away(false);
+        }
         // These bytes may be stuck too, and then `leave` would find nothing new to say.
         self.is_urgent |= self.is_away;
         if self.header().from_daemon.lane_changes.load(Acquire) != self.lane_changes {
@@ -119,7 +125,11 @@ impl Port for RankEnd {
         // An earlier release need not keep these bytes off their lane.
         self.follow_releases();
         let page_size = self.setup.page_size as usize;
-        while parts.iter().any(|part| !part.is_empty()) {
+        let has_lane = self.sending.has_lane_to(to);
+        if has_lane && len >= LONG_MESSAGE {
+            self.sending.expect_long_message(to);
+        }
+        while appended < len {
             let empty_page = || {
                 self.empty_pages.refresh();
                 self.is_urgent |= self.empty_pages.unread() < FEW_PAGES * footprint(size_of::<u32>()) as u64;
@@ -131,9 +141,9 @@ impl Port for RankEnd {
                 self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
                 Some(page)
             };
-            let len = parts[0].len() + parts[1].len();
             let is_same_run = self.runs[to as usize].room().len > 0;
-            let Some(span) = self.cutter.place(&mut self.runs[to as usize], len, empty_page) else {
+            let Some(span) = self.cutter.place(&mut self.runs[to as usize], len - appended, empty_page)
+            else {
                 self.needs_page = true;
                 break;
             };
@@ -154,35 +164,36 @@ impl Port for RankEnd {
             if !cleared.covers(needs) {
                 held_for = Some(self.note_held(needs, cleared));
             }
-            let start = span.page as usize * page_size + span.offset as usize;
-            let (mut at, end) = (start, start + span.len as usize);
-            for part in &mut parts {
-                let (now, later) = part.split_at(part.len().min(end - at));
-                // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
-                unsafe { self.mapping.log(at, now.len()).copy_from_nonoverlapping(now.as_ptr(), now.len()) };
-                at += now.len();
-                *part = later;
-            }
-            appended += span.len as usize;
-            let has_lane = self.sending.append(to, start..end, needs);
             let is_minded = has_lane && !cleared.covers(needs) && self.mind(needs, cleared);
             self.is_urgent |= !has_lane;
             if is_new_hold && !is_minded {
                 self.hand_over_hold();
             }
-            let is_whole = parts.iter().all(|part| part.is_empty());
-            if has_lane {
-                self.ship_from_log(|sending, cargo| sending.ship_latest(to, is_whole, cargo));
+            let start = span.page as usize * page_size + span.offset as usize;
+            let end = start + span.len as usize;
+            for at in (start..end).step_by(PART) {
+                let part = PART.min(end - at);
+                // SAFETY: `log` checks the bounds, and the daemon reads only what it has been told of.
+                let digest =
+                    fill(unsafe { std::slice::from_raw_parts_mut(self.mapping.log(at, part), part) });
+                appended += part;
+                self.sending.append(to, at..at + part, digest, needs);
+                if has_lane {
+                    self.ship_from_log(|sending, cargo| sending.ship_latest(to, len - appended, cargo));
+                }
             }
             if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
                 self.mention(&Record::Appended { to, span });
             }
-            if !is_whole && self.is_urgent {
+            if appended < len && self.is_urgent {
                 self.wake_daemon();
             }
         }
         if let Some(reason) = held_for.filter(|_| !self.needs_page) {
             self.header().counts.note_held_send(reason);
+        }
+        if has_lane && len >= LONG_MESSAGE {
+            self.allow_lingering(appended);
         }
         appended
     }

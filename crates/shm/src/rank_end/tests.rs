@@ -3,12 +3,14 @@ use crate::DaemonEnd;
 use crate::lane::{IncomingLanes, LaneMemory};
 use crate::layout::Setup;
 use crate::record::Record;
-use regrow_protocol::ORIGIN;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::rank::{Port, Report};
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::short_receipt::Short;
+use regrow_protocol::{Mark, ORIGIN};
+use std::fs::File;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
@@ -23,12 +25,99 @@ fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
         machine: String::new(),
         created: Duration::ZERO,
         page_size,
-        pages: 8,
+        pages: 64,
         appnum: 0,
         first_placement: Default::default(),
     };
     let (daemon, files) = DaemonEnd::create(&setup).unwrap();
     (daemon, RankEnd::of(files.link.as_fd()).unwrap())
+}
+
+/// For bytes that nobody takes, and whose digest therefore does not matter.
+fn sevens(room: &mut [u8]) -> u32 {
+    room.fill(7);
+    0
+}
+
+/// Rank 0 with a lane to rank 1.
+struct Pair {
+    daemon: DaemonEnd,
+    sender: RankEnd,
+    receiver: RankEnd,
+    memory: LaneMemory,
+    file: File,
+    sent: Mark,
+    taken: Mark,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let ((mut daemon, mut sender), (_, mut receiver)) = (link(0, 64 << 10), link(0, 4096));
+        let (memory, file) = LaneMemory::create(1).unwrap();
+        let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
+        memory.outlet(0).open(ORIGIN);
+        daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
+        assert!((0..64).all(|page| daemon.give_page(page)));
+        sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
+        receiver.receiving.add(open(), 0, 0, None, Vec::new());
+        receiver.receiving.merger.trim(0, &[], Mark::START);
+        Pair { daemon, sender, receiver, memory, file: file.into(), sent: Mark::START, taken: Mark::START }
+    }
+
+    fn send(&mut self, len: usize) {
+        let appended = self.sender.append(1, len, |room| {
+            room.iter_mut().zip(self.sent.position..).for_each(|(byte, at)| *byte = (at % 251) as u8);
+            self.sent = self.sent.after(room);
+            self.sent.digest
+        });
+        assert_eq!(appended, len);
+    }
+
+    fn take_all(&mut self) -> Mark {
+        while self.receiver.take(|piece| self.taken = self.taken.after(piece.bytes)).is_some() {}
+        self.taken
+    }
+}
+
+#[test]
+fn a_long_message_that_overruns_its_ring_widens_it_and_arrives_whole() {
+    let mut pair = Pair::new();
+    for len in [100_000, 900_000, 8, 900_000] {
+        pair.send(len);
+        assert_eq!(pair.take_all(), pair.sent);
+    }
+}
+
+#[test]
+fn a_rank_ships_a_message_that_is_longer_than_any_ring_while_its_receiver_takes_it() {
+    let mut pair = Pair::new();
+    pair.send(3 << 20);
+    pair.sender.leave();
+    for _ in 0..3 {
+        assert!(pair.take_all() != pair.sent && !pair.daemon.is_away());
+        pair.sender.linger();
+    }
+    assert_eq!(pair.take_all(), pair.sent);
+}
+
+#[test]
+fn a_rank_leaves_a_long_message_to_its_daemon_if_the_receiver_takes_nothing() {
+    let mut pair = Pair::new();
+    pair.send(3 << 20);
+    assert!(!pair.sender.linger());
+    pair.sender.leave();
+    assert!(pair.daemon.is_away() && pair.daemon.has_urgent_news());
+}
+
+#[test]
+fn a_wild_store_into_a_wide_ring_breaks_the_lane_before_the_piece_is_taken() {
+    let mut pair = Pair::new();
+    pair.send(900_000);
+    pair.file.write_all_at(&[255], 600_000).unwrap();
+    let taken = pair.take_all();
+    let expected = Vec::from_iter((ORIGIN..taken.position).map(|at| (at % 251) as u8));
+    assert!((300_000..600_000).contains(&expected.len()) && taken == Mark::START.after(&expected));
+    assert!(pair.memory.is_broken() && pair.memory.stream(0).inlet.close() == Some(taken));
 }
 
 #[test]
@@ -47,7 +136,7 @@ fn a_muted_process_leaves_the_outbox_to_the_rank() {
 #[test]
 fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
     let (mut daemon, mut sender) = link(0, 4096);
-    let (memory, file) = LaneMemory::create().unwrap();
+    let (memory, file) = LaneMemory::create(1).unwrap();
     let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
     let outlet = memory.outlet(0);
     outlet.open(ORIGIN);
@@ -55,7 +144,7 @@ fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
     sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
     assert!(daemon.give_page(0) && daemon.give_page(1));
     // The receiver has given no credit, so this stays in the log. The daemon spills it, and needs the memory.
-    assert_eq!(sender.append(1, [&[7; 4096], &[]]), 4096);
+    assert_eq!(sender.append(1, 4096, sevens), 4096);
     assert!(daemon.release(&[0]));
 
     let mut receiver = IncomingLanes::new(3);
@@ -65,7 +154,7 @@ fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
     assert_eq!(outlet.state().kept_from, ORIGIN + 4096);
 
     outlet.note_shipped_by_daemon(ORIGIN + 4096);
-    assert_eq!(sender.append(1, [&[7; 100], &[]]), 100);
+    assert_eq!(sender.append(1, 100, sevens), 100);
     assert_eq!(outlet.state().shipped, ORIGIN + 4196);
 }
 
@@ -84,7 +173,7 @@ fn a_reading_of_a_clock_leaves_the_daemon_asleep_until_a_send_waits_for_it() {
     }
     rank.leave();
     assert!(!daemon.has_urgent_news());
-    rank.append(1, [&[7; 8], &[]]);
+    rank.append(1, 8, sevens);
     rank.leave();
     assert!(daemon.has_urgent_news());
 }
@@ -101,7 +190,7 @@ fn readings_reach_the_daemon_as_one_record_before_the_send_behind_them_however_t
             reading.encode(&mut log);
             rank.report(Report::Receipt(reading));
         }
-        rank.append(1, [&[7; 8], &[]]);
+        rank.append(1, 8, sevens);
         daemon.look();
         let records =
             Vec::from_iter(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));
@@ -123,7 +212,7 @@ fn a_wild_store_into_a_reading_is_found_by_the_daemon() {
 fn no_page_loses_its_memory_while_the_rank_ships() {
     let (mut daemon, mut rank) = link(0, 4096);
     assert!(daemon.give_page(0));
-    rank.append(1, [&[7; 4096], &[]]);
+    rank.append(1, 4096, sevens);
     rank.ship_from_log(|_, cargo| assert!(!daemon.release(&[0]) && cargo.log.written(0..4096) == [7; 4096]));
     assert!(daemon.release(&[0]) && rank.mapping.written(0..4096) == [0; 4096]);
 }
@@ -132,16 +221,16 @@ fn no_page_loses_its_memory_while_the_rank_ships() {
 fn a_small_page_takes_no_neighbour_with_it() {
     let (mut daemon, mut rank) = link(0, 1024);
     assert!((0..4).all(|page| daemon.give_page(page)));
-    rank.append(1, [&[7; 4096], &[]]);
+    rank.append(1, 4096, sevens);
     assert!(daemon.release(&[0]) && rank.mapping.written(1024..4096) == [7; 3072]);
 }
 
 #[test]
 fn a_hold_follows_a_restarted_ranks_first_bytes_for_a_receiver_even_if_they_had_to_wait_for_a_page() {
     let (mut daemon, mut rank) = link(1, 4096);
-    assert_eq!(rank.append(1, [b"first", &[]]), 0);
+    assert_eq!(rank.append(1, 5, sevens), 0);
     assert!(daemon.give_page(0) && daemon.give_page(1));
-    assert_eq!([1, 2].map(|to| rank.append(to, [b"first", &[]])), [5; 2]);
+    assert_eq!([1, 2].map(|to| rank.append(to, 5, sevens)), [5; 2]);
 
     daemon.look();
     let records = Vec::from_iter(std::iter::from_fn(|| daemon.next_record(&mut Default::default()).unwrap()));

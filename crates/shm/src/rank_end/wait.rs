@@ -42,8 +42,11 @@ impl RankEnd {
         self.end_polling();
         let deadline = if self.is_wait_described { Duration::MAX } else { crate::clock() + LONG_WAIT };
         let awaited = if self.needs_page { Awaited::Page } else { Awaited::Message };
+        // A rank whose long messages are leaving begins its wait anew, since its sleep would leave them to the daemon.
+        let progress = self.will_linger().then(|| self.sending.progress());
         let has_ended = self.wait_at_most(deadline, awaited, |end| {
             end.has_mail()
+                || progress.is_some_and(|progress| progress != end.sending.progress())
                 || end.needs_page && end.empty_pages.refresh()
                 || end.is_capture_wanted() && crate::clock() >= capture_from
                 || end.user_signals().has_news()

@@ -6,7 +6,7 @@ use crate::rng::mix;
 use crate::workload::{Entry, System};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::message::Pressure;
-use regrow_protocol::rank::{Port, Report};
+use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::receipt::Call;
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
 use std::collections::{BTreeMap, VecDeque};
@@ -140,25 +140,27 @@ impl Link {
 }
 
 impl Port for Link {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         let first =
             self.lanes.as_mut().and_then(|lanes| lanes.rng.one_in(2).then(|| lanes.take(&mut self.diary))?);
         let (source, bytes, end) = first
             .or_else(|| self.take_from_inbox())
             .or_else(|| self.lanes.as_mut()?.take(&mut self.diary))?;
         *self.taken.entry(source).or_insert(ORIGIN) += bytes.len() as u64;
-        Some(consume(source, &bytes, end))
+        Some(consume(Arrival { source, bytes: &bytes, end, is_digested: false }))
     }
 
-    fn append(&mut self, rank: Rank, [header, payload]: [&[u8]; 2]) -> usize {
-        let (to, wanted) = (Destination::Rank(rank), header.len() + payload.len());
+    fn append(&mut self, rank: Rank, wanted: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
+        let to = Destination::Rank(rank);
         let len = wanted.min(self.log_size - self.backlog);
         self.is_full = len < wanted;
         if len > 0 {
             self.backlog += len;
             let stream = self.stream(to);
             let at = stream.start + stream.bytes.len() as u64;
-            stream.bytes.extend(header.iter().chain(payload).take(len));
+            let start = stream.bytes.len();
+            stream.bytes.resize(start + len, 0);
+            fill(&mut stream.bytes[start..]);
             if let Some(hold) = self.lanes.as_mut().and_then(|it| it.before_append(rank, at, len as u64)) {
                 self.report(hold);
             }

@@ -1,7 +1,7 @@
 //! The failure-free run of a workload: the same engines, joined directly, with no daemon between them.
 
 use super::{Entry, Prediction, Program, Record, Step, System, Workload};
-use regrow_protocol::rank::{Port, Report, Stall};
+use regrow_protocol::rank::{Arrival, Port, Report, Stall};
 use regrow_protocol::receipt::Call;
 use regrow_protocol::{Destination, Mark, Rank};
 use std::collections::{BTreeMap, VecDeque};
@@ -40,14 +40,15 @@ pub fn failure_free(workload: &Workload) -> Vec<Record> {
 }
 
 impl Port for Wires {
-    fn take<T>(&mut self, consume: impl FnOnce(Rank, &[u8], Mark) -> T) -> Option<T> {
+    fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T> {
         let (source, bytes, end) = self.inboxes[self.rank as usize].pop_front()?;
-        Some(consume(source, &bytes, end))
+        Some(consume(Arrival { source, bytes: &bytes, end, is_digested: true }))
     }
 
-    fn append(&mut self, to: Rank, parts: [&[u8]; 2]) -> usize {
-        let bytes = parts.concat();
-        let (len, end) = (bytes.len(), self.ends.entry((self.rank, to)).or_insert(Mark::START));
+    fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
+        let mut bytes = vec![0; len];
+        fill(&mut bytes);
+        let end = self.ends.entry((self.rank, to)).or_insert(Mark::START);
         *end = end.after(&bytes);
         self.inboxes[to as usize].push_back((self.rank, bytes, *end));
         len

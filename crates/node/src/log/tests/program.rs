@@ -2,7 +2,7 @@
 //!
 //! That includes itself, so its replay cannot go on while its sends are held.
 
-use regrow_protocol::rank::{Capture, Port, Report};
+use regrow_protocol::rank::{Arrival, Capture, Port, Report};
 use regrow_protocol::{Mark, ORIGIN, Rank};
 use regrow_shm::RankEnd;
 
@@ -69,7 +69,7 @@ impl Program {
     }
 
     fn take(&mut self, me: Rank) -> bool {
-        let check = |source: Rank, bytes: &[u8], end: Mark| {
+        let check = |Arrival { source, bytes, end, .. }: Arrival| {
             let taken = &mut self.state.2[source as usize];
             assert_eq!(taken.after(bytes), end);
             let is_right = (taken.position..).zip(bytes).all(|(at, &it)| it == byte(source, me, at));
@@ -82,10 +82,14 @@ impl Program {
     fn send(&mut self, me: Rank, to: Rank, end: u64) -> bool {
         let sent = &mut self.state.1[to as usize];
         while *sent < end {
-            let bytes = Vec::from_iter((*sent..end.min(*sent + 4096)).map(|at| byte(me, to, at)));
-            match self.end.append(to, [&bytes, &[]]) {
-                0 => return false,
-                appended => *sent += appended as u64,
+            // Only a lane would need the digest.
+            let appended = self.end.append(to, 4096.min(end - *sent) as usize, |room| {
+                room.iter_mut().zip(*sent..).for_each(|(it, at)| *it = byte(me, to, at));
+                *sent += room.len() as u64;
+                0
+            });
+            if appended == 0 {
+                return false;
             }
         }
         true

@@ -5,11 +5,13 @@ mod recording;
 mod replay;
 mod waits;
 
-use super::envelope::{self, Envelope, Header};
+use super::envelope::{Envelope, Header};
 use super::mailbox::Mailbox;
 use super::predictor::{Choices, Cycles, Named, Timing};
 use super::replay_log::ReplayLog;
-use super::{Address, Buffer, Capture, Pattern, Port, Recalled, Report, Request, Stall};
+use super::{
+    Address, Arrival, Buffer, Capture, Pattern, Payload, PendingSend, Port, Recalled, Report, Request, Stall,
+};
 use crate::lateness::{Occasion, Reason};
 use crate::receipt::{Call, GLANCE_BITS, Outcome, Receipt, Tally, is_glance};
 use crate::{ORIGIN, Rank};
@@ -31,16 +33,6 @@ enum WhenFull {
     Wait,
     /// No checkpoint is taken in a look outside, so two ranks that waited there could each need the other's.
     Leave,
-}
-
-/// A message on its way into the sender log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct PendingSend {
-    to: Rank,
-    header: [u8; envelope::SIZE],
-    appended: usize,
-    /// Completes when a synchronous send has been matched.
-    pub request: Option<Request>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -154,13 +146,18 @@ impl<B: Buffer> Engine<B> {
         })
     }
 
-    pub fn start_send(&mut self, address: Address, payload: &[u8], synchronous: bool) -> PendingSend {
-        let (Address { to, context, tag }, len) = (address, payload.len());
+    pub fn start_send(
+        &mut self,
+        address: Address,
+        payload: &(impl Payload + ?Sized),
+        synchronous: bool,
+    ) -> PendingSend {
+        let (Address { to, context, tag }, len) = (address, payload.size());
         self.sends.add([u64::from(to) << 1 | u64::from(synchronous), context, tag as u64, len as u64]);
         (self.has_sent, self.has_only_passed) = (true, false);
         self.choices.note_send();
-        let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous }).encode(payload);
-        PendingSend { to, header, appended: 0, request: self.mailbox.number_send(to, synchronous) }
+        let header = Header::Message(Envelope { context, tag, len: len as u64, synchronous });
+        PendingSend::new(to, header, self.mailbox.number_send(to, synchronous))
     }
 
     /// Appends the message. No call but `poll_recall` may be made until this one has finished.
@@ -168,7 +165,7 @@ impl<B: Buffer> Engine<B> {
         &mut self,
         port: &mut impl Port,
         sending: &mut PendingSend,
-        payload: &[u8],
+        payload: &(impl Payload + ?Sized),
     ) -> Result<(), Stall> {
         if self.is_replaying_receipts() && self.replay_log.contradicts(self.sends) {
             return Err(Stall::Diverged("it made other sends than it did the first time"));
@@ -181,7 +178,8 @@ impl<B: Buffer> Engine<B> {
         while self.acknowledgements_ahead > 0 && self.append_acknowledgement(port) {
             self.acknowledgements_ahead -= 1;
         }
-        self.is_sending = self.acknowledgements_ahead > 0 || !sending.append(port, payload);
+        let digest = self.mailbox.sent_digest(sending.to);
+        self.is_sending = self.acknowledgements_ahead > 0 || !sending.append(port, payload, digest);
         if self.is_sending { self.await_room(port) } else { self.replay_receipts(port).map(drop) }
     }
 
@@ -259,7 +257,10 @@ impl<B: Buffer> Engine<B> {
     /// False if there is none, or no room for all of it.
     #[inline]
     fn append_acknowledgement(&mut self, port: &mut impl Port) -> bool {
-        let is_appended = self.acknowledgements.front_mut().is_some_and(|sending| sending.append(port, &[]));
+        let is_appended = self
+            .acknowledgements
+            .front_mut()
+            .is_some_and(|sending| sending.append(port, &[], self.mailbox.sent_digest(sending.to)));
         if is_appended {
             self.acknowledgements.pop_front();
             self.report_new_ground(port);
@@ -276,19 +277,24 @@ impl<B: Buffer> Engine<B> {
     }
 
     fn queue_acknowledgements(&mut self) {
-        self.acknowledgements.extend(self.mailbox.owed.drain(..).map(|(to, sequence)| PendingSend {
-            to,
-            header: Header::Acknowledgement(sequence).encode(&[]),
-            appended: 0,
-            request: None,
-        }));
+        self.acknowledgements.extend(
+            self.mailbox
+                .owed
+                .drain(..)
+                .map(|(to, sequence)| PendingSend::new(to, Header::Acknowledgement(sequence), None)),
+        );
     }
 
     /// The sender log is full. The ranks that could relieve it may be waiting for this one to take theirs.
     fn await_room(&mut self, port: &mut impl Port) -> Result<(), Stall> {
-        self.take_pieces(port, PIECES_PER_POLL)?;
-        self.replay_receipts(port)?;
+        self.take_arrivals(port)?;
         Err(Stall::Pending)
+    }
+
+    /// Takes in what has arrived, so that its senders can go on. That may be done at any time, and need not be repeated in replay.
+    pub fn take_arrivals(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        self.take_pieces(port, PIECES_PER_POLL)?;
+        self.replay_receipts(port).map(drop)
     }
 
     fn take_pieces(&mut self, port: &mut impl Port, pieces: usize) -> Result<(), Stall> {
@@ -305,9 +311,8 @@ impl<B: Buffer> Engine<B> {
     fn take_or_stall(&mut self, port: &mut impl Port, probe: Option<Pattern>) -> Result<(), Stall> {
         self.match_deferred(port);
         let mailbox = &mut self.mailbox;
-        let ingest = |source, bytes: &[u8], end| {
-            mailbox.ingest(source, bytes, end).map(|()| (source, bytes.is_empty()))
-        };
+        let ingest =
+            |arrival: Arrival| mailbox.ingest(arrival).map(|()| (arrival.source, arrival.bytes.is_empty()));
         let Some(taken) = port.take(ingest) else {
             if !self.throttled.is_empty() {
                 self.unthrottle(port, probe);
@@ -348,14 +353,4 @@ impl<B: Buffer> Engine<B> {
 /// How many messages a foreseen one may overtake. It is few in a short test, so that the limit is met.
 fn slack(evidence: u32) -> u64 {
     2 * u64::from(evidence).pow(2)
-}
-
-impl PendingSend {
-    /// Appends what there is room for, and says whether that was all.
-    fn append(&mut self, port: &mut impl Port, payload: &[u8]) -> bool {
-        let in_header = self.appended.min(envelope::SIZE);
-        self.appended +=
-            port.append(self.to, [&self.header[in_header..], &payload[self.appended - in_header..]]);
-        self.appended == envelope::SIZE + payload.len()
-    }
 }

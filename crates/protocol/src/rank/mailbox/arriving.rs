@@ -1,14 +1,14 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
 use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
-use crate::rank::envelope::{self, Checksum, Header};
+use crate::Rank;
+use crate::rank::envelope::{self, Header, TRAILER};
 use crate::rank::requests::State;
-use crate::rank::{Buffer, Request, Stall, Status};
-use crate::{Mark, Rank};
+use crate::rank::{Arrival, Buffer, Request, Stall, Status};
 use std::collections::VecDeque;
 
 /// An unexpected payload gets room for up to this much at once, rather than being copied whenever it outgrows it.
-const MOST_RESERVED: u64 = 256 << 10;
+const MOST_RESERVED: u64 = 16 << 20;
 
 /// Where in a stream the next byte belongs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,23 +17,28 @@ pub(super) enum Cursor {
         bytes: [u8; envelope::SIZE],
         filled: usize,
     },
-    /// In a payload, which goes to a receive, or else to the last unexpected message.
+    /// In a payload, which goes to a receive, or else to the last unexpected message. The counts include its trailer.
     Payload {
         receive: Option<Request>,
         filled: u64,
         len: u64,
-        checksum: Checksum,
+        trailer: [u8; TRAILER],
     },
 }
 
 pub(super) const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
 
 impl<B: Buffer> Mailbox<B> {
-    /// Takes in the next bytes of a stream, which end at `end`.
-    pub fn ingest(&mut self, source: Rank, mut bytes: &[u8], end: Mark) -> Result<(), Stall> {
-        let taken = &mut peer(&mut self.peers, source).taken;
-        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
-        *taken = end;
+    pub fn ingest(&mut self, Arrival { source, mut bytes, end, is_digested }: Arrival) -> Result<(), Stall> {
+        let mut mark = std::mem::replace(&mut peer(&mut self.peers, source).taken, end);
+        assert_eq!(mark.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
+        let mut undigested = bytes;
+        let mut digest_before = |rest: &[u8]| {
+            let len = undigested.len() - rest.len();
+            let part = split_off(&mut undigested, len as u64);
+            mark = if is_digested && rest.is_empty() { end } else { mark.after(part) };
+            mark.digest
+        };
         while !bytes.is_empty() {
             let peer = peer(&mut self.peers, source);
             match &mut peer.cursor {
@@ -51,10 +56,11 @@ impl<B: Buffer> Mailbox<B> {
                         self.arrive(source, header)?;
                     }
                 }
-                Cursor::Payload { receive, filled, len, checksum } => {
-                    let part = split_off(&mut bytes, *len - *filled);
-                    checksum.add(part);
+                Cursor::Payload { receive, filled, len, trailer } => {
+                    let trailer_at = *len - TRAILER as u64;
+                    let part = split_off(&mut bytes, trailer_at.saturating_sub(*filled));
                     match receive.map(|request| self.requests.get_mut(request)) {
+                        _ if part.is_empty() => {}
                         Some(State::Filling { buffer, .. }) => buffer.write(*filled, part),
                         Some(_) => unreachable!("a payload's receive is filling"),
                         None => {
@@ -64,17 +70,28 @@ impl<B: Buffer> Mailbox<B> {
                         }
                     }
                     *filled += part.len() as u64;
-                    self.finish_payload(source)?;
+                    for &byte in split_off(&mut bytes, *len - *filled) {
+                        trailer[(*filled - trailer_at) as usize] = byte;
+                        *filled += 1;
+                    }
+                    if filled == len {
+                        if !envelope::is_trailer(*trailer, digest_before(bytes)) {
+                            return Err(Stall::Damaged(source));
+                        }
+                        let receive = *receive;
+                        peer.cursor = AT_HEADER;
+                        receive.into_iter().for_each(|request| self.finish_receive(request));
+                    }
                 }
             }
         }
-        Ok(())
+        // The next piece goes on from `end`, which would hide any damage to this one.
+        if digest_before(&[]) == end.digest { Ok(()) } else { Err(Stall::Damaged(source)) }
     }
 
-    fn arrive(&mut self, source: Rank, header: Option<(Header, Checksum)>) -> Result<(), Stall> {
+    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
         let peer = peer(&mut self.peers, source);
-        let (header, checksum) = header.ok_or(Stall::Damaged(source))?;
-        let envelope = match header {
+        let envelope = match header.ok_or(Stall::Damaged(source))? {
             Header::Message(envelope) => envelope,
             Header::Acknowledgement(sequence) => {
                 self.acknowledged(source, sequence);
@@ -92,7 +109,8 @@ impl<B: Buffer> Mailbox<B> {
         let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
         let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
         let receive = chosen.map(|(_, request, _)| request);
-        peer.cursor = Cursor::Payload { receive, filled: 0, len: envelope.len, checksum };
+        peer.cursor =
+            Cursor::Payload { receive, filled: 0, len: envelope.len + TRAILER as u64, trailer: [0; TRAILER] };
         if let Some((_, request, pattern)) = chosen {
             self.unqueue(request, pattern);
             self.bind(request, source, sequence, envelope, &[]);
@@ -107,7 +125,7 @@ impl<B: Buffer> Mailbox<B> {
             self.unexpected_bytes += OVERHEAD;
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));
         }
-        self.finish_payload(source)
+        Ok(())
     }
 
     fn acknowledged(&mut self, source: Rank, sequence: u64) {
@@ -121,23 +139,6 @@ impl<B: Buffer> Mailbox<B> {
                 peer.early.insert(sequence, peer.next_arriving);
             }
         }
-    }
-
-    /// Moves on to the next header, if the current payload is whole.
-    fn finish_payload(&mut self, source: Rank) -> Result<(), Stall> {
-        let peer = peer(&mut self.peers, source);
-        if let Cursor::Payload { receive, filled, len, checksum } = peer.cursor
-            && filled == len
-        {
-            if !checksum.is_right() {
-                return Err(Stall::Damaged(source));
-            }
-            peer.cursor = AT_HEADER;
-            if let Some(request) = receive {
-                self.finish_receive(request);
-            }
-        }
-        Ok(())
     }
 }
 

@@ -35,6 +35,7 @@ struct Peer {
     cursor: Cursor,
     next_arriving: u64,
     next_leaving: u64,
+    sent_digest: u32,
     /// Receives that name this peer, in the order of posting.
     posted: VecDeque<Request>,
     unexpected: VecDeque<Unexpected>,
@@ -123,6 +124,12 @@ impl<B: Buffer> Mailbox<B> {
             peer.unacknowledged.push_back((sequence, request));
         }
         Some(request)
+    }
+
+    /// The digest of all that has been appended for `to`.
+    #[inline]
+    pub fn sent_digest(&mut self, to: Rank) -> &mut u32 {
+        &mut peer(&mut self.peers, to).sent_digest
     }
 
     /// Even a message that is here already is not matched yet. Programs post their receives and then
@@ -222,7 +229,7 @@ impl<B: Buffer> Mailbox<B> {
     fn match_unexpected(&mut self, request: Request, source: Rank, index: usize) {
         let peer = peer(&mut self.peers, source);
         let message = peer.unexpected.remove(index).expect("the caller found it");
-        let whole = message.payload.len() as u64 == message.envelope.len;
+        let whole = message.sequence + 1 < peer.next_arriving || matches!(peer.cursor, Cursor::Header { .. });
         if !whole && let Cursor::Payload { receive, .. } = &mut peer.cursor {
             *receive = Some(request);
         }
@@ -312,6 +319,7 @@ fn new_peer() -> Box<Peer> {
         cursor: AT_HEADER,
         next_arriving: ORIGIN,
         next_leaving: ORIGIN,
+        sent_digest: Mark::START.digest,
         posted: VecDeque::new(),
         unexpected: VecDeque::new(),
         unacknowledged: VecDeque::new(),

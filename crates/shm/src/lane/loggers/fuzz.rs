@@ -30,7 +30,7 @@ fn two_asks() -> (Asks<()>, Vec<u8>) {
 pub fn logger_lane(bytes: &[u8]) {
     let _ = take_answers(&mut bytes.to_vec(), 0, &mut two_asks().0);
 
-    let mut kept = KeptAsks::new(LaneMemory::create().expect("there is memory").0);
+    let mut kept = KeptAsks::new(LaneMemory::create(1).expect("there is memory").0);
     // SAFETY: the memory outlives the ring, which has no other writer.
     let mut ring = unsafe { kept.memory().ask_ring() }.writer();
     let _ = keep(&mut &bytes[..], &mut ring, kept.memory());

@@ -22,5 +22,5 @@ use super::frame::Frame;
 pub const MOST_ASKED: usize = 4;
 
 fn numbered(number: u64, entries: &[u8]) -> Frame<'_> {
-    Frame { stream: 0, position: number, carried: 0, bytes: entries }
+    Frame::new(0, number, entries)
 }

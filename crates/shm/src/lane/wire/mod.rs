@@ -1,4 +1,32 @@
-//! The ways by which the frames of a lane leave a rank.
+//! The ways by which the frames of a lane leave a rank. What may leave, and when, is decided above them.
 
 pub mod ring;
 pub mod tcp;
+
+use super::frame::Frame;
+use super::grant::Socket;
+use super::memory::LaneMemory;
+
+/// The lane is of no more use. Whatever was posted may or may not have left.
+pub struct Broken;
+
+/// None of its calls may wait, and none may refer to the sender log once it has returned.
+pub trait Wire: Send {
+    /// Takes as many of `frames` as suit it, but at least one, and sends them in order. Call only once all has been flushed.
+    fn post(
+        &mut self,
+        frames: &mut dyn Iterator<Item = Frame<'_>>,
+        memory: &LaneMemory,
+    ) -> Result<(), Broken>;
+
+    /// Goes on with what has been posted, and says whether all of that has left.
+    fn flush(&mut self) -> Result<bool, Broken>;
+
+    /// The latest that is known of what all frames of this stream may cost together.
+    fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken>;
+
+    fn socket(&self) -> Option<&Socket>;
+
+    /// Whatever it had outside the heap did not come back.
+    fn discard_after_restore(self: Box<Self>);
+}

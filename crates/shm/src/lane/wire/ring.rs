@@ -1,39 +1,100 @@
-//! A lane within a machine: a copy into each receiver's ring.
+//! The receivers' rings. Within a machine they are the whole wire. Otherwise whoever reads the socket fills them.
 
-use crate::Address;
+use super::{Broken, Wire};
+use crate::lane::frame::{Frame, HEADER};
+use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
-use crate::lane::sending::{Cargo, Stream, prepare};
 use crate::ring::Writer;
+use crate::{Address, fd};
 use std::sync::atomic::Ordering::Acquire;
 
+/// For each stream, its narrow and its wide ring, and how to wake its receiver.
+pub struct Rings(Vec<([Writer; 2], Address)>);
+
+/// The streams that have their bits set.
 #[inline]
-pub fn copy_to_ring(
-    stream: &mut Stream,
-    ring: &mut Writer,
-    receiver: &Address,
-    memory: &LaneMemory,
-    cargo: &mut Cargo,
-) {
-    let shared = memory.stream(stream.index);
-    if stream.is_short_of_credit() {
-        stream.credit = shared.credit().load(Acquire);
+fn each(mut streams: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let first = (streams != 0).then(|| streams.trailing_zeros() as usize)?;
+        streams &= streams - 1;
+        Some(first)
+    })
+}
+
+impl Rings {
+    /// # Safety
+    /// They must not outlive `memory`. Only the lane's sender may use them, or else a rank within `try_reading`.
+    pub unsafe fn new(memory: &LaneMemory, doorbells: Vec<Address>) -> Rings {
+        // SAFETY: the caller's promise.
+        let writers = |index| [false, true].map(|is_wide| unsafe { memory.ring(index, is_wide) }.writer());
+        Rings((0..).zip(doorbells).map(|(index, doorbell)| (writers(index), doorbell)).collect())
     }
-    let (log, cleared, index) = (cargo.log, cargo.cleared, stream.index);
-    let (1.., carried) = prepare(std::slice::from_mut(stream), memory, cargo) else { return };
-    let give_up = || {
-        memory.outlet(index).close();
-        memory.note_broken();
-    };
-    if carried.is_some_and(|frame| !ring.push([&frame.header(), frame.bytes])) {
-        return give_up();
+
+    pub fn streams(&self) -> usize {
+        self.0.len()
     }
-    while let Some((frame, _)) = stream.claim(memory, log, cleared) {
-        if !ring.push([&frame.header(), frame.bytes]) {
-            return give_up();
+
+    /// Goes on from where other ranks have left off.
+    #[inline]
+    pub fn resume(&mut self, streams: u64) {
+        each(streams).for_each(|index| self.0[index].0.iter_mut().for_each(Writer::resume));
+    }
+
+    /// Copies a frame to the ring of each stream that it is for, but for those that have a bit in `skipped`.
+    #[inline]
+    pub fn push(
+        &mut self,
+        header: &[u8; HEADER],
+        frame: &Frame,
+        skipped: u64,
+        memory: &LaneMemory,
+    ) -> Result<(), Broken> {
+        for index in each(frame.streams()) {
+            let shared = memory.stream(index);
+            if skipped >> index & 1 == 0 {
+                let ring = &mut self.0[index].0[usize::from(shared.is_wide())];
+                ring.push([header, frame.bytes]).then_some(()).ok_or(Broken)?;
+            }
+            if frame.is_widening() {
+                shared.widen();
+            }
         }
-        memory.outlet(stream.index).note_shipped();
-        if shared.receiver.ring() {
-            crate::sync::wake_rank(receiver, crate::fd::inherited(crate::fd::WAKE));
+        Ok(())
+    }
+
+    /// Wakes the receivers of these streams, if they sleep.
+    #[inline]
+    pub fn wake(&self, streams: u64, memory: &LaneMemory) {
+        for index in each(streams).filter(|&index| memory.stream(index).receiver.ring()) {
+            crate::sync::wake_rank(&self.0[index].1, fd::inherited(fd::WAKE));
         }
     }
+}
+
+impl Wire for Rings {
+    fn post(
+        &mut self,
+        frames: &mut dyn Iterator<Item = Frame<'_>>,
+        memory: &LaneMemory,
+    ) -> Result<(), Broken> {
+        for frame in frames {
+            self.push(&frame.header(), &frame, 0, memory)?;
+            self.wake(frame.streams(), memory);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<bool, Broken> {
+        Ok(true)
+    }
+
+    fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken> {
+        Ok(memory.stream(stream).credit().load(Acquire))
+    }
+
+    fn socket(&self) -> Option<&Socket> {
+        None
+    }
+
+    fn discard_after_restore(self: Box<Self>) {}
 }

@@ -1,26 +1,24 @@
 //! A lane to another machine: one socket, and one write for all receivers there.
 
-use crate::lane::batching::Batching;
+use super::{Broken, Wire};
 use crate::lane::frame::{Frame, HEADER};
 use crate::lane::grant::Socket;
-use crate::lane::memory::LaneMemory;
-use crate::lane::sending::{Cargo, Stream, prepare};
+use crate::lane::memory::{LaneMemory, MOST_STREAMS};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags};
 use std::io::IoSlice;
-use std::ops::Range;
 
-const MOST_FRAMES_IN_A_WRITE: usize = 64;
+const MOST_FRAMES_IN_A_WRITE: usize = 32;
+/// This bounds what has to be copied aside if the socket is full.
+const LONG_WRITE: usize = 256 << 10;
 
 pub struct Connection {
-    pub socket: Socket,
-    pub batching: Batching,
-    /// The bytes that have been appended since the last write.
-    pub batched: usize,
-    /// The frames of the write that is being put together, with their bytes' places in the log.
-    frames: Vec<([u8; HEADER], Range<usize>)>,
+    socket: Socket,
+    /// Those of the write that is being put together.
+    headers: [[u8; HEADER]; MOST_FRAMES_IN_A_WRITE],
     /// What the socket did not take of the last write.
-    pub unwritten: Vec<u8>,
+    unwritten: Vec<u8>,
+    credit: [u64; MOST_STREAMS],
     unread_credit: Vec<u8>,
 }
 
@@ -28,86 +26,68 @@ impl Connection {
     pub fn new(socket: Socket) -> Connection {
         Connection {
             socket,
-            batching: Batching::new(),
-            batched: 0,
-            frames: Vec::new(),
+            headers: [[0; _]; _],
             unwritten: Vec::new(),
+            credit: [0; _],
             unread_credit: Vec::new(),
         }
     }
+}
 
-    pub fn ship(
-        &mut self,
-        streams: &mut [Stream],
-        memory: &LaneMemory,
-        cargo: &mut Cargo,
-    ) -> Result<(), Errno> {
-        let (log, cleared) = (cargo.log, cargo.cleared);
-        self.batched = 0;
-        if streams.iter().any(|stream| stream.is_short_of_credit() && !stream.backlog.pieces.is_empty()) {
-            self.read_credit(streams)?;
+impl Wire for Connection {
+    fn post(&mut self, frames: &mut dyn Iterator<Item = Frame<'_>>, _: &LaneMemory) -> Result<(), Broken> {
+        let (mut slices, mut count, mut len) = ([[IoSlice::new(&[]); 2]; MOST_FRAMES_IN_A_WRITE], 0, 0);
+        for (header, frame) in self.headers.iter_mut().zip(frames) {
+            *header = frame.header();
+            slices[count] = [header, frame.bytes].map(IoSlice::new);
+            (count, len) = (count + 1, len + frame.bytes.len());
+            if len > LONG_WRITE {
+                break;
+            }
         }
+        let mut slices = slices[..count].as_flattened_mut();
+        let written = write(&self.socket, slices)?;
+        IoSlice::advance_slices(&mut slices, written);
+        slices.iter().for_each(|slice| self.unwritten.extend_from_slice(slice));
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<bool, Broken> {
         if !self.unwritten.is_empty() {
             let written = write(&self.socket, &[IoSlice::new(&self.unwritten)])?;
             self.unwritten.drain(..written);
         }
-        while self.unwritten.is_empty() {
-            streams.iter().for_each(|stream| memory.outlet(stream.index).note_shipped());
-            self.frames.clear();
-            let (ready, carried) = prepare(streams, memory, cargo);
-            for stream in streams.iter_mut().filter(|stream| ready >> stream.index & 1 == 1) {
-                while self.frames.len() < MOST_FRAMES_IN_A_WRITE
-                    && let Some((frame, place)) = stream.claim(memory, log, cleared)
-                {
-                    self.frames.push((frame.header(), place));
-                }
-            }
-            if self.frames.is_empty() && carried.is_none() {
-                break;
-            }
-            let carried = carried.map(|frame| (frame.header(), frame.bytes));
-            let pieces = self.frames.iter().map(|(header, place)| (header, log.written(place.clone())));
-            let frames = carried.iter().map(|(header, bytes)| (header, *bytes)).chain(pieces);
-            let mut slices = [IoSlice::new(&[]); 2 * (1 + MOST_FRAMES_IN_A_WRITE)];
-            let mut slices = &mut slices[..2 * (carried.iter().len() + self.frames.len())];
-            for (pair, (header, bytes)) in slices.as_chunks_mut().0.iter_mut().zip(frames) {
-                *pair = [header, bytes].map(IoSlice::new);
-            }
-            let written = write(&self.socket, slices)?;
-            IoSlice::advance_slices(&mut slices, written);
-            slices.iter().for_each(|slice| self.unwritten.extend_from_slice(slice));
-        }
-        Ok(())
+        Ok(self.unwritten.is_empty())
     }
 
-    fn read_credit(&mut self, streams: &mut [Stream]) -> Result<(), Errno> {
+    fn credit(&mut self, stream: usize, _: &LaneMemory) -> Result<u64, Broken> {
         let mut bytes = [0; 64 * HEADER];
         match rustix::net::recv(&self.socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((0, _)) => return Err(Errno::PIPE),
-            Ok((len, _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
-            Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
-            Err(errno) => return Err(errno),
+            Ok((len @ 1.., _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
+            Err(Errno::AGAIN | Errno::INTR) => {}
+            Ok(_) | Err(_) => return Err(Broken),
         }
         let mut rest = &self.unread_credit[..];
-        while let Some(frame) =
-            Frame::split_off(&mut rest, crate::lane::MOST_STREAMS).map_err(|_| Errno::BADMSG)?
-        {
-            let stream = streams.iter_mut().find(|stream| stream.index == frame.stream);
-            stream.into_iter().for_each(|stream| stream.credit = frame.position);
+        while let Some(frame) = Frame::split_off(&mut rest, MOST_STREAMS).map_err(|_| Broken)? {
+            *self.credit.get_mut(frame.stream).ok_or(Broken)? = frame.position;
         }
         self.unread_credit.drain(..self.unread_credit.len() - rest.len());
-        Ok(())
+        Ok(self.credit[stream])
+    }
+
+    fn socket(&self) -> Option<&Socket> {
+        Some(&self.socket)
+    }
+
+    fn discard_after_restore(self: Box<Self>) {
+        std::mem::forget(self.socket);
     }
 }
 
-fn write(socket: &Socket, slices: &[IoSlice]) -> Result<usize, Errno> {
-    match rustix::net::sendmsg(
-        socket,
-        slices,
-        &mut Default::default(),
-        SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-    ) {
+fn write(socket: &Socket, slices: &[IoSlice]) -> Result<usize, Broken> {
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    match rustix::net::sendmsg(socket, slices, &mut Default::default(), flags) {
         Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-        result => result,
+        result => result.map_err(|_| Broken),
     }
 }

@@ -1,0 +1,65 @@
+//! Writes a message into the sender log. Each byte is read once, and the digest is of the log's copy.
+
+use super::envelope::{self, Header};
+use super::{Payload, Port, Request};
+use crate::Rank;
+use crate::ids::crc;
+
+/// A message on its way into the sender log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PendingSend {
+    pub(super) to: Rank,
+    header: [u8; envelope::SIZE],
+    /// Known once the payload has been appended.
+    trailer: Option<[u8; envelope::TRAILER]>,
+    len: usize,
+    appended: usize,
+    /// Completes when a synchronous send has been matched.
+    pub request: Option<Request>,
+}
+
+impl PendingSend {
+    #[inline]
+    pub(super) fn new(to: Rank, header: Header, request: Option<Request>) -> PendingSend {
+        let len = match header {
+            Header::Message(envelope) => envelope::SIZE + envelope.len as usize + envelope::TRAILER,
+            Header::Acknowledgement(_) => envelope::SIZE,
+        };
+        PendingSend { to, header: header.encode(), trailer: None, len, appended: 0, request }
+    }
+
+    /// Appends what there is room for, and says whether that was all. `digest` is the stream's.
+    #[inline]
+    pub(super) fn append(
+        &mut self,
+        port: &mut impl Port,
+        payload: &(impl Payload + ?Sized),
+        digest: &mut u32,
+    ) -> bool {
+        port.append(self.to, self.len - self.appended, |room| {
+            *digest = self.fill(room, payload, *digest);
+            *digest
+        });
+        self.appended == self.len
+    }
+
+    #[inline]
+    fn fill(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), mut digest: u32) -> u32 {
+        let (at, trailer_at) = (self.appended, envelope::SIZE + payload.size());
+        self.appended += room.len();
+        let (body, end) = room.split_at_mut(room.len().min(trailer_at.saturating_sub(at)));
+        let header = &self.header[at.min(envelope::SIZE)..self.appended.min(envelope::SIZE)];
+        body[..header.len()].copy_from_slice(header);
+        if body.len() > header.len() {
+            payload.read(at.saturating_sub(envelope::SIZE), &mut body[header.len()..]);
+        }
+        digest = crc(digest, body);
+        if !end.is_empty() {
+            let trailer = self.trailer.get_or_insert_with(|| envelope::trailer(digest));
+            let part = &trailer[at.saturating_sub(trailer_at)..][..end.len()];
+            end.copy_from_slice(part);
+            digest = crc(digest, part);
+        }
+        digest
+    }
+}

@@ -1,0 +1,49 @@
+//! Memory of the program's that a receive may write to.
+
+use regrow_protocol::rank::Buffer;
+
+/// Memory that is not in one piece.
+pub trait Scattered {
+    /// Stores the bytes of a payload from `offset` on, dropping what does not fit.
+    fn write(&self, offset: usize, bytes: &[u8]);
+}
+
+pub struct ProgramBuffer(Memory);
+
+enum Memory {
+    Contiguous { start: *mut u8, capacity: usize },
+    Scattered(*const dyn Scattered),
+}
+
+impl ProgramBuffer {
+    /// # Safety
+    /// `start` must stay valid for writes of `capacity` bytes until the receive completes.
+    pub unsafe fn new(start: *mut u8, capacity: usize) -> ProgramBuffer {
+        ProgramBuffer(Memory::Contiguous { start, capacity })
+    }
+
+    /// # Safety
+    /// `memory` must stay valid until the receive completes.
+    pub unsafe fn scattered(memory: *const dyn Scattered) -> ProgramBuffer {
+        ProgramBuffer(Memory::Scattered(memory))
+    }
+}
+
+impl Buffer for ProgramBuffer {
+    #[inline]
+    fn write(&mut self, offset: u64, bytes: &[u8]) {
+        let offset = offset as usize;
+        match self.0 {
+            _ if bytes.is_empty() => {}
+            Memory::Contiguous { capacity, .. } if offset >= capacity => {}
+            // SAFETY: this lies within the capacity that was promised to `new`.
+            Memory::Contiguous { start, capacity } => unsafe {
+                start
+                    .add(offset)
+                    .copy_from_nonoverlapping(bytes.as_ptr(), bytes.len().min(capacity - offset));
+            },
+            // SAFETY: promised to `scattered`.
+            Memory::Scattered(memory) => unsafe { (*memory).write(offset, bytes) },
+        }
+    }
+}
