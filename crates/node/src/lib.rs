@@ -11,7 +11,7 @@
 //! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
-//! | pace | measures how fast this machine is |
+//! | pace | measures how fast this machine is, and looks at its mounts |
 //! | leftovers | waits for what a rank has left running at its exit |
 //! | watchdog | ends the daemon if the event loop is stuck |
 #![deny(unsafe_code)]
@@ -53,6 +53,7 @@ mod loopback;
 mod member;
 mod memfd;
 mod metrics;
+mod mounts;
 mod notice;
 mod oom;
 mod orphans;

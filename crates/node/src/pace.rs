@@ -41,7 +41,12 @@ impl PaceMeter {
             BuildHasherDefault::<DefaultHasher>::new().hash_one((crate::rank_process::this_host(), own));
         blocking::spawn("pace", move |blocking| {
             let (mut history, mut last) = (History::default(), None::<Look>);
+            let mut reported_mounts = BTreeSet::new();
             for (report, (pids, bound)) in (1..).zip(requests) {
+                let mounts = crate::mounts::shared(blocking);
+                if std::mem::replace(&mut reported_mounts, mounts.clone()) != mounts {
+                    member.propose(Proposal::Mounts { machine, report, mounts });
+                }
                 let look = Look::at(&pids, blocking);
                 let cores = if bound.is_empty() { own.count() as usize } else { bound.len() };
                 let share = last.and_then(|last| look.share_since(&last, cores));

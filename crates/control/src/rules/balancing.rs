@@ -55,6 +55,8 @@ pub(super) struct Balancing {
     forbids_restarts: bool,
     pub has_uneven_sets: bool,
     pub paces: Paces,
+    /// The number of each live machine's latest report on its mounts, and those.
+    pub mounts: BTreeMap<MachineId, (u64, BTreeSet<u32>)>,
 }
 
 impl Ledger {

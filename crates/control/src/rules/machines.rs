@@ -190,6 +190,7 @@ impl Ledger {
         self.signalled.remove(&id);
         self.forget_store(id);
         self.forget_pace(id);
+        self.balancing.mounts.remove(&id);
         self.stir();
         self.links.forget(id);
         self.voters.strike(id);

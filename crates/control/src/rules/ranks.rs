@@ -51,6 +51,7 @@ impl Ledger {
             &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
             &Proposal::Pace { machine, report, .. } => self.is_pace_news(machine, report),
+            &Proposal::Mounts { machine, report, .. } => self.is_mount_news(machine, report),
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
@@ -219,6 +220,7 @@ impl Ledger {
                 self.stay_for(incarnation_id.rank, reason)
             }
             Proposal::Pace { machine, report, pace } => self.note_pace(machine, report, pace),
+            Proposal::Mounts { machine, report, ref mounts } => self.note_mounts(machine, report, mounts),
             Proposal::BadLink { ends, urgency } => self.judge_link(ends, urgency),
             Proposal::Store { machine, report, ref trouble } => {
                 self.note_store(machine, report, trouble.as_ref())

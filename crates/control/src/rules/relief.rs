@@ -4,10 +4,11 @@
 //! and a rank that no failure has touched keeps its process.
 
 use super::Ledger;
+use super::balancing::REVIEW_MS;
 use regrow_protocol::roster::Occupancy;
 use regrow_protocol::{MachineId, Rank};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Ranks that go to one machine.
 struct Party {
@@ -17,6 +18,15 @@ struct Party {
 }
 
 impl Ledger {
+    pub(super) fn is_mount_news(&self, id: MachineId, report: u64) -> bool {
+        !self.roster.is_lost(id) && self.balancing.mounts.get(&id).is_none_or(|known| known.0 < report)
+    }
+
+    pub(super) fn note_mounts(&mut self, id: MachineId, report: u64, mounts: &BTreeSet<u32>) {
+        self.balancing.mounts.insert(id, (report, mounts.clone()));
+        self.review_at(self.unix_ms + REVIEW_MS);
+    }
+
     pub(super) fn relief(
         &self,
         may_go: impl Fn(Rank) -> bool,
@@ -24,8 +34,16 @@ impl Ledger {
     ) -> BTreeMap<Rank, MachineId> {
         let (roster, doubted) = (&self.roster, self.doubted());
         let hosts = roster.occupancies();
-        let is_sound =
-            |id: &MachineId| may_take(*id) && !doubted.contains(id) && !roster.full_stores.contains(id);
+        let none = BTreeSet::new();
+        let mounts = |id: &MachineId| self.balancing.mounts.get(id).map_or(&none, |(_, mounts)| mounts);
+        // A rank may open a file at any time on what all its machines have had.
+        let needed = hosts.keys().map(mounts).cloned().reduce(|all, one| &all & &one).unwrap_or_default();
+        let is_sound = |id: &MachineId| {
+            may_take(*id)
+                && !doubted.contains(id)
+                && !roster.full_stores.contains(id)
+                && needed.is_subset(mounts(id))
+        };
         let platform = |id: MachineId| roster.machines[&id].platform;
         // In thousandths of a rank for each core. Cores that are left over gain nothing.
         let crowding = |id: MachineId, ranks: usize| {

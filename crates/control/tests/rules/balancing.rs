@@ -249,6 +249,23 @@ fn ranks_do_not_go_to_another_platform_a_full_store_or_too_few_cores() {
 }
 
 #[test]
+fn a_machine_gets_ranks_only_once_it_has_the_mounts_that_all_hosts_have() {
+    let mut job = Timed::on(6);
+    let report = |id, report, mounts: &[u32]| {
+        Command::Propose(Proposal::Mounts {
+            machine: MachineId(id),
+            report,
+            mounts: mounts.iter().copied().collect(),
+        })
+    };
+    (0..6).for_each(|id| _ = job.decide(report(id, 1, &[7, 8, 100 + id as u32])));
+    job.silence([1]).join(10, machine(1, 0)).decide(report(10, 1, &[7])).repair();
+    assert_eq!(job.pass(60).moves(), []);
+    job.decide(report(10, 2, &[7, 8]));
+    assert_eq!(job.pass(1).moves(), [(2, 10), (3, 10)]);
+}
+
+#[test]
 fn a_rack_of_a_thousand_machines_gets_its_ranks_back_in_one_move() {
     let mut job = Timed::of((0..1000).map(|id| machine(id, id / 40)));
     job.decide(Command::Silence(Silence::overdue((0..40).map(MachineId))));

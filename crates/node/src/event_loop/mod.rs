@@ -138,7 +138,7 @@ impl EventLoop {
                 .values()
                 .map(|rank_process| (rank_process.incarnation_id, rank_process.processes())),
         );
-        if let Some(pace) = &mut self.state.pace {
+        if let Some(pace) = self.state.pace.as_mut().filter(|_| !self.state.roster.is_lost(self.state.me)) {
             let running = self.state.rank_processes.values().filter(|it| it.is_communicating());
             pace.tick(now, running.map(|it| (it.pid(), &it.cpus[..])));
         }

@@ -251,6 +251,8 @@ pub enum Proposal {
     Swept { era: u64 },
     /// How fast this machine has lately been. The greatest `report` counts.
     Pace { machine: MachineId, report: u64, pace: Pace },
+    /// Likewise, a digest of the path of each shared file system that it has.
+    Mounts { machine: MachineId, report: u64, mounts: BTreeSet<u32> },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.
