@@ -4,7 +4,8 @@ use crate::blocking::Blocking;
 use std::collections::BTreeSet;
 use std::path::Path;
 
-const SHARED: &str = "nfs nfs4 lustre gpfs ceph beegfs panfs gfs2 ocfs2 cifs smb3 fuse.glusterfs fuse.ceph-fuse autofs";
+const SHARED: &str =
+    "nfs nfs4 lustre gpfs ceph beegfs panfs gfs2 ocfs2 cifs smb3 fuse.glusterfs fuse.ceph-fuse autofs";
 
 /// A digest of the path of each.
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
@@ -15,9 +16,11 @@ pub fn shared(_: &Blocking) -> BTreeSet<u32> {
 
 fn shared_in(table: &str) -> Vec<&str> {
     let mounts = table.lines().filter_map(|line| line.split(' ').nth(1).zip(line.split(' ').nth(2)));
-    let automatic = Vec::from_iter(mounts.clone().filter(|&(_, kind)| kind == "autofs").map(|(path, _)| path));
+    let automatic =
+        Vec::from_iter(mounts.clone().filter(|&(_, kind)| kind == "autofs").map(|(path, _)| path));
     // What is mounted on demand comes and goes, so its automounter stands for it.
-    let is_lasting = |path: &str, kind| kind == "autofs" || !automatic.iter().any(|top| Path::new(path).starts_with(top));
+    let is_lasting =
+        |path: &str, kind| kind == "autofs" || !automatic.iter().any(|top| Path::new(path).starts_with(top));
     let counts = |&(path, kind): &(&str, &str)| {
         SHARED.split(' ').any(|shared| shared == kind) && !path.starts_with("/proc/")
     };

@@ -197,8 +197,9 @@ impl Ledger {
                 }
             }
         }
-        self.advance_drains();
+        // In this order, since the drain of an idle machine may be over at once, and ranks may have been bound for that.
         self.advance_moves();
+        self.advance_drains();
         self.end_recounts();
         // While more machines are being lost, what the job can lose is about to change, and is no news.
         if self.degraded && self.roster.end.is_none() && self.suspects.is_empty() && self.is_repaired() {

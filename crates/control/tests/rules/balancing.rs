@@ -175,6 +175,16 @@ fn a_move_gives_way_to_a_silence_a_loss_a_drain_an_archive_a_stop_and_a_mark() {
 }
 
 #[test]
+fn a_move_is_called_off_if_its_target_is_drained_in_one_decision() {
+    let mut job = Timed::on(7);
+    job.silence([1]).repair().join(10, machine(1, 0));
+    assert_eq!(job.pass(15).moves().len(), 2);
+    let task = Task::Drain { machines: ids([10]), is_forced: false };
+    job.decide(Command::Propose(Proposal::Order(Order { number: 0, ticket: 0, task })));
+    assert_eq!((job.lost(), job.moves()), (vec![1, 10], vec![]));
+}
+
+#[test]
 fn nothing_moves_in_a_job_that_any_restart_would_halt() {
     let mut job = Timed::on(6);
     job.silence([1]).repair().join(10, machine(1, 0)).repair();
