@@ -52,7 +52,7 @@ impl<'w> Writer<'w> {
     /// # Safety
     /// The pages must be readable.
     pub unsafe fn pages(&mut self, address: u64, len: u64) -> Result<Extent> {
-        self.end = self.end.next_multiple_of(PAGE);
+        self.align_for(len)?;
         // SAFETY: as promised.
         unsafe { self.sink.copy(self.end, address, len)? };
         Ok(self.advance(len))
@@ -63,6 +63,18 @@ impl<'w> Writer<'w> {
         self.end = self.end.next_multiple_of(PAGE);
         let len = self.sink.copy_readable(self.end, address, len)?;
         Ok(self.advance(len))
+    }
+
+    /// A vault is not sent a block that it has at the same offset. So a long run starts at a round one, and stays there when
+    /// what comes before it gains a few pages. The gap is less than a hundredth of the run.
+    fn align_for(&mut self, len: u64) -> Result<()> {
+        static ZEROES: [u8; PAGE as usize] = [0; _];
+        let alignment = (len / 256).next_power_of_two().clamp(PAGE, 2 << 20);
+        self.end = self.end.next_multiple_of(PAGE);
+        while !self.end.is_multiple_of(alignment) {
+            self.bytes(&ZEROES)?;
+        }
+        Ok(())
     }
 
     fn advance(&mut self, len: u64) -> Extent {
