@@ -49,20 +49,18 @@ fn pays(compressed: usize, original: usize) -> bool {
 impl Codec {
     /// Gives `None` for a block that is better left as it is.
     pub fn compress(&mut self, block: &[u8]) -> Option<&[u8]> {
-        if block.len() < PIECES * PIECE {
+        if let Some(zeroes) = compress_zeroes(block) {
+            return Some(zeroes);
+        } else if block.len() < PIECES * PIECE {
             return None;
         }
-        let (method, len, checksum) = if block.chunks(PIECE).all(|piece| *piece == [0; PIECE][..piece.len()])
-        {
-            (ZEROES, 0, 0)
-        } else {
-            let mut sample = [[0; PIECE]; PIECES];
-            for (index, piece) in sample.iter_mut().enumerate() {
-                piece.copy_from_slice(&block[block.len() / PIECES / 8 * 8 * index..][..PIECE]);
-            }
-            let (len, method) = self.best_method(sample.as_flattened());
-            pays(len, PIECES * PIECE).then(|| (method, self.encode(method, block), crc32fast::hash(block)))?
-        };
+        let mut sample = [[0; PIECE]; PIECES];
+        for (index, piece) in sample.iter_mut().enumerate() {
+            piece.copy_from_slice(&block[block.len() / PIECES / 8 * 8 * index..][..PIECE]);
+        }
+        let (len, method) = self.best_method(sample.as_flattened());
+        let (len, checksum) =
+            pays(len, PIECES * PIECE).then(|| (self.encode(method, block), crc32fast::hash(block)))?;
         let end = (HEADER + len).next_multiple_of(ALIGNMENT);
         let output = at_least(&mut self.output, end);
         output[0] = method;
@@ -133,13 +131,19 @@ impl Codec {
     }
 }
 
+/// What [`Codec::compress`] gives for a block of zeroes. Any other is soon told apart.
+pub fn compress_zeroes(block: &[u8]) -> Option<&'static [u8]> {
+    let is_zero = |piece: &[u8]| *piece == [0; PIECE][..piece.len()];
+    (block.len() >= PIECES * PIECE && block.chunks(PIECE).all(is_zero)).then_some(&[ZEROES; ALIGNMENT])
+}
+
 /// Whether `stored` stands for `size` zeroes, which a new file has already.
 pub fn is_zeroes(stored: &[u8], size: usize) -> bool {
     stored.len() < size && *stored == [ZEROES; ALIGNMENT]
 }
 
 /// The first `len` bytes of a buffer that never shrinks, and so is not cleared again and again.
-fn at_least(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+pub fn at_least(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
     buffer.resize(buffer.len().max(len), 0);
     &mut buffer[..len]
 }

@@ -69,9 +69,8 @@ impl<'a> Mapped<'a> {
     /// Writes past the caches, which the ranks need more. Refuses what is not within the prepared page.
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> bool {
         let (words, rest) = bytes.as_chunks::<{ size_of::<__m128i>() }>();
-        let is_prepared = |page| page <= offset && offset + bytes.len() as u64 <= page + HUGE;
         let to = self.address(offset).cast::<__m128i>();
-        if !self.prepared.is_some_and(is_prepared) || !rest.is_empty() || !to.is_aligned() {
+        if !self.is_prepared(offset, bytes.len()) || !rest.is_empty() || !to.is_aligned() {
             return false;
         }
         // SAFETY: the destination is mapped and aligned, and nothing else refers to it. Every x86-64
@@ -83,6 +82,17 @@ impl<'a> Mapped<'a> {
             _mm_sfence();
         }
         true
+    }
+
+    /// Lends bytes of the prepared page, to be filled.
+    pub fn place(&mut self, offset: u64, len: usize) -> Option<&mut [u8]> {
+        // SAFETY: they are mapped, and nothing else refers to them while `self` is borrowed.
+        self.is_prepared(offset, len)
+            .then(|| unsafe { std::slice::from_raw_parts_mut(self.address(offset), len) })
+    }
+
+    fn is_prepared(&self, offset: u64, len: usize) -> bool {
+        self.prepared.is_some_and(|page| page <= offset && offset + len as u64 <= page + HUGE)
     }
 
     fn address(&self, offset: u64) -> *mut u8 {
@@ -97,7 +107,7 @@ impl<'a> Mapped<'a> {
 
 impl Drop for Mapped<'_> {
     fn drop(&mut self) {
-        // SAFETY: the reservation is ours, and no reference into it is ever made.
+        // SAFETY: the reservation is ours, and no reference into it outlives `self`.
         let _ = unsafe { munmap(self.reservation.cast(), (self.len + HUGE) as usize) };
     }
 }

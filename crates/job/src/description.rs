@@ -6,7 +6,7 @@ use crate::{InputCheck, Resumed};
 use regrow_control::{Config, Founder};
 use regrow_protocol::carry::Mode;
 use regrow_protocol::roster::Machine;
-use regrow_protocol::{FirstPlacement, MachineId, Rank};
+use regrow_protocol::{Copies, FirstPlacement, MachineId, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
@@ -75,6 +75,8 @@ pub struct Description {
     pub protection: bool,
     #[serde(default)]
     pub receipts: Mode,
+    #[serde(default)]
+    pub copies: Copies,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
     /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.
@@ -206,7 +208,7 @@ impl Description {
             first_life,
             protected: self.protection,
             carries: self.carries(),
-            copies: Default::default(),
+            copies: self.copies,
             keep_archives: self.keep_archives,
             rebalance_after: self.rebalance_after,
             wait_for_machines: self.wait_for_machines,

@@ -41,6 +41,7 @@ fn description() -> Description {
         has_launcher: false,
         has_own_store: false,
         log_memory: Some(1 << 30),
+        copies: Default::default(),
         log_spill: 4 << 30,
         wait_for_machines: Duration::from_secs(300),
         failure_timeout: Duration::from_secs(3),

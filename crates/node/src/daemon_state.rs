@@ -120,6 +120,13 @@ impl DaemonState {
         }
     }
 
+    /// Those that the roster knows, if any.
+    fn holders(&self, holders: &[Holder]) -> Option<Vec<regrow_vault::Holder>> {
+        let place =
+            |it: &Holder| Some(regrow_vault::Holder { place: self.place(it.machine)?, share: it.share });
+        Some(Vec::from_iter(holders.iter().filter_map(place))).filter(|known| !known.is_empty())
+    }
+
     pub fn is_leaving_output(&mut self) -> bool {
         let now = self.clock.now();
         self.rank_processes.iter_mut().any(|(&rank, rank_process)| {
@@ -417,9 +424,9 @@ impl Vaults for DaemonIo<'_> {
         self.state.vault.cancel(rank);
     }
 
-    fn deposit(&mut self, CopyId { checkpoint: id, .. }: CopyId, to: MachineId) {
+    fn deposit(&mut self, id: CopyId, to: MachineId) {
         let state = &mut *self.state;
-        if let Some(RankProcess { pinned: Some(pinned), .. }) = state.rank_processes.get(&id.rank)
+        if let Some(RankProcess { pinned: Some(pinned), .. }) = state.rank_processes.get(&id.checkpoint.rank)
             && let Some(place) = state.place(to)
         {
             state.vault.deposit(id, pinned.clone(), place);
@@ -432,22 +439,24 @@ impl Vaults for DaemonIo<'_> {
         }
     }
 
-    fn rebuild(&mut self, _: CopyId, _: &[Holder], _: MachineId) {
-        unreachable!("all copies are whole")
+    fn rebuild(&mut self, id: CopyId, from: &[Holder], to: MachineId) {
+        if let Some((from, to)) = self.state.holders(from).zip(self.state.place(to)) {
+            self.state.vault.rebuild(id, from, to);
+        }
     }
 
     fn fetch(&mut self, id: CheckpointId, from: &[Holder]) {
-        if let Some(place) = self.state.place(from[0].machine) {
-            self.state.vault.fetch(id, place);
+        if let Some(from) = self.state.holders(from) {
+            self.state.vault.fetch(id, from);
         }
     }
 
     fn is_in_doubt(&mut self, id: CopyId) -> bool {
-        self.state.vault.is_in_doubt(id.checkpoint)
+        self.state.vault.is_in_doubt(id)
     }
 
     fn remove(&mut self, id: CopyId) {
-        self.state.vault.remove(id.checkpoint);
+        self.state.vault.remove(id);
     }
 }
 

@@ -31,14 +31,17 @@ impl Notice {
     pub fn of_vault(event: Event, me: MachineId, store: &Path, patience: Duration) -> Notice {
         tracing::debug!("vault: {event:?}");
         match event {
-            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id.into())),
+            Event::Arrived(id) => Notice::Vault(VaultEvent::Arrived(id)),
             Event::Damaged { id, reason } => {
-                let (number, rank, store) = (id.number, id.rank, store.display());
-                tracing::warn!("the copy of checkpoint {number} of rank {rank} in {store} is lost: {reason}");
-                Notice::Vault(VaultEvent::Damaged(id.into()))
+                let (number, rank, store) = (id.checkpoint.number, id.checkpoint.rank, store.display());
+                let form = if id.share.is_some() { "share" } else { "copy" };
+                tracing::warn!(
+                    "the {form} of checkpoint {number} of rank {rank} in {store} is lost: {reason}"
+                );
+                Notice::Vault(VaultEvent::Damaged(id))
             }
             Event::DepositFailed { id, to, reason } => {
-                Notice::Vault(VaultEvent::DepositFailed { copy: id.into(), to: to.unwrap_or(me), reason })
+                Notice::Vault(VaultEvent::DepositFailed { copy: id, to: to.unwrap_or(me), reason })
             }
             Event::FetchFailed { id, from, reason } => Notice::Fetch { id, from, outcome: Err(reason) },
             Event::Fetched { id, from, file, checksums } => {

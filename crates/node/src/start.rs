@@ -172,7 +172,7 @@ pub fn start(
             carries: description.carries(),
             checkpoint_every: description.first_interval(),
             archive_every: description.archive_every,
-            copies: Default::default(),
+            copies: description.copies,
             wait_for_machines: description.wait_for_machines,
             limits: Limits {
                 busy_receiver: description.first_log_budget() / 64,

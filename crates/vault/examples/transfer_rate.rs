@@ -55,7 +55,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let deposit = rate(AT_ONCE, start);
 
         let start = Instant::now();
-        near.fetch(id(0), there);
+        near.fetch(id(0), vec![there.into()]);
         let fetched = events.recv()?;
         assert!(matches!(fetched, Event::Fetched { .. }));
         let fetch = rate(1, start);

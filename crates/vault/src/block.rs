@@ -5,55 +5,116 @@
 //! checksum is then of the compressed bytes, so nothing but a fetch has to expand them.
 
 use crate::Failure;
+use crate::code;
 use crate::message::Channel;
+use regrow_protocol::Share;
 use regrow_transport::Bare;
+use serde::{Deserialize, Serialize};
 
 /// Small enough to stay in a core's cache between its copies.
 pub const BLOCK: usize = 128 << 10;
 
-#[derive(Clone, Copy)]
-pub struct Block<'a> {
-    /// In the checkpoint, before any compression.
-    pub offset: u64,
-    /// They are compressed if they are fewer than were asked for.
-    pub bytes: &'a [u8],
+/// Two blocks with the same digest are stored as the same bytes.
+pub type Digest = [u8; 16];
+
+/// What goes with the bytes of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// It is compressed if this is less than its size.
+    pub len: usize,
     pub checksum: u32,
+    /// Only a block that is likely to be [unchanged](crate::unchanged) next time has one.
+    pub digest: Option<Digest>,
 }
 
-impl<'a> Block<'a> {
-    /// The checksum covers the offset, so that the right bytes in the wrong place are wrong.
-    pub fn new(offset: u64, bytes: &'a [u8]) -> Block<'a> {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update(&offset.to_le_bytes());
-        hasher.update(bytes);
-        Block { offset, bytes, checksum: hasher.finalize() }
+impl Head {
+    pub fn of(bytes: &[u8]) -> Head {
+        Head { len: bytes.len(), checksum: crc32fast::hash(bytes), digest: None }
     }
 }
 
-/// Somewhere that a checkpoint comes from. Blocks are asked for in order.
+/// Which blocks a copy has.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Shape {
+    /// Of the checkpoint.
+    pub length: u64,
+    pub share: Option<Share>,
+}
+
+impl Shape {
+    pub fn whole(length: u64) -> Shape {
+        Shape { length, share: None }
+    }
+
+    /// How many blocks of the checkpoint make a stripe, and how many of parity go with them.
+    /// A copy has one block for each stripe.
+    pub fn code(self) -> (usize, usize) {
+        self.share.map_or((1, 0), |share| (share.data.into(), share.parity.into()))
+    }
+
+    /// Which block of each stripe the copy has.
+    pub fn column(self) -> usize {
+        self.share.map_or(0, |share| share.index.into())
+    }
+
+    pub fn blocks(self) -> usize {
+        self.length.div_ceil((self.code().0 * BLOCK) as u64) as usize
+    }
+
+    /// The size of the checkpoint's block with this number. Those beyond its end are empty.
+    pub fn size(self, number: usize) -> usize {
+        self.length.saturating_sub((number * BLOCK) as u64).min(BLOCK as u64) as usize
+    }
+
+    /// The most that one of the copy's blocks can take.
+    pub fn longest_block(self) -> usize {
+        let (data, _) = self.code();
+        if self.column() < data { self.size(0) } else { code::parity_len(data, self.size(0)) }
+    }
+
+    /// The most that the copy can take.
+    pub fn room(self) -> u64 {
+        self.share.map_or(self.length, |_| (self.blocks() as u64).saturating_mul(self.longest_block() as u64))
+    }
+}
+
+/// Somewhere that a copy comes from. Each block is advanced to in turn, and then used once.
 pub trait Blocks {
-    fn length(&self) -> u64;
+    fn shape(&self) -> Shape;
 
-    /// The block at `offset`, checked. It stands for exactly `size` bytes.
-    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure>;
-
-    fn send_block(&mut self, offset: u64, size: usize, channel: &mut Channel) -> Result<(), Failure> {
-        let Block { checksum, bytes, .. } = self.block(offset, size)?;
-        channel.send_block(checksum, Bare::Memory(bytes))
+    /// Whether the block is the one with this digest. It is then passed over, in place of being advanced to.
+    fn skip_if(&mut self, _number: usize, _digest: Digest) -> Result<bool, Failure> {
+        Ok(false)
     }
 
-    /// Hands every block to `sink`, with the size that it stands for.
-    fn pour(&mut self, mut sink: impl FnMut(Block<'_>, usize) -> Result<(), Failure>) -> Result<(), Failure> {
-        each_block(self.length(), |offset, size| sink(self.block(offset, size)?, size))
-    }
-}
+    fn advance(&mut self, number: usize) -> Result<Head, Failure>;
 
-/// Gives `work` the offset and size of each block in turn.
-pub fn each_block(
-    length: u64,
-    mut work: impl FnMut(u64, usize) -> Result<(), Failure>,
-) -> Result<(), Failure> {
-    (0..length)
-        .step_by(BLOCK)
-        .try_for_each(|offset| work(offset, (length - offset).min(BLOCK as u64) as usize))
+    /// They have been checked.
+    fn bytes(&mut self, head: Head) -> Result<&[u8], Failure>;
+
+    fn send(&mut self, head: Head, channel: &mut Channel) -> Result<(), Failure> {
+        channel.send_block(head, Bare::Memory(self.bytes(head)?))
+    }
+
+    /// Puts the bytes in `place`, with no copy on the way if it can.
+    fn fill(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
+        self.bytes(head).map(|bytes| place.copy_from_slice(bytes))
+    }
+
+    /// Gives `None` for a block that has the digest which is listed for it.
+    fn advance_if_changed(
+        &mut self,
+        number: usize,
+        digests: &[Option<Digest>],
+    ) -> Result<Option<Head>, Failure> {
+        match digests.get(number) {
+            Some(&Some(digest)) if self.skip_if(number, digest)? => Ok(None),
+            _ => self.advance(number).map(Some),
+        }
+    }
+
+    fn block(&mut self, number: usize) -> Result<(Head, &[u8]), Failure> {
+        let head = self.advance(number)?;
+        Ok((head, self.bytes(head)?))
+    }
 }

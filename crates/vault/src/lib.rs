@@ -8,25 +8,34 @@ mod beat;
 mod block;
 #[expect(unsafe_code, reason = "calls sync_file_range")]
 mod block_writer;
+mod caching_engine;
 mod calls;
 mod checksums;
+mod code;
+mod copy;
+mod deposit;
+mod fetch;
 mod fullness;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod gather;
 mod loan;
 mod message;
 mod patience;
+mod preparer;
 #[expect(unsafe_code, reason = "sets the scheduling policy")]
 mod priority;
 mod recycled_files;
 mod room;
 mod scratch;
 mod scrub;
+mod store;
 mod store_dir;
+mod stored_file;
 mod tails;
 mod thread_pool;
 mod throttle;
-mod transfer;
+mod unchanged;
 mod vault;
 mod window;
 
@@ -34,7 +43,7 @@ pub use checksums::Checksums;
 pub use patience::{Progress, with_patience};
 pub use vault::Vault;
 
-use regrow_protocol::{CheckpointId, Destination, MachineId};
+use regrow_protocol::{CheckpointId, CopyId, Destination, MachineId, Share};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
@@ -84,7 +93,7 @@ pub struct Traffic {
     /// The two parts of the checkpoints that it has deposited on other machines, or forwarded to them.
     pub images_sent: u64,
     pub tails_sent: u64,
-    /// The copies that it has written, and what they would have been without compression.
+    /// The copies that it has written, and what they would have been with no block compressed or left out.
     pub stored: u64,
     pub stored_uncompressed: u64,
 }
@@ -106,21 +115,35 @@ impl Place {
     }
 }
 
+/// A vault that has a copy of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub place: Place,
+    /// `None` for a whole copy.
+    pub share: Option<Share>,
+}
+
+impl From<Place> for Holder {
+    fn from(place: Place) -> Holder {
+        Holder { place, share: None }
+    }
+}
+
 /// In `to` and `from`, `None` is this machine.
 #[derive(Debug)]
 pub enum Event {
     /// This machine now holds the checkpoint: its bytes and its name are synced. A repeated deposit
     /// replaces the copy, and arrives again.
-    Arrived(CheckpointId),
-    /// A deposit or forward from this machine failed. If only the last word was lost, it has arrived.
+    Arrived(CopyId),
+    /// A deposit, forward or rebuild from this machine failed. If only the last word was lost, it has arrived.
     DepositFailed {
-        id: CheckpointId,
+        id: CopyId,
         to: Option<MachineId>,
         reason: String,
     },
     /// This machine's copy was missing or wrong when it was read or scrubbed, and it no longer holds one.
     Damaged {
-        id: CheckpointId,
+        id: CopyId,
         reason: String,
     },
     /// `file` held exactly the checkpoint, and nothing that the vault does later affects it. It is only for reading.
@@ -155,6 +178,11 @@ enum Failure {
     Garbled,
     #[error("the checkpoint cannot be decompressed")]
     Malformed,
+    #[error("the shares of the checkpoint do not fit together")]
+    Mismatched,
+    /// `None` is this machine.
+    #[error("{1}")]
+    OfHolder(Option<MachineId>, Box<Failure>),
     #[error("the other vault sent something unexpected")]
     Unexpected,
     #[error("the transfer was abandoned")]
@@ -165,4 +193,10 @@ enum Failure {
     Reported(String),
     #[error(transparent)]
     Wire(#[from] regrow_transport::Error),
+}
+
+impl Failure {
+    fn of(holder: Holder, failure: Failure) -> Failure {
+        Failure::OfHolder(holder.place.machine(), Box::new(failure))
+    }
 }

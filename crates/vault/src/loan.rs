@@ -3,45 +3,58 @@
 //! The deposits of one source share a [window](crate::window). So only the first to reach a block has to read it,
 //! and the kernel sends one that is not compressed to the other vaults straight from the source's file.
 
-use crate::block::{Block, Blocks};
+use crate::block::{Blocks, Digest, Head, Shape};
 use crate::message::Channel;
+use crate::preparer::{Body, History, Preparer, Profile, Seat};
 use crate::tails::{self, LEAST_SHARED, MOST_LISTED};
-use crate::window::{Cursor, Prepared, Preparer};
+use crate::window::Cursor;
 use crate::{Failure, Source, Stretch, Tail};
+use regrow_compress::at_least;
+use regrow_protocol::Share;
 use regrow_transport::Bare;
 use std::sync::{Arc, Mutex};
 
 /// It can be taken back at any moment, whatever its transfer is stuck in.
-#[derive(Default)]
 pub struct Loan {
     source: Mutex<Option<Arc<dyn Source>>>,
-    cursor: Cursor,
-    /// Empty if they are so short, or so many, that they are sent and stored with the rest.
+    seat: Seat,
+    /// Empty for a share, and if they are so short or so many that they are sent and stored with the rest.
     pub tails: Vec<Tail>,
     /// The bytes of the tails that are, and of the head.
     pub unshared: u64,
-    /// The bytes before `tails`.
-    length: u64,
 }
 
 impl Loan {
-    pub fn of<'a>(source: Arc<dyn Source>, mut others: impl Iterator<Item = &'a Loan>) -> Loan {
+    /// `history` is that of the rank's last checkpoint, and is replaced unless one of `others` has the same source.
+    pub fn of<'a>(
+        source: Arc<dyn Source>,
+        share: Option<Share>,
+        others: impl Iterator<Item = &'a Loan>,
+        history: &mut History,
+    ) -> Loan {
         let bytes =
             tails::total(source.tails().iter().map(|tail| &tail.range)).expect("they are in the source");
-        let (tails, unshared) = if bytes < LEAST_SHARED || source.tails().len() > MOST_LISTED {
-            (Vec::new(), bytes)
-        } else {
-            (source.tails().to_vec(), 0)
+        let tails_at =
+            (bytes >= LEAST_SHARED && source.tails().len() <= MOST_LISTED).then(|| source.len() - bytes);
+        let (shape, tails, unshared) = match tails_at {
+            Some(length) if share.is_none() => (Shape::whole(length), source.tails().to_vec(), 0),
+            _ => (Shape { length: source.len(), share }, Vec::new(), bytes),
         };
-        let length = source.len() - (bytes - unshared);
-        let unshared = unshared + source.head_len();
-        let sibling = others.find(|other| other.source().is_ok_and(|it| Arc::ptr_eq(&it, &source)));
-        let cursor = sibling.map_or_else(|| Cursor::first(length), |other| other.cursor.sibling());
-        Loan { source: Mutex::new(Some(source)), cursor, tails, unshared, length }
+        let (data, parity) = shape.code();
+        let unshared = (unshared + source.head_len()) / data as u64;
+
+        let is_sibling = |other: &&Loan| other.source().is_ok_and(|it| Arc::ptr_eq(&it, &source));
+        let siblings: Vec<&Seat> = others.filter(is_sibling).map(|other| &other.seat).collect();
+        let new = || Arc::new(Profile::new(source.len(), tails_at, Arc::clone(history)));
+        let profile = siblings.first().map_or_else(new, |seat| Arc::clone(&seat.profile));
+        *history = Arc::clone(&profile.history);
+        let alike = siblings.iter().find(|seat| seat.shape.code() == shape.code());
+        let cursor = alike.map_or_else(|| Cursor::first(data + parity), |seat| seat.cursor.sibling());
+        Loan { source: Mutex::new(Some(source)), seat: Seat { shape, profile, cursor }, tails, unshared }
     }
 
     pub fn take_back(&self) -> Option<Arc<dyn Source>> {
-        self.cursor.leave();
+        self.seat.cursor.leave();
         self.source.lock().unwrap().take()
     }
 
@@ -54,17 +67,19 @@ impl Loan {
         Ok(Borrowed {
             loan: self,
             stretch: self.source()?.stretch(),
-            preparer: self.cursor.preparer(),
-            compressed: Arc::default(),
+            preparer: Preparer::new(&self.seat, &|buffer, at| self.read(buffer, at))?,
+            buffer: Vec::new(),
         })
     }
 
     pub fn read_tails(&self, buffer: &mut [u8], offset: u64) -> Result<(), Failure> {
-        self.read(buffer, self.length + offset)
+        self.read(buffer, self.seat.shape.length + offset)
     }
 
     fn read(&self, buffer: &mut [u8], offset: u64) -> Result<(), Failure> {
-        self.source()?.read_at(buffer, offset).map_err(Failure::Read)?;
+        if !buffer.is_empty() {
+            self.source()?.read_at(buffer, offset).map_err(Failure::Read)?;
+        }
         // Its owner may have begun to reuse the bytes as soon as it cancelled.
         self.source().map(drop)
     }
@@ -74,60 +89,56 @@ impl Loan {
     }
 }
 
-/// Holds its source only while reading a block, and ends the loan when dropped.
+/// Holds its source only while reading a block.
 pub struct Borrowed<'a> {
     loan: &'a Loan,
     stretch: Option<Stretch>,
     preparer: Preparer<'a>,
-    compressed: Arc<[u8]>,
+    buffer: Vec<u8>,
 }
 
 impl Blocks for Borrowed<'_> {
-    fn length(&self) -> u64 {
-        self.loan.length
+    fn shape(&self) -> Shape {
+        self.loan.seat.shape
     }
 
-    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
+    fn skip_if(&mut self, number: usize, digest: Digest) -> Result<bool, Failure> {
         self.loan.source()?;
-        let read = |buffer: &mut [u8], at| self.loan.read(buffer, at);
-        match self.preparer.prepare(offset, size, read)? {
-            Prepared::AsItIs { checksum } => {
-                Ok(Block { offset, bytes: self.preparer.original(offset, size, read)?, checksum })
+        Ok(self.preparer.digest(number, &|buffer, at| self.loan.read(buffer, at))? == Some(digest))
+    }
+
+    fn advance(&mut self, number: usize) -> Result<Head, Failure> {
+        self.loan.source()?;
+        self.preparer.pack(number, &|buffer, at| self.loan.read(buffer, at))
+    }
+
+    fn bytes(&mut self, head: Head) -> Result<&[u8], Failure> {
+        match self.preparer.body() {
+            Body::Memory(bytes) => Ok(bytes),
+            Body::Source(offset) => {
+                let place = at_least(&mut self.buffer, head.len);
+                self.loan.read(place, offset).map(|()| &*place)
             }
-            Prepared::Compressed { checksum, bytes } => {
-                self.compressed = bytes;
-                Ok(Block { offset, bytes: &self.compressed, checksum })
-            }
+        }
+    }
+
+    fn fill(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
+        match self.preparer.body() {
+            Body::Source(offset) => self.loan.read(place, offset),
+            Body::Memory(_) => self.bytes(head).map(|bytes| place.copy_from_slice(bytes)),
         }
     }
 
     /// A checksum is of bytes that were read before any cancelling. If the file is reused while the
     /// kernel still has its pages to send, they no longer match, and the other vault refuses them.
-    fn send_block(&mut self, offset: u64, size: usize, channel: &mut Channel) -> Result<(), Failure> {
-        self.loan.source()?;
-        let read = |buffer: &mut [u8], at| self.loan.read(buffer, at);
-        match self.preparer.prepare(offset, size, read)? {
-            Prepared::Compressed { checksum, bytes } => channel.send_block(checksum, Bare::Memory(&bytes)),
-            Prepared::AsItIs { checksum } => match self.in_file(offset, size) {
-                Some(bytes) => channel.send_block(checksum, bytes),
-                None => {
-                    channel.send_block(checksum, Bare::Memory(self.preparer.original(offset, size, read)?))
-                }
-            },
+    fn send(&mut self, head: Head, channel: &mut Channel) -> Result<(), Failure> {
+        if let (Body::Source(offset), Some(Stretch { range, file })) = (self.preparer.body(), &self.stretch)
+            && range.start <= offset
+            && offset + head.len as u64 <= range.end
+        {
+            return channel
+                .send_block(head, Bare::File { file, offset: offset - range.start, len: head.len });
         }
-    }
-}
-
-impl Borrowed<'_> {
-    fn in_file(&self, offset: u64, len: usize) -> Option<Bare<'_>> {
-        let Stretch { range, file } = self.stretch.as_ref()?;
-        let is_within = range.start <= offset && offset + len as u64 <= range.end;
-        is_within.then(|| Bare::File { file, offset: offset - range.start, len })
-    }
-}
-
-impl Drop for Borrowed<'_> {
-    fn drop(&mut self) {
-        self.loan.take_back();
+        channel.send_block(head, Bare::Memory(self.bytes(head)?))
     }
 }

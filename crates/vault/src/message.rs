@@ -1,17 +1,19 @@
 //! What two vaults say to each other. Each transfer has a connection of its own.
 //!
 //! ```text
-//! Deposit ->  <- Ready    blocks of the missing tails ->  blocks of all before the tails ->  <- Stored
+//! Deposit ->  <- Has ...  <- Ready    blocks of the missing tails ->  blocks of all before the tails ->  <- Stored
 //! Fetch ->    <- Sending  <- blocks
 //! ```
 //!
-//! A block is a `Block`, and then its bytes, bare. The called vault may say `Failed` in place of any message.
+//! A block is a `Block` and then its bytes, bare, or else `Unchanged`. The called vault may say `Failed` in place of any message.
 
-use crate::block::{Block, Blocks};
+use crate::block::{Blocks, Digest, Head, Shape};
 use crate::calls::Calls;
+use crate::priority::Priority;
 use crate::throttle::Throttle;
-use crate::{Failure, Tail};
-use regrow_protocol::CheckpointId;
+use crate::{Failure, Tail, code};
+use regrow_compress::at_least;
+use regrow_protocol::CopyId;
 use regrow_transport::{Bare, Connection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
@@ -24,7 +26,7 @@ use std::time::Duration;
 pub enum Message<'a> {
     /// The tails follow the first `length` bytes.
     Deposit {
-        id: CheckpointId,
+        id: CopyId,
         length: u64,
         tails: Vec<Tail>,
     },
@@ -33,17 +35,19 @@ pub enum Message<'a> {
         missing: Vec<Range<u64>>,
     },
     Stored,
+    /// Asks for the blocks from `first` on.
     Fetch {
-        id: CheckpointId,
+        id: CopyId,
+        first: usize,
+        priority: Priority,
     },
     Sending {
         length: u64,
     },
-    /// `len` bytes follow, which are fewer than the block's size if it is compressed.
-    Block {
-        checksum: u32,
-        len: usize,
-    },
+    Block(Head),
+    /// The digests of the next blocks of an earlier copy.
+    Has(Vec<Option<Digest>>),
+    Unchanged,
     Failed {
         reason: &'a str,
     },
@@ -77,21 +81,27 @@ impl Channel {
 
     pub fn send(&mut self, message: &Message<'_>) -> Result<(), Failure> {
         self.queue(message);
+        self.flush()
+    }
+
+    pub fn flush(&mut self) -> Result<(), Failure> {
         self.connection.flush_timeout(self.patience).map_err(|error| self.explain(error))
     }
 
-    pub fn send_block(&mut self, checksum: u32, bytes: Bare<'_>) -> Result<(), Failure> {
+    pub fn send_block(&mut self, head: Head, bytes: Bare<'_>) -> Result<(), Failure> {
         self.throttle.iter_mut().for_each(|throttle| throttle.adjust(&self.connection));
-        let len = match bytes {
-            Bare::Memory(bytes) => bytes.len(),
-            Bare::File { len, .. } => len,
-        };
-        self.sent += len as u64;
-        self.queue(&Message::Block { checksum, len });
+        self.sent += head.len as u64;
+        self.queue(&Message::Block(head));
         self.connection.send_bare(bytes, self.patience).map_err(|error| self.explain(error))
     }
 
-    fn queue(&mut self, message: &Message<'_>) {
+    fn receive_block(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
+        self.connection.recv_bare(place, self.patience)?;
+        if Head::of(place).checksum == head.checksum { Ok(()) } else { Err(Failure::Garbled) }
+    }
+
+    /// It goes with whatever is sent next.
+    pub fn queue(&mut self, message: &Message<'_>) {
         self.connection.queue(|frame| {
             postcard::to_io(message, frame).expect("writing to a vector cannot fail");
         });
@@ -125,37 +135,58 @@ impl Channel {
 pub fn decode(frame: &[u8]) -> Result<Message<'_>, Failure> {
     match postcard::from_bytes(frame).map_err(|_| Failure::Unexpected)? {
         Message::Failed { reason } => Err(Failure::Reported(reason.into())),
+        Message::Deposit { id, .. } | Message::Fetch { id, .. } if !id.share.is_none_or(code::is_valid) => {
+            Err(Failure::Unexpected)
+        }
         message => Ok(message),
     }
 }
 
-/// A checkpoint that is coming over a channel.
+/// A copy that is coming over a channel.
 pub struct Arriving<'a> {
     channel: &'a mut Channel,
-    length: u64,
+    shape: Shape,
+    /// Of the next block, if it has been heard already.
+    announced: Option<Head>,
     buffer: Vec<u8>,
 }
 
 impl Arriving<'_> {
-    pub fn new(channel: &mut Channel, length: u64) -> Arriving<'_> {
-        Arriving { channel, length, buffer: Vec::new() }
+    pub fn new(channel: &mut Channel, shape: Shape) -> Arriving<'_> {
+        Arriving { channel, shape, announced: None, buffer: Vec::new() }
+    }
+
+    /// Gives `None` for a block that is unchanged.
+    fn hear(&mut self) -> Result<Option<Head>, Failure> {
+        match self.channel.receive()? {
+            Message::Block(head) if head.len <= self.shape.longest_block() => Ok(Some(head)),
+            Message::Unchanged => Ok(None),
+            _ => Err(Failure::Unexpected),
+        }
     }
 }
 
 impl Blocks for Arriving<'_> {
-    fn length(&self) -> u64 {
-        self.length
+    fn shape(&self) -> Shape {
+        self.shape
     }
 
-    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        let (checksum, len) = match self.channel.receive()? {
-            Message::Block { checksum, len } if (1..=size).contains(&len) => (checksum, len),
-            _ => return Err(Failure::Unexpected),
-        };
-        self.buffer.resize(self.buffer.len().max(len), 0);
-        self.channel.connection.recv_bare(&mut self.buffer[..len], self.channel.patience)?;
-        let block = Block::new(offset, &self.buffer[..len]);
-        if block.checksum == checksum { Ok(block) } else { Err(Failure::Garbled) }
+    fn skip_if(&mut self, _: usize, _: Digest) -> Result<bool, Failure> {
+        self.announced = self.hear()?;
+        Ok(self.announced.is_none())
+    }
+
+    fn advance(&mut self, _: usize) -> Result<Head, Failure> {
+        self.announced.take().map_or_else(|| self.hear()?.ok_or(Failure::Unexpected), Ok)
+    }
+
+    fn bytes(&mut self, head: Head) -> Result<&[u8], Failure> {
+        let place = at_least(&mut self.buffer, head.len);
+        self.channel.receive_block(head, place).map(|()| &*place)
+    }
+
+    fn fill(&mut self, head: Head, place: &mut [u8]) -> Result<(), Failure> {
+        self.channel.receive_block(head, place)
     }
 }
 
@@ -166,7 +197,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_decodes_is_a_message_that_could_be_sent(variant in 0..9u8, garbage: Vec<u8>) {
+        fn whatever_decodes_is_a_message_that_could_be_sent(variant in 0..11u8, garbage: Vec<u8>) {
             if let Ok(message) = decode(&[&[variant], &garbage[..]].concat()) {
                 let again = postcard::to_stdvec(&message).unwrap();
                 prop_assert_eq!(decode(&again).unwrap(), message);

@@ -4,7 +4,9 @@
 //! ship a round's checkpoints together, and the job loses least if they are soon done. So background threads have the
 //! same weight as ranks, and no limit.
 
-#[derive(Clone, Copy)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Priority {
     /// A thread that wakes takes nobody's core. So what a slow link or disk hands it bit by bit is done while ranks wait.
     Background,

@@ -1,6 +1,6 @@
 //! Checks the stored copies in the background, so that damage is found while there are others to repair it from.
 //!
-//! A pass reads every copy from the disk, [`BURST`] bytes at each beat, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
+//! A pass reads every copy from the disk, [`BURST`] blocks at each beat, and lasts at least [`LEAST_PASS`]. Meanwhile the name and
 //! length of every copy are checked each [`CHECK_NAMES_EVERY`], which needs no reading.
 //!
 //! Only a copy that is proved wrong is given up. One that the disk will not deliver may be the last, and the disk may
@@ -9,18 +9,19 @@
 use crate::Failure;
 use crate::beat::{BEAT, next_beat};
 use crate::block::BLOCK;
-use crate::store_dir::Synced;
-use crate::transfer::Store;
-use regrow_protocol::CheckpointId;
+use crate::copy::Synced;
+use crate::store::Store;
+use crate::stored_file::StoredFile;
+use regrow_protocol::CopyId;
 use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-const BURST: u64 = 16 << 20;
+const BURST: usize = (16 << 20) / BLOCK;
 const LEAST_PASS: Duration = Duration::from_secs(5);
 const CHECK_NAMES_EVERY: Duration = Duration::from_secs(2);
-/// What is read at once. No copy is kept open in between, so its file can be used again as soon as it is superseded.
-const SLICE: u64 = 8 * BLOCK as u64;
+/// The blocks that are read at once. No copy is kept open in between, so its file can be used again as soon as it is superseded.
+const SLICE: usize = 8;
 
 /// Since when the scrubber has been waiting for the disk, if it is.
 #[derive(Default)]
@@ -42,8 +43,8 @@ impl Waiting {
 struct Scrubber<'a> {
     store: &'a Store,
     names_checked: Instant,
-    /// The bytes read since the last beat.
-    read: u64,
+    /// The blocks read since the last beat.
+    read: usize,
     next_beat: Instant,
     buffer: Vec<u8>,
 }
@@ -72,19 +73,20 @@ pub fn scrub(store: &Store) {
 }
 
 impl Scrubber<'_> {
-    fn read_through(&mut self, id: CheckpointId) {
-        let (mut file, mut offset) = (0, 0);
+    fn read_through(&mut self, id: CopyId) {
+        let (mut file, mut block) = (0, 0);
         loop {
             let buffer = &mut self.buffer;
             let checked = attempt(self.store, id, |copy| {
-                let checked = copy.with_file(file, |file| file.check_on_disk(offset..offset + SLICE, buffer));
+                let checked =
+                    copy.all_files().nth(file).map(|file| file.check_on_disk(block..block + SLICE, buffer));
                 if checked.is_none() {
                     copy.set_in_doubt(false);
                 }
                 checked.transpose()
             });
             let Some(Some(len)) = checked else { return };
-            (file, offset) = if len < SLICE { (file + 1, 0) } else { (file, offset + len) };
+            (file, block) = if len < SLICE { (file + 1, 0) } else { (file, block + len) };
             if !self.rest_after(len) {
                 return;
             }
@@ -93,16 +95,16 @@ impl Scrubber<'_> {
 
     /// Segments outlive the copies that share them, which may each be replaced before it has been read through.
     /// So these are read through whichever copy has followed `replaced` by then.
-    fn read_segments(&mut self, replaced: CheckpointId) {
-        let store = self.store;
-        let count = store.latest_with_tails(replaced).map_or(0, |(_, copy)| copy.tails.segments().count());
-        for file in 1..=count {
-            for offset in (0..).step_by(SLICE as usize) {
+    fn read_segments(&mut self, replaced: CopyId) {
+        let (store, has_segments) = (self.store, |_, copy: &Synced| copy.all_files().nth(1).is_some());
+        let count = store.latest_like(replaced, has_segments).map_or(0, |(_, copy)| copy.all_files().count());
+        for file in 1..count {
+            for block in (0..).step_by(SLICE) {
                 let buffer = &mut self.buffer;
-                let Some((id, _)) = store.latest_with_tails(replaced) else { return };
-                let check = |segment: &Synced| segment.check_on_disk(offset..offset + SLICE, buffer);
+                let Some((id, _)) = store.latest_like(replaced, has_segments) else { return };
+                let check = |segment: &StoredFile| segment.check_on_disk(block..block + SLICE, buffer);
                 let Some(Some(len @ 1..)) =
-                    attempt(store, id, |copy| copy.with_file(file, check).transpose())
+                    attempt(store, id, |copy| copy.all_files().nth(file).map(check).transpose())
                 else {
                     break;
                 };
@@ -113,8 +115,8 @@ impl Scrubber<'_> {
         }
     }
 
-    /// Counts `len` bytes as read. Says whether the vault is still open.
-    fn rest_after(&mut self, len: u64) -> bool {
+    /// Counts `len` blocks as read. Says whether the vault is still open.
+    fn rest_after(&mut self, len: usize) -> bool {
         self.read += len;
         if self.read >= BURST {
             self.rest();
@@ -152,14 +154,10 @@ impl Scrubber<'_> {
 }
 
 fn check_names(copy: &Synced) -> Result<(), Failure> {
-    copy.tails.segments().try_for_each(|segment| segment.lend(Synced::open).map(drop))
+    copy.tails.segments().try_for_each(|segment| segment.open().map(drop))
 }
 
-/// The store itself checks the name and length of the copy's own file, and acts on any failure.
-fn attempt<T>(
-    store: &Store,
-    id: CheckpointId,
-    check: impl FnOnce(&Synced) -> Result<T, Failure>,
-) -> Option<T> {
+/// The store itself checks the name and length of the copy's other files, and acts on any failure.
+fn attempt<T>(store: &Store, id: CopyId, check: impl FnOnce(&Synced) -> Result<T, Failure>) -> Option<T> {
     store.scrubber.during(|| store.read(id, |reading| check(&reading.into_copy()))).ok()
 }

@@ -8,15 +8,14 @@
 //! While a receiver takes no checkpoint, each of its sender's has the tail of the one before, and a little more.
 //! So a vault asks only for the bytes that it lacks, and writes those to a new segment.
 
-use crate::block::{BLOCK, Block, Blocks};
-use crate::store_dir::Synced;
+use crate::block::{BLOCK, Blocks, Head, Shape};
+use crate::stored_file::StoredFile;
 use crate::{Failure, Tail};
 use regrow_protocol::Destination;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Fewer bytes than this are sent again, since a file of their own would cost more.
 pub const LEAST_SHARED: u64 = BLOCK as u64;
@@ -24,17 +23,11 @@ pub const LEAST_SHARED: u64 = BLOCK as u64;
 /// So many tails, or ranges that are missing, are sure to fit in a frame.
 pub const MOST_LISTED: usize = 32 << 10;
 
-pub struct Segment {
-    file: Synced,
-    /// No later copy may have a piece of it.
-    is_damaged: AtomicBool,
-}
-
 /// Part of a tail, and where it lies in a segment.
 #[derive(Clone)]
 struct Piece {
     tail: Tail,
-    segment: Arc<Segment>,
+    segment: Arc<StoredFile>,
     offset: u64,
 }
 
@@ -97,9 +90,8 @@ impl Plan {
         missing
     }
 
-    /// `file` has what was missing, if anything was.
-    pub fn complete(self, file: Option<Synced>) -> Pieces {
-        let segment = file.map(|file| Arc::new(Segment { file, is_damaged: false.into() }));
+    /// `segment` has what was missing, if anything was.
+    pub fn complete(self, segment: Option<Arc<StoredFile>>) -> Pieces {
         let (mut pieces, mut at, mut offset) = (Vec::new(), 0, 0);
         for (tail, piece) in self.0 {
             let len = tail.len();
@@ -129,7 +121,7 @@ impl Pieces {
     }
 
     /// Each once, and always in the same order.
-    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+    pub fn segments(&self) -> impl Iterator<Item = &StoredFile> {
         let mut seen = HashSet::new();
         self.0
             .iter()
@@ -150,9 +142,7 @@ impl Pieces {
             needed.entry(Arc::as_ptr(segment)).or_insert((segment.clone(), 0)).1 += tail.len();
         }
         needed.retain(|_, (segment, bytes)| {
-            *bytes >= LEAST_SHARED.max(segment.file.length() / 2)
-                && !segment.is_damaged.load(Relaxed)
-                && segment.file.open().is_ok()
+            *bytes >= LEAST_SHARED.max(segment.index.end() / 2) && segment.seems_sound()
         });
         let mut reusable = BTreeMap::<_, Vec<_>>::new();
         for piece in pieces.into_iter().filter(|piece| needed.contains_key(&Arc::as_ptr(&piece.segment))) {
@@ -179,7 +169,7 @@ impl TailReader {
             let (block_start, skipped) = (offset - offset % BLOCK as u64, offset as usize % BLOCK);
             let entry = match self.begun.entry(Arc::as_ptr(segment).addr()) {
                 Entry::Occupied(entry) if entry.get().0 == block_start => entry,
-                entry => entry.insert_entry((block_start, segment.block(block_start)?)),
+                entry => entry.insert_entry((block_start, block_of(segment, block_start)?)),
             };
             let rest = &entry.get().1[skipped..];
             let len = rest.len().min(buffer.len()).min(left as usize);
@@ -193,17 +183,11 @@ impl TailReader {
     }
 }
 
-impl Segment {
-    fn block(&self, offset: u64) -> Result<Vec<u8>, Failure> {
-        self.lend(|segment| segment.original(&segment.open()?, offset))
-    }
-
-    pub fn lend<T>(&self, read: impl FnOnce(&Synced) -> Result<T, Failure>) -> Result<T, Failure> {
-        let outcome = read(&self.file);
-        self.is_damaged
-            .fetch_or(matches!(outcome, Err(Failure::Damaged(_) | Failure::Unreadable(_))), Relaxed);
-        outcome
-    }
+/// No block of tails is compressed.
+fn block_of(segment: &StoredFile, offset: u64) -> Result<Vec<u8>, Failure> {
+    let mut bytes = Vec::new();
+    segment.read(&segment.open()?, offset as usize / BLOCK, &mut bytes)?;
+    Ok(bytes)
 }
 
 /// The parts of a source's tails that a vault lacks, one after another.
@@ -227,12 +211,12 @@ impl<R: Fn(&mut [u8], u64) -> Result<(), Failure>> Missing<R> {
 }
 
 impl<R: Fn(&mut [u8], u64) -> Result<(), Failure>> Blocks for Missing<R> {
-    fn length(&self) -> u64 {
-        self.length
+    fn shape(&self) -> Shape {
+        Shape::whole(self.length)
     }
 
-    fn block(&mut self, offset: u64, size: usize) -> Result<Block<'_>, Failure> {
-        self.buffer.resize(size, 0);
+    fn advance(&mut self, number: usize) -> Result<Head, Failure> {
+        self.buffer.resize(self.shape().size(number), 0);
         let mut rest = &mut self.buffer[..];
         while !rest.is_empty() {
             if self.begun.is_empty() {
@@ -242,6 +226,10 @@ impl<R: Fn(&mut [u8], u64) -> Result<(), Failure>> Blocks for Missing<R> {
             (self.read_at)(rest.split_off_mut(..len as usize).expect("it fits"), self.begun.start)?;
             self.begun.start += len;
         }
-        Ok(Block::new(offset, &self.buffer))
+        Ok(Head::of(&self.buffer))
+    }
+
+    fn bytes(&mut self, _: Head) -> Result<&[u8], Failure> {
+        Ok(&self.buffer)
     }
 }

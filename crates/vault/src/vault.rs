@@ -3,15 +3,16 @@
 use crate::calls::Calls;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
+use crate::preparer::History;
 use crate::priority::Priority;
 use crate::scrub::{Waiting, scrub};
+use crate::store::Store;
 use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
-use crate::transfer::Store;
-use crate::{Event, Failure, Place, Source, Traffic};
+use crate::{Event, Failure, Holder, Place, Source, Traffic};
 use regrow_huge_pages::warm;
-use regrow_protocol::{CheckpointId, MachineId, Rank};
+use regrow_protocol::{CheckpointId, CopyId, MachineId, Rank};
 use regrow_transport::{Connection, Credentials};
 use std::collections::HashMap;
 use std::fs::File;
@@ -34,10 +35,15 @@ pub struct Vault(Arc<Inner>);
 /// Each kind of work has its own thread pool, so that no two vaults can wait for each other's threads.
 struct Inner {
     store: Arc<Store>,
-    outgoing: Mutex<HashMap<(CheckpointId, Option<MachineId>), Outgoing>>,
+    outgoing: Mutex<HashMap<Transfer, Arc<Outgoing>>>,
+    histories: Mutex<HashMap<Rank, History>>,
     depositors: Arc<ThreadPool>,
+    rebuilders: Arc<ThreadPool>,
     fetchers: Arc<ThreadPool>,
-    /// Hears what callers want, and serves fetches.
+    /// Fetches from shares.
+    gatherers: Arc<ThreadPool>,
+    /// Hears what callers want, and serves fetches. A gather keeps one vault's thread while it waits for another's, so there
+    /// are more for each caller than it has gatherers and rebuilders.
     answerers: Arc<ThreadPool>,
     /// Takes callers' deposits.
     receivers: Arc<ThreadPool>,
@@ -47,10 +53,19 @@ struct Inner {
     releasers: Arc<ThreadPool>,
 }
 
-struct Outgoing {
-    /// Also tells this transfer from a later one of the same name. A forward's is empty.
-    loan: Arc<Loan>,
-    is_forward: bool,
+/// A copy, and where it is going.
+type Transfer = (CopyId, Option<MachineId>);
+
+/// What a copy is being made from. Its address tells a transfer from a later one of the same name.
+enum Outgoing {
+    Lent(Loan),
+    Stored(Vec<Holder>),
+}
+
+impl Outgoing {
+    fn loan(&self) -> Option<&Loan> {
+        if let Outgoing::Lent(loan) = self { Some(loan) } else { None }
+    }
 }
 
 impl Vault {
@@ -99,8 +114,11 @@ impl Vault {
             }),
             outgoing: Mutex::default(),
             depositors: ThreadPool::new("vault-deposit", Priority::Background, STREAMS),
+            rebuilders: ThreadPool::new("vault-rebuild", Priority::Background, STREAMS / 2),
+            gatherers: ThreadPool::new("vault-fetch", Priority::Normal, 2 * STREAMS),
+            histories: Mutex::default(),
             fetchers: ThreadPool::new("vault-fetch", Priority::Normal, STREAMS),
-            answerers: ThreadPool::new("vault-answer", Priority::Normal, 2 * STREAMS),
+            answerers: ThreadPool::new("vault-answer", Priority::Normal, 6 * STREAMS),
             receivers: ThreadPool::new("vault-receive", Priority::Background, 2 * STREAMS),
             deleters: ThreadPool::new("vault-delete", Priority::Background, 1),
             warmers: ThreadPool::new("vault-warm", Priority::Background, 1),
@@ -129,8 +147,11 @@ impl Vault {
         // Without a thread the connection is dropped, and its caller reports that.
         self.0.answerers.submit_while(peer, channel.is_open(), move |thread| {
             match thread.map(|()| channel.receive()) {
-                Ok(Ok(Message::Fetch { id })) => {
-                    let outcome = inner.store.serve_fetch(id, &mut channel);
+                Ok(Ok(Message::Fetch { id, first, priority })) => {
+                    if priority == Priority::Background {
+                        channel.throttle = peer.map(|peer| inner.store.throttles.join(peer));
+                    }
+                    let outcome = inner.store.serve_fetch(id, first, &mut channel);
                     channel.conclude(outcome);
                 }
                 Ok(Ok(Message::Deposit { id, length, tails })) => {
@@ -145,14 +166,16 @@ impl Vault {
         });
     }
 
-    /// Stores `source` at `to`, unless `id` is on its way there already. The source is dropped as
+    /// Stores `source` or a share of it at `to`, unless `id` is on its way there already. The source is dropped as
     /// soon as it has been read.
-    pub fn deposit(&self, id: CheckpointId, source: Arc<dyn Source>, to: Place) {
-        let outgoing = self.0.outgoing.lock().unwrap();
-        let siblings = outgoing.iter().filter(|((other, _), _)| *other == id).map(|(_, other)| &*other.loan);
-        let loan = Arc::new(Loan::of(source, siblings));
-        drop(outgoing);
-        self.send(id, to, Outgoing { loan, is_forward: false });
+    pub fn deposit(&self, id: impl Into<CopyId>, source: Arc<dyn Source>, to: Place) {
+        let (id, outgoing) = (id.into(), self.0.outgoing.lock().unwrap());
+        let related = outgoing.iter().filter(|((other, _), _)| other.checkpoint == id.checkpoint);
+        let mut histories = self.0.histories.lock().unwrap();
+        let history = histories.entry(id.checkpoint.rank).or_default();
+        let loan = Loan::of(source, id.share, related.filter_map(|(_, other)| other.loan()), history);
+        drop((outgoing, histories));
+        self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -161,13 +184,18 @@ impl Vault {
 
     /// Stores this vault's copy at `to`, unless `id` is on its way there already.
     pub fn forward(&self, id: CheckpointId, to: Place) {
-        self.send(id, to, Outgoing { loan: Arc::default(), is_forward: true });
+        self.send(&self.0.depositors, id.into(), to, Outgoing::Stored(vec![Place::Here.into()]));
+    }
+
+    /// Likewise for a copy that is made from others: one that is whole, or enough shares.
+    pub fn rebuild(&self, id: CopyId, from: Vec<Holder>, to: Place) {
+        self.send(&self.0.rebuilders, id, to, Outgoing::Stored(from));
     }
 
     /// Abandons the deposits of `rank`, without an event, and drops their sources. One that has been
-    /// read to its end may still arrive. Forwards go on: they need nothing of the rank.
+    /// read to its end may still arrive. Forwards and rebuilds go on: they need nothing of the rank.
     pub fn cancel(&self, rank: Rank) {
-        self.abandon(|id, outgoing| id.rank == rank && !outgoing.is_forward);
+        self.abandon(|id, outgoing| id.checkpoint.rank == rank && outgoing.loan().is_some());
     }
 
     /// Fails every transfer that is connected to one of these machines, in either direction.
@@ -181,33 +209,40 @@ impl Vault {
         self.0.store.calls.answered.load(std::sync::atomic::Ordering::Relaxed)
     }
 
-    /// Ends in one [`Event::Fetched`] or one [`Event::FetchFailed`].
-    pub fn fetch(&self, id: CheckpointId, from: Place) {
-        let inner = Arc::clone(&self.0);
-        self.0.fetchers.submit(from.machine(), move |thread| {
-            inner.store.emit(match started(thread).and_then(|()| inner.store.fetch(id, from)) {
-                Ok((file, checksums)) => Event::Fetched { id, from: from.machine(), file, checksums },
-                Err(failure) => Event::FetchFailed { id, from: from.machine(), reason: failure.to_string() },
+    /// Reads one whole copy, or enough shares. Ends in one [`Event::Fetched`] or one [`Event::FetchFailed`], which names the first
+    /// of `from` unless another is to blame.
+    pub fn fetch(&self, id: CheckpointId, from: Vec<Holder>) {
+        let (inner, first) = (Arc::clone(&self.0), from.first().and_then(|holder| holder.place.machine()));
+        let (pool, party) =
+            if from.len() > 1 { (&self.0.gatherers, None) } else { (&self.0.fetchers, first) };
+        pool.submit(party, move |thread| {
+            inner.store.emit(match started(thread).and_then(|()| inner.store.fetch(id, &from)) {
+                Ok((file, checksums)) => Event::Fetched { id, from: first, file, checksums },
+                Err(Failure::OfHolder(from, failure)) => {
+                    Event::FetchFailed { id, from, reason: failure.to_string() }
+                }
+                Err(failure) => Event::FetchFailed { id, from: first, reason: failure.to_string() },
             });
         });
     }
 
     /// Whether this vault's copy should not be counted on, because reading it has failed or the disk hangs.
-    pub fn is_in_doubt(&self, id: CheckpointId) -> bool {
-        let store = &self.0.store;
-        store.scrubber.has_lasted(store.read_patience())
-            || store.held.lock().unwrap().get(&id).is_some_and(|copy| copy.is_in_doubt())
+    pub fn is_in_doubt(&self, id: impl Into<CopyId>) -> bool {
+        let (store, id) = (&self.0.store, id.into());
+        store.is_hung() || store.held.lock().unwrap().get(&id).is_some_and(|copy| copy.is_in_doubt())
     }
 
     /// Gives up this vault's copy, if it has one. Those who are reading it finish first, and a
     /// deposit that is under way still arrives.
-    pub fn remove(&self, id: CheckpointId) {
+    pub fn remove(&self, id: impl Into<CopyId>) {
+        let id = id.into();
+        let rank = id.checkpoint.rank;
         let copy = self.0.store.held.lock().unwrap().remove(&id);
         if let Some(copy) = copy {
-            self.0.store.superseded.lock().unwrap().push((id.rank, copy));
+            self.0.store.superseded.lock().unwrap().push((rank, copy));
             let inner = Arc::clone(&self.0);
             // With no thread, this would run on the caller's. The rank's next deposit does it instead.
-            self.0.deleters.submit(None, move |thread| thread.map_or((), |()| inner.store.retire(id.rank)));
+            self.0.deleters.submit(None, move |thread| thread.map_or((), |()| inner.store.retire(rank)));
         }
     }
 
@@ -224,44 +259,40 @@ impl Vault {
     pub fn close(&self) {
         self.0.store.store_dir.close();
         self.abandon(|_, _| true);
-        let held = std::mem::take(&mut *self.0.store.held.lock().unwrap());
-        let superseded = std::mem::take(&mut *self.0.store.superseded.lock().unwrap());
-        drop((held, superseded));
-        self.0.store.store_dir.recycled_files.delete(|_| true);
     }
 
-    fn abandon(&self, which: impl Fn(CheckpointId, &Outgoing) -> bool) {
+    fn abandon(&self, which: impl Fn(CopyId, &Outgoing) -> bool) {
         let mut outgoing = self.0.outgoing.lock().unwrap();
         let abandoned = outgoing.extract_if(|&(id, _), outgoing| which(id, outgoing));
-        let sources: Vec<_> = abandoned.filter_map(|(_, outgoing)| outgoing.loan.take_back()).collect();
+        let sources: Vec<_> = abandoned.filter_map(|(_, outgoing)| outgoing.loan()?.take_back()).collect();
         drop(outgoing);
         if !sources.is_empty() {
             self.0.releasers.submit(None, move |_| drop(sources));
         }
     }
 
-    fn send(&self, id: CheckpointId, to: Place, new: Outgoing) {
-        let (name, loan, is_forward) = ((id, to.machine()), Arc::clone(&new.loan), new.is_forward);
+    fn send(&self, pool: &Arc<ThreadPool>, id: CopyId, to: Place, new: Outgoing) {
+        let (name, new) = ((id, to.machine()), Arc::new(new));
         let mut outgoing = self.0.outgoing.lock().unwrap();
         if outgoing.contains_key(&name) {
             return;
         }
-        outgoing.insert(name, new);
+        outgoing.insert(name, Arc::clone(&new));
         drop(outgoing);
 
-        let (inner, lent) = (Arc::clone(&self.0), Arc::clone(&loan));
-        let is_wanted = move || is_forward || !lent.is_taken_back();
-        self.0.depositors.submit_while(to.machine(), is_wanted, move |thread| {
+        let (inner, watched) = (Arc::clone(&self.0), Arc::clone(&new));
+        let is_wanted = move || !watched.loan().is_some_and(Loan::is_taken_back);
+        pool.submit_while(to.machine(), is_wanted, move |thread| {
             let store = &inner.store;
-            let outcome = started(thread).and_then(|()| match is_forward {
-                true => store.read(id, |copy| store.deposit(id, copy, &loan, to)),
-                false => store.deposit(id, loan.blocks()?, &loan, to),
+            let outcome = started(thread).and_then(|()| match &*new {
+                Outgoing::Stored(from) => store.rebuild(id, from, to),
+                Outgoing::Lent(loan) => store.deposit(id, &mut loan.blocks()?, Some(loan), to),
             });
             // It may never have begun, and its siblings must not wait for it.
-            loan.take_back();
+            new.loan().map(Loan::take_back);
             // It is over before its event is out, so that whoever hears the event can try again.
             let mut outgoing = inner.outgoing.lock().unwrap();
-            let wanted = outgoing.get(&name).is_some_and(|current| Arc::ptr_eq(&current.loan, &loan));
+            let wanted = outgoing.get(&name).is_some_and(|current| Arc::ptr_eq(current, &new));
             if wanted {
                 outgoing.remove(&name);
             }

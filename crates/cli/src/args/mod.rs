@@ -10,6 +10,7 @@ mod values;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
 use regrow_control::LEAST_ARCHIVES_KEPT;
+use regrow_protocol::Copies;
 use regrow_protocol::carry::Mode;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -328,6 +329,12 @@ pub struct JobOptions {
           value_parser = PossibleValuesParser::new(["daemon", "loggers", "carry"])
               .try_map(|word| serde_json::from_value::<Mode>(word.into())))]
     pub receipts: Option<Mode>,
+    // For racing the three, which outlast the same failures. `whole` needs no arithmetic, and `whole-at-home` lets a rank that
+    // crashes alone be restored without the network. Both are off, since they write more. See journal/checkpoint-copies.md.
+    #[arg(long, hide = true, env = "REGROW_COPIES",
+          value_parser = PossibleValuesParser::new(["whole", "whole-at-home", "coded"])
+              .try_map(|word| serde_json::from_value::<Copies>(word.into())))]
+    pub copies: Option<Copies>,
     // Keeps someone who can read or alter the network's traffic from reading or altering the job (a gain that has no
     // figure). Off, since the handshake alone stops other users and other jobs, and encryption adds 0.44 us to a frame,
     // or 0.14 of a core on each machine at the target rate (calculated), and rules out lanes between machines. Its

@@ -111,6 +111,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         failure_timeout: options.failure_timeout,
         protection: options.protection,
         receipts: options.receipts.unwrap_or_default(),
+        copies: options.copies.unwrap_or_default(),
         encrypt: options.encrypt,
         trusted: trusted(&options.trusted)?,
         resumed: None,

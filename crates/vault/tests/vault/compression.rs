@@ -9,7 +9,7 @@ pub fn field(size: usize) -> Vec<u8> {
 }
 
 /// A field, zeroes, noise and zeroes again, each of about a quarter of `size`.
-fn model(size: usize) -> Arc<Blob> {
+pub fn model(size: usize) -> Arc<Blob> {
     let part = size / 4;
     Arc::new(Blob([field(part), vec![0; part], blob(part).0.clone(), vec![0; size - 3 * part]].concat()))
 }
@@ -62,7 +62,21 @@ fn compressed_and_plain_copies_are_written_over_each_other() {
 }
 
 /// It is first read only when all of its deposits have been asked for.
-struct Counted(Vec<u8>, std::sync::Once, AtomicUsize);
+pub struct Counted(Vec<u8>, std::sync::Once, AtomicUsize);
+
+impl Counted {
+    pub fn of(bytes: Vec<u8>) -> Counted {
+        Counted(bytes, std::sync::Once::new(), 0.into())
+    }
+
+    pub fn open(&self) {
+        self.1.call_once(|| ());
+    }
+
+    pub fn bytes_read(&self) -> usize {
+        self.2.load(Relaxed)
+    }
+}
 
 impl Source for Counted {
     fn len(&self) -> u64 {
@@ -80,14 +94,14 @@ impl Source for Counted {
 #[test]
 fn three_deposits_read_and_compress_their_source_once() {
     let machines = [Machine::new(), Machine::new(), Machine::new()];
-    let source = Arc::new(Counted(field(12 * MIB), std::sync::Once::new(), 0.into()));
+    let source = Arc::new(Counted::of(field(12 * MIB)));
     for place in [Place::Here, machines[1].place, machines[2].place] {
         machines[0].vault.deposit(ID, source.clone(), place);
     }
-    source.1.call_once(|| ());
+    source.open();
     machines.iter().for_each(|machine| assert_eq!(machine.arrival(), ID));
     // The rest is for samples.
-    assert!(source.2.load(Relaxed) < 13 * MIB);
+    assert!(source.bytes_read() < 13 * MIB);
 }
 
 #[test]
@@ -114,7 +128,7 @@ fn damage_to_a_compressed_copy_is_found_unasked_and_a_sound_one_is_left_alone() 
     };
     let others = [Damage::Resize(size - 1), Damage::Resize(model.0.len()), Damage::SwapBlocks];
     for holder in flips.into_iter().chain(others).map(damage).collect::<Vec<_>>() {
-        assert!(matches!(holder.event(), Event::Damaged { id: ID, .. }));
+        assert!(matches!(holder.event(), Event::Damaged { id: WHOLE, .. }));
     }
     sound.assert_fetches(ID, Place::Here, &model);
 }

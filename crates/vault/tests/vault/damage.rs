@@ -51,11 +51,11 @@ proptest! {
         inflict(damage, &holder.files()[0]);
 
         match reader {
-            Reader::FetchHere => holder.vault.fetch(ID, Place::Here),
-            Reader::FetchThere => other.vault.fetch(ID, holder.place),
+            Reader::FetchHere => holder.vault.fetch(ID, vec![Place::Here.into()]),
+            Reader::FetchThere => other.vault.fetch(ID, vec![holder.place.into()]),
             Reader::Forward => holder.vault.forward(ID, other.place),
         }
-        assert!(matches!(holder.event(), Event::Damaged { id: ID, .. }));
+        assert!(matches!(holder.event(), Event::Damaged { id: WHOLE, .. }));
         match if let Reader::FetchThere = reader { other.event() } else { holder.event() } {
             Event::FetchFailed { reason, .. } | Event::DepositFailed { reason, .. } => {
                 assert!(reason.contains("damaged"), "{reason}");

@@ -48,7 +48,7 @@ fn a_repeated_deposit_leaves_one_copy() {
 fn a_removed_checkpoint_is_gone_except_for_those_who_fetched_it() {
     let blob = blob(2 * MIB);
     let (a, b) = (Machine::holding(&blob), Machine::new());
-    a.vault.fetch(ID, Place::Here);
+    a.vault.fetch(ID, vec![Place::Here.into()]);
     let Event::Fetched { file, .. } = a.event() else { panic!() };
     a.vault.remove(ID);
     assert!(b.fetch(ID, a.place).unwrap_err().contains("does not hold"));
@@ -74,7 +74,7 @@ fn a_new_vault_deletes_what_an_old_one_left_and_nothing_else() {
     let theirs = ["thesis.tex", "rank-1.checkpoint"].map(|name| dir.path().join(name));
     ours.iter().chain(&theirs).for_each(|path| fs::write(path, "old").unwrap());
 
-    let vault = Vault::open(&dir, credentials(), |_| {}).unwrap();
+    let vault = Vault::open(&dir, credentials(false), |_| {}).unwrap();
     assert!(!ours.iter().any(|path| path.exists()));
     vault.close();
     assert!(theirs.iter().all(|path| path.exists()));
@@ -93,7 +93,7 @@ fn closing_leaves_nothing() {
 fn a_directory_that_cannot_be_used_is_named() {
     let a = Machine::holding(&blob(10));
     for dir in [a.dir.path(), Path::new("/proc/regrow"), Path::new("/proc/sys"), &a.files()[0]] {
-        let error = Vault::open(dir, credentials(), |_| {}).err().unwrap();
+        let error = Vault::open(dir, credentials(false), |_| {}).err().unwrap();
         assert!(error.to_string().contains(dir.to_str().unwrap()), "{error}");
     }
     a.assert_fetches(ID, Place::Here, &blob(10));

@@ -7,12 +7,14 @@ mod keeping;
 mod peers;
 mod reuse;
 mod scrubbing;
+mod shares;
 mod staging;
 mod tails;
+mod unchanged;
 
-use regrow_protocol::{Basis, CheckpointId};
+use regrow_protocol::{Basis, CheckpointId, CopyId, MachineId};
 use regrow_transport::{Credentials, Key, Listener, Serving};
-use regrow_vault::{Event, Place, Source, Vault};
+use regrow_vault::{Event, Holder, Place, Source, Vault};
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -30,14 +32,15 @@ const ENDLESS: Duration = Duration::from_secs(3600);
 
 const MIB: usize = 1 << 20;
 const ID: CheckpointId = id(3, 1);
+const WHOLE: CopyId = CopyId { checkpoint: ID, share: None };
 
 const fn id(rank: u32, number: u64) -> CheckpointId {
     CheckpointId { rank, incarnation: 0, number, basis: Basis::SelfContained }
 }
 
-fn credentials() -> Credentials {
+fn credentials(encrypt: bool) -> Credentials {
     static KEY: LazyLock<Key> = LazyLock::new(Key::generate);
-    Credentials::fresh(KEY.clone(), false)
+    Credentials::fresh(KEY.clone(), encrypt)
 }
 
 fn any_port() -> SocketAddr {
@@ -77,7 +80,12 @@ impl Machine {
     }
 
     fn on(disk: impl AsRef<Path>, patience: Duration) -> Machine {
-        let (dir, credentials, (sender, events)) = (TempDir::new_in(disk).unwrap(), credentials(), channel());
+        Machine::with(disk, patience, false)
+    }
+
+    fn with(disk: impl AsRef<Path>, patience: Duration, encrypt: bool) -> Machine {
+        let (dir, credentials, (sender, events)) =
+            (TempDir::new_in(disk).unwrap(), credentials(encrypt), channel());
         let on_event = move |event| drop(sender.send(event));
         let vault = Vault::open_with_patience(&dir, credentials.clone(), patience, on_event).unwrap();
         let (listener, adopter) = (Listener::bind(any_port()).unwrap(), vault.clone());
@@ -100,7 +108,7 @@ impl Machine {
     #[track_caller]
     fn arrival(&self) -> CheckpointId {
         match self.event() {
-            Event::Arrived(id) => id,
+            Event::Arrived(id) => id.checkpoint,
             other => panic!("expected an arrival, not {other:?}"),
         }
     }
@@ -108,17 +116,30 @@ impl Machine {
     #[track_caller]
     fn deposit_failure(&self, place: Place) -> String {
         match self.event() {
-            Event::DepositFailed { id: ID, to, reason } if to == place.machine() => reason,
+            Event::DepositFailed { id: WHOLE, to, reason } if to == place.machine() => reason,
             other => panic!("expected a failed deposit, not {other:?}"),
         }
     }
 
     #[track_caller]
     fn fetch(&self, wanted: CheckpointId, place: Place) -> Result<Vec<u8>, String> {
-        self.vault.fetch(wanted, place);
+        self.gather(wanted, vec![place.into()]).map_err(|(blamed, reason)| {
+            assert_eq!(blamed, place.machine());
+            reason
+        })
+    }
+
+    /// A failure comes with the machine that is blamed.
+    #[track_caller]
+    fn gather(
+        &self,
+        wanted: CheckpointId,
+        from: Vec<Holder>,
+    ) -> Result<Vec<u8>, (Option<MachineId>, String)> {
+        self.vault.fetch(wanted, from);
         match self.event() {
             Event::Fetched { id, file, .. } if id == wanted => Ok(contents(file)),
-            Event::FetchFailed { id, from, reason } if id == wanted && from == place.machine() => Err(reason),
+            Event::FetchFailed { id, from, reason } if id == wanted => Err((from, reason)),
             other => panic!("expected the end of a fetch, not {other:?}"),
         }
     }

@@ -7,6 +7,8 @@ pub enum Fault {
     Cut,
     Hang,
     Garble,
+    /// Less than a byte a millisecond.
+    Crawl,
 }
 
 /// A way to `machine` on which `fault` strikes in the middle of the third block, either way.
@@ -31,6 +33,10 @@ fn relay(mut from: &TcpStream, mut to: &TcpStream, fault: Fault) {
     let reached = io::copy(&mut from.take(before), &mut to).is_ok_and(|count| count == before);
     if reached && fault == Fault::Hang {
         thread::sleep(ENDLESS);
+    } else if reached && fault == Fault::Crawl {
+        while io::copy(&mut from.take(100), &mut to).is_ok_and(|count| count > 0) {
+            thread::sleep(Duration::from_millis(100));
+        }
     } else if reached && fault == Fault::Garble {
         let _ = from.read_exact(&mut [0]).and_then(|()| to.write_all(&[0xff]));
         let _ = io::copy(&mut from, &mut to);
@@ -120,7 +126,7 @@ fn a_deposit_under_way_is_not_started_twice() {
 fn a_restarted_machine_takes_nothing_meant_for_its_predecessor() {
     let (a, b) = (Machine::new(), Machine::new());
     let Place::There(_, address) = b.place else { unreachable!() };
-    let predecessor = Place::There(credentials().me, address);
+    let predecessor = Place::There(credentials(false).me, address);
     a.vault.deposit(ID, blob(10), predecessor);
     assert!(a.deposit_failure(predecessor).contains("is gone"));
     assert!(b.files().is_empty());

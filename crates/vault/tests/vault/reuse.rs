@@ -41,7 +41,7 @@ fn a_file_that_was_fetched_is_never_written_over() {
             assert_eq!(machine.arrival(), id(3, number));
         };
         store(1);
-        machine.vault.fetch(id(3, 1), Place::Here);
+        machine.vault.fetch(id(3, 1), vec![Place::Here.into()]);
         let Event::Fetched { file, .. } = machine.event() else { panic!() };
         store(2);
         machine.vault.remove(id(3, 1));

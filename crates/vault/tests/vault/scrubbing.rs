@@ -17,7 +17,7 @@ fn every_kind_of_damage_is_found_unasked_and_a_sound_copy_is_left_alone() {
     };
     for holder in flips.into_iter().chain(others).map(damage).collect::<Vec<_>>() {
         let events = [holder.event(), holder.event()];
-        assert!(events.iter().any(|event| matches!(event, Event::Damaged { id: ID, .. })), "{events:?}");
+        assert!(events.iter().any(|event| matches!(event, Event::Damaged { id: WHOLE, .. })), "{events:?}");
         holder.assert_fetches(sound, Place::Here, &blob);
         assert!(!holder.vault.is_in_doubt(sound));
     }
@@ -28,7 +28,7 @@ fn a_store_that_is_deleted_is_found_empty_and_is_made_again() {
     let blob = blob(MIB);
     let holder = Machine::holding(&blob);
     fs::remove_dir_all(&holder.dir).unwrap();
-    assert!(matches!(holder.event(), Event::Damaged { id: ID, .. }));
+    assert!(matches!(holder.event(), Event::Damaged { id: WHOLE, .. }));
     holder.vault.deposit(ID, blob.clone(), Place::Here);
     assert_eq!(holder.arrival(), ID);
     holder.assert_fetches(ID, Place::Here, &blob);

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 
 const KIB: u64 = 1 << 10;
 
-struct WithTails {
+pub struct WithTails {
     bytes: Blob,
     tails: Vec<Tail>,
 }
@@ -29,7 +29,7 @@ impl Source for WithTails {
 }
 
 /// An image that is its own and compresses, and these ranges of the streams to ranks 0, 1 and so on.
-fn checkpoint(id: CheckpointId, ranges: &[Range<u64>]) -> Arc<WithTails> {
+pub fn checkpoint(id: CheckpointId, ranges: &[Range<u64>]) -> Arc<WithTails> {
     let (mut bytes, mut tails) = (compression::field(150_000 + id.number as usize), Vec::new());
     // No block may pass for the same block of another checkpoint.
     bytes.iter_mut().step_by(8).for_each(|byte| *byte ^= id.number as u8);
@@ -119,7 +119,7 @@ fn a_segment_that_is_found_damaged_is_never_given_out_nor_shared_again() {
     let segment = fs::File::options().write(true).open(&segments(&b)[0]).unwrap();
     segment.write_all_at(&[255], 300 * KIB).unwrap();
     assert!(a.fetch(id(3, 1), b.place).unwrap_err().contains("damaged"));
-    assert!(matches!(b.event(), Event::Damaged { id: damaged, .. } if damaged == id(3, 1)));
+    assert!(matches!(b.event(), Event::Damaged { id: damaged, .. } if damaged == id(3, 1).into()));
     assert_eq!(supersede(&a, &b, id(3, 3), &ranges), 500 * KIB + 1);
 }
 
@@ -169,5 +169,5 @@ fn damage_to_a_segment_is_found_unasked() {
     let (a, b) = (Machine::new(), Machine::new());
     supersede(&a, &b, id(3, 1), &[0..2000 * KIB, 0..1]);
     crate::damage::inflict(crate::damage::Damage::Flip { at: 1999 << 10, bit: 0 }, &segments(&b)[0]);
-    assert!(matches!(b.event(), Event::Damaged { id: ID, .. }));
+    assert!(matches!(b.event(), Event::Damaged { id: WHOLE, .. }));
 }

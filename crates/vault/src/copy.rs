@@ -1,0 +1,123 @@
+//! A copy that the vault holds: a whole checkpoint, or one share of it.
+//!
+//! Its blocks are in a file of its own, and in *segments*: files that it has in common with the rank's other copies.
+//! Those hold [unchanged blocks](crate::unchanged) or [long tails](crate::tails).
+
+use crate::Failure;
+use crate::block::{BLOCK, Blocks, Digest, Head, Shape};
+use crate::store_dir::Name;
+use crate::stored_file::StoredFile;
+use crate::tails::{Pieces, TailReader};
+use regrow_compress::{Codec, at_least};
+use rustix::fs::{Advice, fadvise};
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Where one block of a copy is: in which of its files, and which block of that.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub file: usize,
+    pub number: usize,
+    pub digest: Option<Digest>,
+}
+
+/// A copy whose bytes and names are on the disk.
+pub struct Synced {
+    /// Without the tails.
+    pub shape: Shape,
+    /// Its own is the first.
+    pub files: Vec<Arc<StoredFile>>,
+    pub entries: Vec<Entry>,
+    /// What follows the bytes of the entries.
+    pub tails: Pieces,
+    /// Someone outside the vault may have the file open, so it must never be written again.
+    is_handed_out: AtomicBool,
+    /// A read has failed, and no scrub has come to its end since.
+    is_in_doubt: AtomicBool,
+}
+
+impl Synced {
+    pub fn new(shape: Shape, files: Vec<Arc<StoredFile>>, entries: Vec<Entry>, tails: Pieces) -> Synced {
+        Synced { shape, files, entries, tails, is_handed_out: false.into(), is_in_doubt: false.into() }
+    }
+
+    /// Its own, and then its segments. The order is always the same.
+    pub fn all_files(&self) -> impl Iterator<Item = &StoredFile> {
+        self.files.iter().map(|file| &**file).chain(self.tails.segments())
+    }
+
+    pub fn set_in_doubt(&self, is_in_doubt: bool) {
+        self.is_in_doubt.store(is_in_doubt, SeqCst);
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(SeqCst)
+    }
+
+    /// Every reader within the vault holds a reference, so whoever owns this knows that there is none.
+    pub fn into_reusable(self) -> Option<Name> {
+        let own = Arc::into_inner(self.files.into_iter().next()?)?;
+        if self.is_handed_out.into_inner() { None } else { own.name.into_blank() }
+    }
+}
+
+/// A copy that is being read, and checked as it goes. Blocks that are not in the tails may be left out.
+pub struct Reading {
+    copy: Arc<Synced>,
+    files: Vec<File>,
+    tails: TailReader,
+    buffer: Vec<u8>,
+}
+
+impl Reading {
+    pub fn open(copy: Arc<Synced>) -> Result<Reading, Failure> {
+        let files = copy.files.iter().map(|file| file.open()).collect::<Result<Vec<_>, _>>()?;
+        // The kernel then reads further ahead.
+        files.iter().for_each(|file| _ = fadvise(file, 0, None, Advice::Sequential));
+        Ok(Reading { files, copy, tails: TailReader::default(), buffer: Vec::new() })
+    }
+
+    /// Whether its own file is the whole checkpoint, in order and with nothing compressed.
+    pub fn is_plain_file(&self) -> bool {
+        self.shape() == Shape::whole(self.copy.files[0].index.end())
+            && (0..).zip(&self.copy.entries).all(|(number, entry)| (entry.file, entry.number) == (0, number))
+    }
+
+    /// Only for a copy that is a plain file.
+    pub fn into_file(mut self) -> File {
+        self.copy.is_handed_out.store(true, SeqCst);
+        self.files.swap_remove(0)
+    }
+
+    pub fn into_copy(self) -> Arc<Synced> {
+        self.copy
+    }
+}
+
+impl Blocks for Reading {
+    fn shape(&self) -> Shape {
+        Shape { length: self.copy.shape.length + self.copy.tails.length(), ..self.copy.shape }
+    }
+
+    fn advance(&mut self, number: usize) -> Result<Head, Failure> {
+        let (size, before_tails) = (self.shape().size(number), self.copy.shape.size(number));
+        if let Some(entry) = self.copy.entries.get(number) {
+            let file = &self.copy.files[entry.file];
+            let stored = file.read(&self.files[entry.file], entry.number, &mut self.buffer)?;
+            if before_tails == size {
+                return Ok(Head { digest: entry.digest, ..file.index.head(entry.number) });
+            }
+            self.buffer =
+                Codec::default().expand(stored, before_tails).map_err(|_| Failure::Malformed)?.to_vec();
+        }
+        let block = at_least(&mut self.buffer, size);
+        let at = ((number * BLOCK) as u64).saturating_sub(self.copy.shape.length);
+        self.tails.read(&self.copy.tails, at, &mut block[before_tails..])?;
+        Ok(Head::of(block))
+    }
+
+    fn bytes(&mut self, head: Head) -> Result<&[u8], Failure> {
+        Ok(&self.buffer[..head.len])
+    }
+}

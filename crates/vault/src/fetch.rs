@@ -1,0 +1,159 @@
+//! Both ends of a fetch. Everything here blocks, and runs on a thread pool's thread.
+
+use crate::block::{BLOCK, Blocks, Shape};
+use crate::gather::Gathered;
+use crate::message::{Arriving, Channel, Message};
+use crate::patience::{Progress, with_patience};
+use crate::priority::Priority;
+use crate::store::Store;
+use crate::{Checksums, Failure, Holder, Place, scratch};
+use regrow_compress::{Codec, is_zeroes};
+use regrow_protocol::{CheckpointId, CopyId};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+/// Memory has room for a checkpoint of this length, so it is not worth a long wait for a store that may only be slow.
+const SHORT: u64 = 32 << 20;
+
+impl Store {
+    /// Gives up on a store that hangs. It is then tried again in memory, as it is if the store refuses the file.
+    pub fn fetch(self: &Arc<Self>, id: CheckpointId, from: &[Holder]) -> Result<(File, Checksums), Failure> {
+        let attempt = |is_in_memory: bool, token: Arc<()>| {
+            let (store, from) = (Arc::clone(self), from.to_vec());
+            // It is longer than any wait for the other machine, so that only this one's disk can use it up.
+            with_patience(self.patience / 3, move |progress| {
+                let _token = token;
+                store.fetch_once(id, &from, is_in_memory, progress)
+            })
+        };
+        let is_there = |fetch: &(Weak<()>, Instant)| fetch.0.strong_count() > 0;
+        let has_lasted = |fetch: &(_, Instant)| is_there(fetch) && fetch.1.elapsed() >= self.patience / 3;
+        let is_hung = self.hung_fetch.lock().unwrap().as_ref().is_some_and(has_lasted) || self.is_hung();
+        if !is_hung {
+            let token = Arc::new(());
+            let lasting = (Arc::downgrade(&token), Instant::now());
+            match attempt(false, token) {
+                Ok(Err(Failure::Write(_))) => {}
+                Ok(outcome) => return outcome,
+                Err(_) => {
+                    let mut hung = self.hung_fetch.lock().unwrap();
+                    *hung = hung.take().filter(is_there).or(Some(lasting));
+                }
+            }
+        }
+        attempt(true, Arc::default()).map_err(Failure::Read)?
+    }
+
+    fn fetch_once(
+        self: &Arc<Self>,
+        id: CheckpointId,
+        from: &[Holder],
+        is_in_memory: bool,
+        progress: &Progress,
+    ) -> Result<(File, Checksums), Failure> {
+        let limit = |length| if is_in_memory || length > SHORT { Duration::MAX } else { self.patience / 20 };
+        let create = |length| {
+            progress.note_and_allow(limit(length)).map_err(|_| Failure::Abandoned)?;
+            if is_in_memory {
+                scratch::in_memory(length)
+            } else {
+                scratch::on_disk(&self.store_dir, id, length)
+            }
+            .map_err(Failure::Write)
+        };
+        if let [Holder { place: Place::Here, share: None }, ..] = from {
+            return self.read(id.into(), |mut copy| {
+                let length = copy.shape().length;
+                let file = (is_in_memory || !copy.is_plain_file()).then(|| create(length)).transpose()?;
+                let limit = limit(length);
+                let checksums = self.expand(&mut copy, file.as_ref(), progress, limit)?;
+                Ok((file.unwrap_or_else(|| copy.into_file()), checksums))
+            });
+        }
+        self.read_whole(id, from, Priority::Normal, |blocks| {
+            let length = blocks.shape().length;
+            let file = create(length)?;
+            self.expand(blocks, Some(&file), progress, limit(length)).map(|checksums| (file, checksums))
+        })
+    }
+
+    /// The file, if there is one, must hold only zeroes. Each use of it is given no more than `limit`.
+    fn expand(
+        &self,
+        blocks: &mut dyn Blocks,
+        into: Option<&File>,
+        progress: &Progress,
+        limit: Duration,
+    ) -> Result<Checksums, Failure> {
+        let (mut codec, mut checksums) = (Codec::default(), Checksums::default());
+        let go_on = || self.while_open().and_then(|()| progress.note().map_err(|_| Failure::Abandoned));
+        let hurry = || progress.note_and_allow(limit).map_err(|_| Failure::Abandoned);
+        go_on()?;
+        let shape = blocks.shape();
+        for number in 0..shape.blocks() {
+            let (offset, size, (_, bytes)) =
+                ((number * BLOCK) as u64, shape.size(number), blocks.block(number)?);
+            go_on()?;
+            let original = codec.expand(bytes, size).map_err(|_| Failure::Malformed)?;
+            checksums.update(original);
+            if let Some(file) = into.filter(|_| !is_zeroes(bytes, size)) {
+                hurry()?;
+                file.write_all_at(original, offset).map_err(Failure::Write)?;
+            }
+            go_on()?;
+        }
+        // A store may take writes and yet answer no read, which would be held against the vault that sent them.
+        if let Some(file) = into {
+            hurry()?;
+            file.read_at(&mut [0], 0).map_err(Failure::Write)?;
+        }
+        Ok(checksums)
+    }
+
+    /// Lends the blocks of a checkpoint, from one whole copy or from shares.
+    pub fn read_whole<T>(
+        self: &Arc<Self>,
+        id: CheckpointId,
+        from: &[Holder],
+        priority: Priority,
+        reader: impl FnOnce(&mut dyn Blocks) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let first = *from.first().ok_or(Failure::NotHeld)?;
+        match first.share {
+            Some(code) => reader(&mut Gathered::open(self, id, code, from, priority)?),
+            None => self.read_from(id, first, 0, priority, reader),
+        }
+    }
+
+    /// Lends the blocks of one copy, of which those from `first` on may be read.
+    pub fn read_from<T>(
+        &self,
+        checkpoint: CheckpointId,
+        Holder { place, share }: Holder,
+        first: usize,
+        priority: Priority,
+        reader: impl FnOnce(&mut dyn Blocks) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let id = CopyId { checkpoint, share };
+        let Place::There(machine, address) = place else {
+            return self.read(id, |mut copy| reader(&mut copy));
+        };
+        // The job may be stalled meanwhile, and there are other copies to try.
+        let began = Instant::now();
+        let mut channel = self.call(machine, address, self.read_patience())?;
+        channel.patience -= began.elapsed().min(channel.patience / 2);
+        channel.send(&Message::Fetch { id, first, priority })?;
+        let Message::Sending { length } = channel.receive()? else { return Err(Failure::Unexpected) };
+        channel.patience = self.read_patience();
+        reader(&mut Arriving::new(&mut channel, Shape { length, share }))
+    }
+
+    pub fn serve_fetch(&self, id: CopyId, first: usize, channel: &mut Channel) -> Result<(), Failure> {
+        self.read(id, |mut copy| {
+            channel.send(&Message::Sending { length: copy.shape().length })?;
+            self.send_blocks(&mut copy, first, &[], channel)
+        })
+    }
+}

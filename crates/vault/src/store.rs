@@ -1,0 +1,173 @@
+//! What the vault's threads share: the copies that it holds, and the way to other vaults.
+
+use crate::block::{Blocks, Digest};
+use crate::calls::Calls;
+use crate::copy::{Reading, Synced};
+use crate::fullness::Fullness;
+use crate::message::{Channel, Message};
+use crate::scrub::Waiting;
+use crate::store_dir::StoreDir;
+use crate::throttle::Throttles;
+use crate::{Event, Failure, Traffic};
+use regrow_protocol::{CopyId, MachineId, Rank};
+use regrow_transport::{Credentials, dial};
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+/// Answering a call needs no disk, so a machine that takes longer is gone, and not worth a thread.
+const ANSWER: Duration = Duration::from_secs(10);
+/// Of so many unchanged blocks in a row the other vault is told together. It must not lose patience meanwhile.
+const UNCHANGED_AT_ONCE: usize = 64;
+
+/// No lock is held while waiting for a disk, a peer or `on_event`.
+pub struct Store {
+    pub store_dir: StoreDir,
+    pub fullness: Fullness,
+    pub held: Mutex<HashMap<CopyId, Arc<Synced>>>,
+    /// Copies that are no longer held, and whose files are still there.
+    pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
+    pub scrubber: Waiting,
+    /// Alive while a fetch that was left behind in a call to the store is still there, and when that began.
+    pub hung_fetch: Mutex<Option<(Weak<()>, Instant)>>,
+    pub calls: Calls,
+    pub traffic: Mutex<Traffic>,
+    pub throttles: Throttles,
+    pub credentials: Credentials,
+    pub patience: Duration,
+    pub on_event: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+impl Store {
+    pub fn emit(&self, event: Event) {
+        if !self.store_dir.is_closed() {
+            (self.on_event)(event);
+        }
+    }
+
+    /// How long a disk may take to deliver one block.
+    pub fn read_patience(&self) -> Duration {
+        self.patience / 4
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.scrubber.has_lasted(self.read_patience())
+    }
+
+    pub fn hold(&self, id: CopyId, copy: Synced) {
+        let replaced = self.held.lock().unwrap().insert(id, Arc::new(copy));
+        self.emit(Event::Arrived(id));
+        drop(replaced);
+    }
+
+    pub fn held_ids(&self) -> Vec<CopyId> {
+        self.held.lock().unwrap().keys().copied().collect()
+    }
+
+    /// Lends this vault's copy to `reader`. Gives it up if it proves damaged, and doubts it if it cannot be read.
+    pub fn read<T>(
+        &self,
+        id: CopyId,
+        reader: impl FnOnce(Reading) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let copy = self.held.lock().unwrap().get(&id).cloned().ok_or(Failure::NotHeld)?;
+        self.read_copy(id, copy, reader)
+    }
+
+    /// The same for a copy that may have been removed since.
+    pub fn read_copy<T>(
+        &self,
+        id: CopyId,
+        copy: Arc<Synced>,
+        reader: impl FnOnce(Reading) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let outcome = Reading::open(Arc::clone(&copy)).and_then(reader);
+        if let Err(Failure::Unreadable(_)) = outcome {
+            copy.set_in_doubt(true);
+        } else if let Err(Failure::Damaged(reason)) = &outcome {
+            let mut held = self.held.lock().unwrap();
+            // A good copy may have replaced it meanwhile, or another reader may have been first.
+            if held.get(&id).is_some_and(|current| Arc::ptr_eq(current, &copy)) {
+                held.remove(&id);
+                drop((held, copy));
+                self.emit(Event::Damaged { id, reason: reason.to_string() });
+            }
+        }
+        outcome
+    }
+
+    /// Ends the rank's superseded copies. One file is kept if its checkpoints still come here.
+    pub fn retire(&self, rank: Rank) {
+        let take = || {
+            let mut superseded = self.superseded.lock().unwrap();
+            superseded.iter().position(|&(of, _)| of == rank).map(|index| superseded.swap_remove(index).1)
+        };
+        while let Some(copy) = take() {
+            let ranks: HashSet<Rank> =
+                self.held.lock().unwrap().keys().map(|id| id.checkpoint.rank).collect();
+            if let Some(name) = Arc::into_inner(copy).and_then(Synced::into_reusable) {
+                self.store_dir.recycled_files.keep(rank, name);
+            }
+            self.store_dir.recycled_files.delete(|rank| !ranks.contains(&rank));
+        }
+    }
+
+    /// The rank's latest copy that is the same share, of those that are wanted.
+    pub fn latest_like(
+        &self,
+        like: CopyId,
+        is_wanted: impl Fn(CopyId, &Synced) -> bool,
+    ) -> Option<(CopyId, Arc<Synced>)> {
+        let held = self.held.lock().unwrap();
+        let related = held.iter().filter(|&(&id, copy)| {
+            (id.checkpoint.rank, id.share) == (like.checkpoint.rank, like.share) && is_wanted(id, copy)
+        });
+        related.max_by_key(|(id, _)| id.checkpoint).map(|(&id, copy)| (id, Arc::clone(copy)))
+    }
+
+    /// Sends the blocks from `first` on, or of those that have these digests only that they do.
+    pub fn send_blocks(
+        &self,
+        blocks: &mut dyn Blocks,
+        first: usize,
+        digests: &[Option<Digest>],
+        channel: &mut Channel,
+    ) -> Result<(), Failure> {
+        for number in first..blocks.shape().blocks() {
+            self.while_open()?;
+            if crate::block_writer::race('y') {
+                std::thread::yield_now();
+            }
+            match blocks.advance_if_changed(number, digests)? {
+                Some(head) => blocks.send(head, channel)?,
+                None if number.is_multiple_of(UNCHANGED_AT_ONCE) => channel.send(&Message::Unchanged)?,
+                None => channel.queue(&Message::Unchanged),
+            }
+        }
+        channel.flush()
+    }
+
+    pub fn call(
+        &self,
+        machine: MachineId,
+        address: SocketAddr,
+        patience: Duration,
+    ) -> Result<Channel, Failure> {
+        self.while_open()?;
+        let connection = dial(
+            address,
+            &self.credentials,
+            regrow_transport::Channel::Bulk,
+            Some(machine),
+            patience.min(ANSWER),
+        )?;
+        self.calls.answered.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        connection.stop_pacing_within_computer();
+        Ok(Channel::new(connection, patience, &self.calls))
+    }
+
+    pub fn while_open(&self) -> Result<(), Failure> {
+        if self.store_dir.is_closed() { Err(Failure::Abandoned) } else { Ok(()) }
+    }
+}

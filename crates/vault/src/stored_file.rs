@@ -1,0 +1,135 @@
+//! A file of the store that has been written and synced.
+//!
+//! It is blocks, some of them compressed, and nothing else. Lengths and checksums stay in memory, because
+//! no daemon ever trusts what an earlier one left: so nothing that is read from disk is parsed before it is checked, and
+//! a file that was swapped for an old one fails like any other damage.
+
+use crate::Failure;
+use crate::block::Head;
+use crate::store_dir::Name;
+use regrow_compress::at_least;
+use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::io::Errno;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// What a read or write that passes by the page cache must be aligned to, in memory and in the file.
+pub const SECTOR: usize = 4096;
+
+/// Where each block of a file ends, and its checksum.
+#[derive(Default)]
+pub struct Index(Vec<(u64, u32)>);
+
+impl Index {
+    /// Gives the place of the new block.
+    pub fn push(&mut self, head: Head) -> u64 {
+        let start = self.end();
+        self.0.push((start + head.len as u64, head.checksum));
+        start
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start(self.blocks())
+    }
+
+    pub fn head(&self, number: usize) -> Head {
+        let (end, checksum) = self.0[number];
+        Head { len: (end - self.start(number)) as usize, checksum, digest: None }
+    }
+
+    fn start(&self, number: usize) -> u64 {
+        number.checked_sub(1).map_or(0, |before| self.0[before].0)
+    }
+}
+
+/// The file goes with the last reference to this.
+pub struct StoredFile {
+    pub name: Name,
+    pub index: Index,
+    has_failed: AtomicBool,
+}
+
+impl StoredFile {
+    pub fn new(name: Name, index: Index) -> StoredFile {
+        StoredFile { name, index, has_failed: false.into() }
+    }
+
+    /// Whether a new copy may rely on it.
+    pub fn seems_sound(&self) -> bool {
+        !self.has_failed.load(Relaxed) && self.open().is_ok()
+    }
+
+    pub fn open(&self) -> Result<File, Failure> {
+        let (file, found) = self.name.open(File::options().read(true)).map_err(|error| self.blame(error))?;
+        if found.len() != self.index.end() {
+            return Err(self.blame(io::Error::other("its length is wrong")));
+        }
+        Ok(file)
+    }
+
+    /// Reads and checks one block.
+    pub fn read<'a>(&self, file: &File, number: usize, buffer: &'a mut Vec<u8>) -> Result<&'a [u8], Failure> {
+        let bytes = at_least(buffer, self.index.head(number).len);
+        file.read_exact_at(bytes, self.index.start(number)).map_err(|error| self.blame(error))?;
+        self.check(number, bytes).map(|()| &*bytes)
+    }
+
+    fn check(&self, number: usize, bytes: &[u8]) -> Result<(), Failure> {
+        if Head::of(bytes) == self.index.head(number) {
+            return Ok(());
+        }
+        Err(self.blame(io::Error::other(format!("the block at byte {} is wrong", self.index.start(number)))))
+    }
+
+    /// Checks these blocks as the disk has them, and says how many of them there are.
+    /// The page cache is neither trusted nor disturbed, where the file system allows that.
+    pub fn check_on_disk(&self, numbers: Range<usize>, buffer: &mut Vec<u8>) -> Result<usize, Failure> {
+        let numbers = numbers.start..numbers.end.min(self.index.blocks());
+        if numbers.is_empty() {
+            return Ok(0);
+        }
+        let first = self.index.start(numbers.start) / SECTOR as u64 * SECTOR as u64;
+        let place = |number| (self.index.start(number) - first) as usize;
+        let (file, len) = (self.open()?, place(numbers.end));
+        buffer.resize(len.next_multiple_of(SECTOR) + SECTOR, 0);
+        let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR;
+        let aligned = &mut buffer[start..][..len.next_multiple_of(SECTOR)];
+        let _ = fcntl_setfl(&file, OFlags::DIRECT);
+        let is_read = match file.read_at(aligned, first) {
+            Ok(read) => read >= len,
+            Err(error) if error.kind() == ErrorKind::InvalidInput => false,
+            Err(error) => return Err(self.blame(error)),
+        };
+        if !is_read {
+            let _ = fcntl_setfl(&file, OFlags::empty());
+            file.read_exact_at(&mut aligned[..len], first).map_err(|error| self.blame(error))?;
+        }
+        for number in numbers.clone() {
+            self.check(number, &aligned[place(number)..place(number + 1)])?;
+        }
+        Ok(numbers.len())
+    }
+
+    /// A good copy must not be deleted because the disk fails for a while, nor doubted because the daemon is short of
+    /// descriptors or memory.
+    fn blame(&self, error: io::Error) -> Failure {
+        let errno = Errno::from_io_error(&error);
+        if let Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN | Errno::INTR) = errno {
+            return Failure::Read(error);
+        }
+        self.has_failed.store(true, Relaxed);
+        // An error with no number is a wrong block, or the end of a file that has been cut short.
+        if let Some(Errno::NOENT) | None = errno {
+            Failure::Damaged(error)
+        } else {
+            Failure::Unreadable(error)
+        }
+    }
+}
