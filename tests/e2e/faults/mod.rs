@@ -16,6 +16,7 @@ mod outages;
 mod random;
 mod ranks;
 mod returning;
+mod shares;
 mod strangers;
 
 use regrow_tests::{Cluster, Outcome, Program};
