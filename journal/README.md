@@ -96,6 +96,7 @@ The [bugs](#bugs) follow the decisions.
 | [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
 | [Slurm and ssh](slurm.md) | one job step, with each of its ways of ending early turned off; daemons leave srun, so that a node may reboot; deputies for a dead batch host |
 | [Full stores](full-stores.md) | a machine whose store is full leaves the replica sets, and keeps its ranks |
+| [Moving ranks and copies back](rebalancing.md) | displaced neighbours go together to an idle machine; a slow one is known by its processors, and not by waits |
 | [Draining](draining.md) | a planned restart from a checkpoint that leaves nothing to replay; rehearsals go through consensus |
 | [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
 | [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |

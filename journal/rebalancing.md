@@ -1,0 +1,67 @@
+# Moving ranks and copies back
+
+## The problem
+
+A job with no spare packs a lost machine's ranks onto others. Every rank waits for its neighbours, so one machine with three ranks on two cores slowed the whole job,
+and did so for good, even once the machine was back and idle. Three weeks lose some 84 machines, so spares do run out. Replica sets drifted too: a repair keeps
+what it can, so the survivors of a group move up into its first places, and a newcomer gets the last.
+
+## Which ranks move
+
+| Option | Verdict |
+|---|---|
+| Drain the crowded machines | No. It restarts their own ranks too, 72 in place of 8, and takes the machines out of the job |
+| Level the counts of ranks | No. It overrides uneven `slots`, and scatters neighbours |
+| Remember the *blocks* that the start dealt, and send a block's *guests* together to one idle machine | Chosen. Only ranks that a failure has already displaced restart, and the layout is the first one again, which collectives are arranged for |
+
+Which block is at home on a machine is worked out from the roster, so nothing has to be kept in step with it. A first version took the block with a rank in its first incarnation.
+The simulator refuted that in 2 of 300 seeds: the ranks of a founder that never came are guests in their first incarnation, and a rank that was where it had been dealt was moved instead.
+
+## How, and when
+
+The move is a drain's: the rank is held at a checkpoint, so there is nothing to replay, and its old set stays until the new one has everything. What differs is that nobody has asked.
+
+- **It gives way.** Any silence, loss, drain, stop or `regrow archive` calls it off, which has nothing to undo.
+- **Ranks do not wait for each other.** A drain holds all until the last is ready, for up to five minutes. One restart for each rank would instead give up a round and void the gathers 256 times for a rack.
+  So those that are ready go together, after at most two reviews of a second.
+- **A rank refuses for what merely could go wrong,** such as a lock that an outsider may be waiting for. It judges that in the capture itself, so the answer is about the very state that would be restored.
+  HDF5's locks are let through, or no writer of netCDF-4 would ever move.
+- **It can be undone.** A machine that has rebooted may lack a mount. Daemons report those of known kinds, and it waits until it has them. For any other, a rank that cannot find its open file there goes back.
+- **A machine earns trust.** It waits 15 s after its first failure in a day, and eight times as long after each further one. One that fails every hour gets ranks three times.
+
+The leader calls a review only when the ledger says that one is due, so a balanced job makes no decisions for this.
+
+With six machines of two ranks of 16 MiB, on three cores of a busy computer, a move began 15.1 s after the machine had joined, and its ranks ran again 1.2 s later.
+
+`regrow-sim --rebalancing --drains` found one more bug, in 1 of 150 seeds. The drain of an idle machine can begin and end in one decision, so a move to that machine saw no drain, and went ahead.
+
+## Copies
+
+The greatest duty of a machine after 84 losses and returns, in percent of its share, from `cargo test -p regrow-control --test rules after_84 -- --nocapture`:
+
+| Machines, racks | Among the first k of sets | The same, with spreading | In sets at all | With spreading |
+|---|---|---|---|---|
+| 512, 16 | 166 | 100 | 120 | 100 |
+| 24, 3 | 200 | 100 | 120 | 100 |
+| 12, 1 | 200 | 100 | 120 | 100 |
+
+Dealing all sets anew would copy every checkpoint of the job. So places are handed over one by one, each machine taking one at a time. Three commits after each loss were too few for 12 machines (133%), and six were enough.
+A new set gives up the open round, so this is done in the decision that commits one, when none is open.
+
+## Slow machines
+
+| Signal | Verdict |
+|---|---|
+| The ranks for which the others wait | No. That is also what an uneven model looks like |
+| A rank's time for a step, against its own past | No. Work moves about in a model, as a storm does |
+| Instructions for each cycle | No. It depends on the code, and few clusters allow the counters |
+| The speed of a fixed chain of multiplications, times the share of their demand that the scheduler gives the ranks | Chosen. Neither depends on how much work a rank has |
+
+What ranks lose to each other and to their daemon is left out, so a crowded machine is not a slow one. Daemons with the same CPUs of one computer count as one machine, so `--machines` never has a slow one, however loaded the computer.
+The threshold of 60% is a judgement, and not a measurement: one stray process halves a rank, and a busy processor's clock can be a third below an idle one's. In case that is wrong for some model, a block is moved for slowness once a day at most.
+Slow memory, a slow network, and time that a hypervisor takes are not seen.
+
+## Bound ranks
+
+A restart would give a rank a free core, at the price of a checkpoint. Instead the daemon sets the affinity of its threads from outside, and leaves the new set on the board.
+The rank needs that too: OpenMP binds later threads by the numbers that it learnt at the start, and a capture would take the new affinity for the program's own choice.
