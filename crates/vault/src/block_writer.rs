@@ -53,6 +53,7 @@ struct InMemory<'a> {
 struct Direct {
     memory: MmapMut,
     filled: usize,
+    len: usize,
 }
 
 impl BlockWriter<'_> {
@@ -63,7 +64,7 @@ impl BlockWriter<'_> {
             Mapped::new(file.as_fd(), room)
                 .map_or(Way::Cached, |mapped| Way::Mapped(InMemory { mapped, backed, next: 0 }))
         } else if room >= 2 * HUGE && !race('c') && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            Way::Direct(Direct::new()?)
+            Way::Direct(Direct::new(room)?)
         } else {
             Way::Cached
         };
@@ -134,11 +135,21 @@ impl<'a> InMemory<'a> {
 }
 
 impl Direct {
-    fn new() -> io::Result<Direct> {
+    fn new(room: u64) -> io::Result<Direct> {
+        let most = if race('B') {
+            room
+        } else if race('x') {
+            8 * HUGE
+        } else if race('b') {
+            4 * HUGE
+        } else {
+            HUGE
+        };
+        let len = room.min(most).next_multiple_of(HUGE) as usize;
         // A huge page lies somewhere in it, with room behind for the block that crosses its end.
-        let direct = Direct { memory: MmapMut::map_anon(2 * HUGE as usize + 2 * BLOCK)?, filled: 0 };
+        let direct = Direct { memory: MmapMut::map_anon(len + HUGE as usize + 2 * BLOCK)?, filled: 0, len };
         // Small pages only cost more.
-        let _ = direct.memory.advise_range(Advice::HugePage, direct.start(), HUGE as usize);
+        let _ = direct.memory.advise_range(Advice::HugePage, direct.start(), len);
         Ok(direct)
     }
 
@@ -159,10 +170,16 @@ impl Direct {
     /// Takes the bytes in the last [`place`](Self::place) for those at `offset`.
     fn commit(&mut self, file: &File, offset: u64, len: usize) -> io::Result<()> {
         let (start, filled) = (offset - self.filled as u64, self.filled + len);
-        self.filled = filled % HUGE as usize;
-        if filled >= HUGE as usize {
-            file.write_all_at(&self.buffer()[..HUGE as usize], start)?;
-            self.buffer().copy_within(HUGE as usize..filled, 0);
+        let all = self.len;
+        self.filled = filled % all;
+        if filled >= all {
+            file.write_all_at(&self.buffer()[..all], start)?;
+            self.buffer().copy_within(all..filled, 0);
+            if race('b') {
+                let period = if race('x') { 250_000_000 } else { 125_000_000 };
+                let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                std::thread::sleep(std::time::Duration::new(0, period - now.subsec_nanos() % period));
+            }
         }
         Ok(())
     }
