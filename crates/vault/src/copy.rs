@@ -90,6 +90,14 @@ impl Reading {
         self.files.swap_remove(0)
     }
 
+    /// Advances to a block as it was deposited. The last is then not filled up with the first bytes of the tails.
+    pub fn advance_without_tails(&mut self, number: usize) -> Result<Head, Failure> {
+        let Entry { file, number, digest } = self.copy.entries[number];
+        let stored = &self.copy.files[file];
+        stored.read(&self.files[file], number, &mut self.buffer)?;
+        Ok(Head { digest, ..stored.index.head(number) })
+    }
+
     pub fn into_copy(self) -> Arc<Synced> {
         self.copy
     }
@@ -102,12 +110,12 @@ impl Blocks for Reading {
 
     fn advance(&mut self, number: usize) -> Result<Head, Failure> {
         let (size, before_tails) = (self.shape().size(number), self.copy.shape.size(number));
-        if let Some(entry) = self.copy.entries.get(number) {
-            let file = &self.copy.files[entry.file];
-            let stored = file.read(&self.files[entry.file], entry.number, &mut self.buffer)?;
+        if number < self.copy.entries.len() {
+            let head = self.advance_without_tails(number)?;
             if before_tails == size {
-                return Ok(Head { digest: entry.digest, ..file.index.head(entry.number) });
+                return Ok(head);
             }
+            let stored = self.bytes(head)?;
             self.buffer =
                 Codec::default().expand(stored, before_tails).map_err(|_| Failure::Malformed)?.to_vec();
         }

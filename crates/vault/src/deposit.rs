@@ -146,7 +146,9 @@ impl Store {
     ) -> Result<Synced, Failure> {
         let (mut entries, mut inheritance) = (Vec::new(), Inheritance::default());
         let inherit = |inheritance: &Inheritance, writer: &mut BlockWriter, file, entries: &mut Vec<_>| {
-            let Some((id, copy)) = earlier.clone() else { return Ok(()) };
+            let Some((id, copy)) = earlier.clone().filter(|_| !inheritance.to_copy.is_empty()) else {
+                return Ok(());
+            };
             self.read_copy(id, copy, |reading| inheritance.copy(reading, writer, file, entries))
         };
         let own = self.write(own, |writer| {

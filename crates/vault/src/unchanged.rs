@@ -33,7 +33,7 @@ pub struct Inheritance {
     /// The segments that it has in common with the earlier copy.
     pub segments: Vec<Arc<StoredFile>>,
     /// The numbers of the blocks that have to be copied.
-    to_copy: Vec<usize>,
+    pub to_copy: Vec<usize>,
     /// Their bytes, if they are to be a new segment. Otherwise they go to the end of the copy's own file.
     pub segment_len: Option<u64>,
 }
@@ -74,7 +74,7 @@ impl Inheritance {
         entries: &mut [Option<Entry>],
     ) -> Result<(), Failure> {
         self.to_copy.iter().try_for_each(|&number| {
-            let head = earlier.advance(number)?;
+            let head = earlier.advance_without_tails(number)?;
             entries[number] = Some(Entry { file, number: writer.blocks(), digest: head.digest });
             writer.append(head, |place| earlier.fill(head, place))
         })

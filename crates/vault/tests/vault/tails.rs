@@ -171,3 +171,17 @@ fn damage_to_a_segment_is_found_unasked() {
     crate::damage::inflict(crate::damage::Damage::Flip { at: 1999 << 10, bit: 0 }, &segments(&b)[0]);
     assert!(matches!(b.event(), Event::Damaged { id: WHOLE, .. }));
 }
+
+#[test]
+fn an_unchanged_image_whose_last_block_is_short_takes_nothing_over_from_the_earlier_tails() {
+    let (machine, image) = (Machine::new(), blob(9 * MIB + 5));
+    for (number, ranges) in [(1, [0..500 * KIB, 0..1]), (2, [100 * KIB..700 * KIB, 0..1]), (3, [0..0, 0..0])]
+    {
+        let WithTails { bytes, tails } = &*checkpoint(ID, &ranges);
+        let large =
+            Arc::new(WithTails { bytes: Blob([&image.0, &bytes.0[..]].concat()), tails: tails.clone() });
+        machine.vault.deposit(id(3, number), large.clone(), Place::Here);
+        assert_eq!(machine.arrival(), id(3, number));
+        machine.assert_fetches(id(3, number), Place::Here, &large.bytes);
+    }
+}
