@@ -6,13 +6,13 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use crate::Session;
-use crate::files::threshold::Threshold;
+use crate::files::mapped_words::MappedWords;
 use crate::syscall::{Returned, Syscall, failure, raw};
 use crate::threads::real_pid;
 use libc::*;
 use regrow_shm::{Board, clock};
-use rustix::process::Pid;
 use std::arch::global_asm;
+use std::cell::Cell;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -25,6 +25,13 @@ const TOO_LATE: Returned = -513;
 
 /// The C library's own handler, if it has set one.
 static DISPLACED: AtomicUsize = AtomicUsize::new(0);
+/// How often it has set one.
+static ACTIONS_SET: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// The serial number of the latest alarm that this thread has made.
+    static OWN_ALARM: Cell<usize> = const { Cell::new(0) };
+}
 
 // The first function takes a `Syscall`, the end of the lease in nanoseconds, and a word to clear before the call.
 // It keeps the time in the red zone.
@@ -98,7 +105,10 @@ unsafe extern "C" fn turn_back(signal: c_int, info: *mut siginfo_t, context: *mu
 /// A timer that signals the thread which made it.
 pub struct Alarm {
     process: i32,
-    thread: Pid,
+    /// Which of the process's alarms it is.
+    serial: usize,
+    /// [`ACTIONS_SET`] when the handler was last put in place.
+    actions_seen: Option<usize>,
     id: usize,
 }
 
@@ -108,7 +118,15 @@ impl Alarm {
         let (thread, mut id, mut event) = (rustix::thread::gettid(), 0i32, [0i32; 16]);
         event[2..5].copy_from_slice(&[SIGNAL as i32, SIGEV_THREAD_ID, thread.as_raw_nonzero().get()]);
         let args = [CLOCK_BOOTTIME as usize, &raw const event as usize, &raw mut id as usize, 0];
-        (raw(SYS_timer_create, args) == 0).then(|| Alarm { process: real_pid(), thread, id: id as usize })
+        static COUNT: AtomicUsize = AtomicUsize::new(1);
+        let serial = COUNT.fetch_add(1, Relaxed);
+        OWN_ALARM.set(serial);
+        (raw(SYS_timer_create, args) == 0).then(|| Alarm {
+            process: real_pid(),
+            serial,
+            actions_seen: None,
+            id: id as usize,
+        })
     }
 
     /// Zero stops it.
@@ -127,31 +145,43 @@ impl Drop for Alarm {
     }
 }
 
-/// `None` if the call was not made, because the lease has ended. `is_slow` is set once the timer has made the kernel
-/// give the call up. It then gets no timer, since it might never finish within a lease.
-fn execute_before(
-    end: Duration,
-    call: Syscall,
-    alarm: &mut Option<Alarm>,
-    threshold: Option<&Threshold>,
-    is_slow: &mut bool,
-) -> Option<Returned> {
-    if alarm.as_ref().is_none_or(|alarm| alarm.thread != rustix::thread::gettid()) {
-        *alarm = Alarm::new();
-    }
-    // The C library sets the handler and the mask as it likes, for example in `posix_spawn`.
+/// Call once the C library has set an action for `signal`.
+pub fn note_action(signal: usize) {
+    ACTIONS_SET.fetch_add((signal == SIGNAL).into(), Relaxed);
+}
+
+fn set_handler() {
     let (handler, flags) = (turn_back as Handler as usize, (SA_SIGINFO | SA_RESTART) as usize | SA_RESTORER);
     let (action, mut displaced) = ([handler, flags, regrow_lease_return as *const () as usize, 0], [0; 4]);
     raw(SYS_rt_sigaction, [SIGNAL, &raw const action as usize, &raw mut displaced as usize, 8]);
     if ![SIG_DFL, SIG_IGN, handler].contains(&displaced[0]) {
         DISPLACED.store(displaced[0], Relaxed);
     }
+}
+
+/// `None` if the call was not made, because the lease has ended. `is_slow` is set once the timer has made the kernel
+/// give the call up. It then gets no timer, since it might never finish within a lease.
+fn execute_before(
+    end: Duration,
+    call: Syscall,
+    alarm: &mut Option<Alarm>,
+    threshold: Option<&MappedWords>,
+    is_slow: &mut bool,
+) -> Option<Returned> {
+    if alarm.as_ref().is_none_or(|alarm| alarm.serial != OWN_ALARM.get()) {
+        *alarm = Alarm::new();
+    }
+    let actions = ACTIONS_SET.load(Relaxed);
+    if alarm.as_mut().is_some_and(|alarm| alarm.actions_seen.replace(actions) != Some(actions)) {
+        set_handler();
+    }
+    // The C library sets the mask as it likes, for example in `posix_spawn`.
     let (own, mut blocked) = (1u64 << (SIGNAL - 1), 0u64);
     raw(SYS_rt_sigprocmask, [SIG_UNBLOCK as usize, &raw const own as usize, &raw mut blocked as usize, 8]);
 
     alarm.iter().filter(|_| !*is_slow).for_each(|alarm| alarm.set(end));
     let mut unused = 0;
-    let word = threshold.map_or(&raw mut unused, Threshold::word);
+    let word = threshold.map_or(&raw mut unused, MappedWords::first);
     // SAFETY: it makes the call, which the program asked for, and follows the calling convention. The word is writable.
     let make = || unsafe { regrow_lease_call(&call, end.as_nanos() as u64, word) };
     let result = crate::limits::imposed(call.number, make);

@@ -117,7 +117,7 @@ pub struct Outside {
     undo_recorder: Option<regrow_undo::UndoRecorder>,
     alarm: Option<lease::Alarm>,
     /// For the next call that is made under the lease.
-    threshold: Option<files::threshold::Threshold>,
+    threshold: Option<files::mapped_words::MappedWords>,
     /// The files that the rank writes in place of `tee`.
     logs: Vec<RawFd>,
     /// Whether a child or a script may have written files, or another has moved the rank's. No capture syncs those on

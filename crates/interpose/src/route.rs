@@ -168,6 +168,9 @@ const fn kind(number: i64) -> Option<Kind> {
 
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(call: Syscall, stack: usize) -> Routed {
+    if matches!(kind(call.number), Some(Kind::Start)) && !children::starts_thread(call) {
+        threads::expect_child();
+    }
     if children::rehearsal::is_copy() {
         return children::rehearsal::answer(call).map_or(Routed::Unwatched, Routed::Answered);
     }

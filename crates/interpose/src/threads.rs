@@ -30,6 +30,7 @@ static IS_OPEN: AtomicBool = AtomicBool::new(false);
 static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
 /// The rank's real pid, or zero while a capture may be about to change it.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
+static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);
 
 /// The thread that is ending the process, if one is.
 static EXITING_THREAD: AtomicUsize = AtomicUsize::new(0);
@@ -74,9 +75,14 @@ pub fn is_open() -> bool {
     IS_OPEN.load(Acquire)
 }
 
-/// True in the rank alone. It costs a system call.
+/// True in the rank alone. That costs a system call once it has had a child.
 pub fn is_rank() -> bool {
-    is_open() && [0, real_pid()].contains(&PROCESS.load(Relaxed))
+    is_open() && (!HAS_HAD_CHILD.load(Relaxed) || [0, real_pid()].contains(&PROCESS.load(Relaxed)))
+}
+
+/// Call before another process may get this one's memory, or a copy of it.
+pub fn expect_child() {
+    HAS_HAD_CHILD.store(true, Relaxed);
 }
 
 pub fn real_pid() -> i32 {

@@ -94,6 +94,8 @@ macro_rules! at {
 
 /// The kept dynamic loader reads this field by itself.
 pub const CODE_SERVER_AT: u64 = at!(code_server);
+/// A rank that writes much maps this one.
+pub const WRITES_MADE_AT: u64 = at!(writes_made);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
 /// So many of those, from the first, are ended by a checkpoint that begins after them.

@@ -40,7 +40,8 @@ mod user_signals;
 mod wake_socket;
 
 pub use board::{
-    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, PASSING_FENCE_KINDS, Want, host_of, start_of,
+    Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, PASSING_FENCE_KINDS, WRITES_MADE_AT, Want, host_of,
+    start_of,
 };
 pub use carrying::reader::RingReader;
 pub use carrying::ring::LARGEST as LARGEST_RING;

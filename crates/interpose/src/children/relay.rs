@@ -65,6 +65,7 @@ impl Relay {
     /// is such a process. Those bytes are not recorded, so a replay that should have had them is found to diverge.
     pub fn pass_on_the_rest(self) -> bool {
         if self.has_writers {
+            crate::threads::expect_child();
             let fork = || raw(SYS_clone, [0; 4]);
             let parent = without_signals(|| {
                 let parent = fork();

@@ -50,6 +50,7 @@ impl Session<'_> {
         }
         self.sync_for_checkpoint();
         self.renew_run();
+        self.outside.files.run.unmap();
         self.release_kept_reads();
         if !self.recorder.is_replaying_receipts() && !self.outside.files.run.is_in_doubt {
             self.outside.files.windows = Default::default();

@@ -6,10 +6,12 @@
 //! ```
 
 use super::claims::{Kept, Log};
+use super::mapped_words::{BusyWords, MappedWords};
 use super::write::Progress;
 use crate::Session;
+use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, RawFd};
 
 impl Log {
     pub(super) fn name_of_overwrites(&self, incarnation: u32) -> String {
@@ -50,6 +52,7 @@ pub struct Overwrites {
     /// The latest that a predecessor has noted, and whether this incarnation has looked for that.
     pub noted: Progress,
     pub has_looked: bool,
+    pub in_file: BusyWords,
 }
 
 impl Overwrites {
@@ -98,7 +101,12 @@ impl Session<'_> {
             self.attach();
         }
         self.recorder.await_lease();
-        if self.outside.files.claims.note_overwrite(write).is_err() {
+        let super::Files { run, claims: log, .. } = &mut self.outside.files;
+        let map = || {
+            let (_lifted, name) = (crate::lift_limits(), log.name_of_overwrites(log.incarnation));
+            MappedWords::of(log.open_despite_umask(name.as_bytes(), OFlags::RDWR).ok()?.as_fd(), 0)
+        };
+        if !run.overwrites.in_file.store(write, map) && log.note_overwrite(write).is_err() {
             self.in_job_directory(|log| log.note_overwrite(write));
         }
     }

@@ -5,25 +5,10 @@
 //! same computer is sure to see that store, so no other trusts the token.
 
 use super::claims::{Log, key};
+use super::mapped_words::MappedWords;
 use super::this_host;
 use rustix::fs::OFlags;
-use rustix::mm::{MapFlags, ProtFlags};
-
-/// The mapping lasts for one call, so no capture meets it.
-pub struct Threshold(usize);
-
-impl Threshold {
-    pub fn word(&self) -> *mut u64 {
-        self.0 as *mut u64
-    }
-}
-
-impl Drop for Threshold {
-    fn drop(&mut self) {
-        // SAFETY: this is its own mapping, and the call for which it was made has returned.
-        let _ = unsafe { rustix::mm::munmap(self.word().cast(), size_of::<u64>()) };
-    }
-}
+use std::os::fd::AsFd;
 
 impl Log {
     fn threshold_name(&self) -> Vec<u8> {
@@ -35,13 +20,10 @@ impl Log {
     }
 
     /// Call before the latest change is claimed. Without one a successor is only more wary.
-    pub(super) fn threshold(&self) -> Option<Threshold> {
+    pub(super) fn threshold(&self) -> Option<MappedWords> {
         (!self.is_remote).then_some(())?;
         let file = self.open_despite_umask(&self.threshold_name(), OFlags::RDWR | OFlags::CREATE).ok()?;
-        let (len, access) = (size_of::<u64>(), ProtFlags::READ | ProtFlags::WRITE);
-        // SAFETY: the kernel chooses a free address.
-        let word = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, access, MapFlags::SHARED, &file, 0) };
-        let threshold = Threshold(word.ok()? as usize);
+        let threshold = MappedWords::of(file.as_fd(), 0)?;
         self.write(&file, &self.token(self.incarnation)).ok().map(|()| threshold)
     }
 

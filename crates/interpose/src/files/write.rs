@@ -15,12 +15,13 @@
 
 use super::claims::{Action, Claim, Stage, Tick, key};
 use super::location::{refresh, reopen};
+use super::mapped_words::{BusyWords, MappedWords};
 use super::table::{Kind, State, is_listed};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use regrow_protocol::rank::Recalled;
-use regrow_shm::{Board, clock, fd};
+use regrow_shm::{Board, WRITES_MADE_AT, clock, fd};
 use regrow_undo::identity::{true_size, true_size_where};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -54,12 +55,26 @@ pub struct Run {
     /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
     /// With it goes the digest of the run so far.
     pub made_here: Progress,
+    /// Where this incarnation leaves the same for its successor.
+    on_board: BusyWords,
     pub overwrites: super::overwrites::Overwrites,
 }
 
 impl Run {
     fn progress(&self) -> Progress {
         [self.position, self.digest.clone().finalize().into()]
+    }
+
+    fn note_made(&mut self) {
+        let (board, progress) = (Board(borrow(fd::BOARD)), self.progress());
+        if !self.on_board.store(progress, || MappedWords::of(board.0, WRITES_MADE_AT as usize)) {
+            board.set_writes_made(progress);
+        }
+    }
+
+    /// Before a capture.
+    pub fn unmap(&mut self) {
+        (self.on_board, self.overwrites.in_file) = Default::default();
     }
 
     fn digest_with(&self, start: u64, bytes: &[u8]) -> crc32fast::Hasher {
@@ -236,6 +251,8 @@ impl Session<'_> {
         {
             self.settle();
         }
+        // Each step of a run's first write would lift them anew.
+        let _lifted = self.outside.files.run.since.is_none().then(crate::lift_limits);
         if self.outside.files.run.since.is_none() {
             let intent = self.intend(question, |session| session.read_tick());
             let files = &mut self.outside.files;
@@ -301,7 +318,7 @@ impl Session<'_> {
             digest.filter(|_| len == bytes.len()).unwrap_or_else(|| run.digest_with(start, &bytes[..len]));
         run.len += len as u64;
         if !run.is_in_doubt && len == bytes.len() {
-            Board(borrow(fd::BOARD)).set_writes_made(run.progress());
+            run.note_made();
         } else if run.is_in_doubt && run.position == run.made_here[0] && run.progress() != run.made_here {
             self.halt_for_other_bytes(fd);
         }
@@ -619,7 +636,7 @@ impl Session<'_> {
         }
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
-        Board(borrow(fd::BOARD)).set_writes_made(self.outside.files.run.progress());
+        self.outside.files.run.note_made();
     }
 
     fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {

@@ -72,7 +72,9 @@ pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Opti
             let mut action = call.input::<Action>(1)?;
             action.mask &= !BIT;
             super::cancel::wrap(call.int(0), &mut action);
-            return Some(make(call.with(1, &raw const action as usize)));
+            let result = make(call.with(1, &raw const action as usize));
+            crate::lease::note_action(call.int(0) as usize);
+            return Some(result);
         }
         SYS_pselect6 => {
             let [address, len] = call.input::<[usize; 2]>(5)?;
