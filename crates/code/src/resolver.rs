@@ -82,6 +82,11 @@ impl Resolver {
         Ok(name.map(|name| name.origin().into()))
     }
 
+    /// Call once all is pinned that can be before the job starts.
+    pub fn finish_pinning(&self) -> io::Result<()> {
+        self.store.write_index()
+    }
+
     /// `form` is how the file is to be used.
     pub(crate) fn find(&self, asker: Asker, path: &Path, form: Form) -> io::Result<Found> {
         let path = &asker.absolute(path)?;

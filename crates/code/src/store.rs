@@ -4,6 +4,7 @@
 //! DIGEST.FORM/ORIGINAL/PATH    a kept file
 //! pins/KEY.FORM                the name of the kept file that a path stands for
 //! pins/KEY.directory           empty: the path was a directory
+//! pins/DIGEST.index            the pins that were made before the start, so that a machine need not read each
 //! absent/DIGEST                the keys of paths at which there was nothing
 //! ```
 //!
@@ -13,7 +14,8 @@
 use crate::probe::Probe;
 use crate::{Form, Found, Name};
 use rustix::fs::StatVfsMountFlags;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
@@ -27,6 +29,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 const PINS: &str = "pins";
 const ABSENT: &str = "absent";
 const DIRECTORY: &str = "directory";
+const INDEX: &str = "index";
 const CLAIM: &str = ".claim";
 
 /// A machine waits for another's copy for this long, and for as long as copying takes at this many bytes a
@@ -183,10 +186,41 @@ impl Store {
 
     /// Reads the pins that are new, so that they are known even while the directory is out of reach.
     pub(crate) fn learn_pins(&self) -> io::Result<()> {
+        let pins = self.list_pins()?;
+        pins.iter()
+            .filter(|it| it.extension() == Some(INDEX.as_ref()))
+            .for_each(|it| _ = self.learn_index(it));
+        self.learn(pins)
+    }
+
+    fn list_pins(&self) -> io::Result<Vec<PathBuf>> {
         let pins = self.path.join(PINS);
         let unreadable = |cause| io::Error::other(format!("cannot read {}: {cause}", pins.display()));
-        for entry in fs::read_dir(&pins).map_err(unreadable)? {
-            let pin = entry?.path();
+        fs::read_dir(&pins).map_err(unreadable)?.map(|entry| Ok(entry?.path())).collect()
+    }
+
+    fn index_path(&self, contents: &[u8]) -> PathBuf {
+        self.path.join(PINS).join(format!("{:032x}.{INDEX}", xxh3_128(contents)))
+    }
+
+    /// Of the pins that are known so far.
+    pub(crate) fn write_index(&self) -> io::Result<()> {
+        let pins = lock(&self.pins).clone();
+        let index = BTreeMap::from_iter(pins.iter().filter_map(|(pin, text)| Some((pin.file_name()?, text))));
+        let bytes = postcard::to_stdvec(&index).expect("a Vec has room");
+        self.publish(&self.index_path(&bytes), |mut draft| draft.write_all(&bytes))
+    }
+
+    /// One that is damaged only costs the reading of each pin.
+    fn learn_index(&self, path: &Path) -> Option<()> {
+        let bytes = self.read_pin(path).ok()?.filter(|bytes| self.index_path(bytes) == path)?;
+        let index: BTreeMap<OsString, Vec<u8>> = postcard::from_bytes(&bytes).ok()?;
+        lock(&self.pins).extend(index.into_iter().map(|(name, text)| (path.with_file_name(name), text)));
+        Some(())
+    }
+
+    fn learn(&self, pins: Vec<PathBuf>) -> io::Result<()> {
+        for pin in pins {
             if Form::ALL.iter().any(|form| pin.extension().is_some_and(|kind| kind == form.word())) {
                 self.read_pin(&pin)?;
             } else if pin.extension().is_some() {
@@ -214,7 +248,7 @@ impl Store {
 
     /// Fails unless every pinned file can be located.
     pub fn check(&self) -> io::Result<()> {
-        self.learn_pins()?;
+        self.learn(self.list_pins()?)?;
         let names = Vec::from_iter(lock(&self.pins).values().filter_map(|text| Name::in_path(text)));
         names.iter().try_for_each(|name| self.locate(name).map(drop))
     }
@@ -350,4 +384,25 @@ fn copy(mut from: impl Read, mut to: impl Write) -> io::Result<u128> {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_learns_a_pin_from_the_index_unless_that_is_damaged() {
+        for spoiled in ["file", INDEX] {
+            let (home, path) = (tempfile::tempdir().unwrap(), Path::new("/lib/a"));
+            let [launchers, machines] = [(); 2].map(|()| Store::new(home.path().into()));
+            let name = Name { digest: 7, form: Form::Plain, origin: path.into() };
+            launchers.pin(path, Form::Plain, &name).and_then(|_| launchers.write_index()).unwrap();
+            let pins = launchers.list_pins().unwrap();
+            let file = pins.iter().find(|it| it.extension() == Some(spoiled.as_ref())).unwrap();
+            let bytes = fs::read(file).unwrap().into_iter().map(|it| if it == b'7' { b'8' } else { it });
+            fs::write(file, Vec::from_iter(bytes)).unwrap();
+            machines.learn_pins().unwrap();
+            assert_eq!(machines.known(path, Form::Plain), Some(Found::Kept(name)));
+        }
+    }
 }

@@ -59,7 +59,8 @@ pub fn keep_build(job: &JobDir) -> io::Result<()> {
             libraries.extend(crate::linkage::libraries(description, program, &launcher, &executable));
         }
     }
-    libraries.iter().try_for_each(|path| resolver.pin(path, Form::Plain, path).map(drop))
+    libraries.iter().try_for_each(|path| resolver.pin(path, Form::Plain, path).map(drop))?;
+    resolver.finish_pinning()
 }
 
 /// Every name that Regrow's library has in its directory, since programs ask for it by those of MPICH's libraries.
