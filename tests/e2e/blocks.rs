@@ -42,6 +42,16 @@ fn blocks_that_are_read_and_written_over_are_put_back_after_a_power_cut() {
 }
 
 #[test]
+fn a_run_of_writes_to_a_locked_file_goes_on_at_its_place_if_the_job_is_stopped_during_its_replay() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("blocks.c", "locked"));
+    job.wait_for_warning("has written").tell("slow").kill_rank(0).wait_for_recovery();
+    job.stop_with_archive();
+    fs::rename(job.path("slow"), job.path("stop")).unwrap();
+    job.resume("");
+    job.stop().assert_passed();
+}
+
+#[test]
 fn a_replay_that_writes_over_another_place_halts_though_the_machine_was_lost() {
     let mut job = Job::run(NEVER, &Program::new("blocks.c", "stray"));
     job.wait_for_warning("has strayed").kill_machines(&["m1"]).tell("go");

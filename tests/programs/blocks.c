@@ -1,6 +1,6 @@
 /* Files that are read and written a block at a time. Each way checks itself, and goes on until there is a file `stop`.
  *
- * usage: blocks count|input|answer|stray|own */
+ * usage: blocks count|input|answer|stray|own|locked */
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,6 +11,13 @@ static uint64_t block[WORDS];
 static char name[32];
 
 static uint64_t value(long round, long index, int word) { return round ? mix(index * WORDS + word, rank) + round : 7; }
+
+/* Regrow does not see this look. */
+static int is_there(const char *path) {
+    long result;
+    __asm__ volatile(UNSEEN : "=a"(result) : "a"(21), "D"(path), "S"(F_OK) : "rcx", "r11", "memory");
+    return !result;
+}
 
 /* Like netCDF, it looks beyond the end before it fills a block there, and reads each block before it writes over it. */
 static void count(long round) {
@@ -56,8 +63,7 @@ static void stray(void) {
     REQUIRE(!ftruncate(file, 1 << 30) && pwrite(file, "a", 1, 0) == 1, "cannot write");
     REQUIRE(pwrite(file, "b", 1, 2 + mix(__rdtsc(), 0) % (1 << 29)) == 1, "cannot write");
     fprintf(stderr, "has strayed\n");
-    for (long result = -1; result; usleep(1000))
-        __asm__ volatile(UNSEEN : "=a"(result) : "a"(21), "D"("go"), "S"(F_OK) : "rcx", "r11", "memory");
+    while (!is_there("go")) usleep(1000);
     close(file);
 }
 
@@ -69,6 +75,21 @@ static void own(long round) {
     REQUIRE(!rename(draft, name), "cannot rename");
 }
 
+/* One run of writes to a locked file. While there is a file `slow` it hardly gets on, and replay does not know why. */
+static void locked(void) {
+    int file = open(name, O_RDWR | O_CREAT, 0666);
+    uint64_t count = 0, word;
+    REQUIRE(!lockf(file, F_LOCK, 0), "cannot lock");
+    for (; count < 20000; count++) {
+        REQUIRE(write(file, &count, 8) == 8, "cannot write");
+        if (count == 10000) fprintf(stderr, "has written\n");
+        while (count == 10000 && !is_there("slow") && !is_there("stop")) usleep(2000);
+        if (is_there("slow")) usleep(20000);
+        if (count == 15000) REQUIRE(!access(name, F_OK), "this look ends the replay");
+    }
+    while (count--) REQUIRE(pread(file, &word, 8, 8 * count) == 8 && word == count, "word %lu is wrong", count);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     const char *way = argv[1];
@@ -77,6 +98,7 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (!strcmp(way, "input")) input();
     if (!strcmp(way, "stray") && rank == 1) stray();
+    if (!strcmp(way, "locked")) locked();
     for (long round = 0; !is_told("stop"); round++) {
         if (!strcmp(way, "count")) count(round);
         else if (!strcmp(way, "answer")) answer(round);

@@ -157,6 +157,15 @@ impl Session<'_> {
         for fd in self.outside.files.table.select(|file| file.state == State::Detached) {
             let _ = self.reattach(fd, deadline.saturating_sub(clock()));
         }
+        if self.outside.files.run.is_in_doubt {
+            // A resume opens some files early, and calls in doubt have not moved their offsets.
+            let table = &self.outside.files.table;
+            for fd in table.select(|it| {
+                it.state == State::Attached && matches!(it.found.kind, Kind::Regular | Kind::Input)
+            }) {
+                let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(table[fd].found.offset));
+            }
+        }
         self.finish_writes();
         // Closing any descriptor of a file drops its locks, so these come after all the opening.
         self.retake_locks();
