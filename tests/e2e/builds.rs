@@ -1,6 +1,7 @@
 //! The program, its libraries and Regrow are rebuilt or deleted while the job runs. It keeps the build that it began with.
 
 use regrow_tests::{Job, Program, repository, staged_build, succeed};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -189,9 +190,11 @@ fn recovery_can_do_without_the_kept_copies_while_the_originals_are_unchanged() {
         let mut job =
             Job::run(&model.options(&format!("--checkpoint-every {interval}")), &model.program("start"));
         job.wait_for_checkpoints(checkpoints).wait_for_progress();
-        // Nothing can be kept there any more, as on a full disk.
-        fs::remove_dir_all(job.path("job/code")).unwrap();
-        fs::write(job.path("job/code"), "").unwrap();
+        // Nothing can be kept there any more, as on a full disk. A daemon may be writing there, so it goes in one step.
+        let (code, aside) = (job.path("job/code"), job.path("aside"));
+        fs::write(&aside, "").unwrap();
+        renameat_with(CWD, &aside, CWD, &code, RenameFlags::EXCHANGE).unwrap();
+        job.wait("the kept copies to go", |_| fs::remove_dir_all(&aside).ok());
         job.kill_machines(&["m2"]).wait_for_recovery();
         job.wait_for_progress().tell("load").wait_for_line("loaded");
         job.stop().assert_passed();
