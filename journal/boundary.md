@@ -79,7 +79,7 @@ Predecessors were first told apart by a step back in position, which a replay wi
 ## What the rule cost
 
 `crates/interpose` went from 25,142 lines to about 23,500, against an aim of 22,000. It was at 21,834 once the emulation of scripts, commands, own calls, own disks and stdin had gone.
-Locks on NFS, inputs, threads that write, and what independent tests then found brought the rest back.
+Locks on NFS, inputs, threads that write, and what independent tests then found brought the rest back. Nothing is left of what the design gave up, so to get under the aim now would cost recoveries that the manual promises.
 
 The halo benchmark did not change measurably. By turns, with `bench/same-cores build named --seconds 30 --turns 1 --touch-memory`, 6e84a789 took 3.21, 3.01 and 3.04 times
 Open MPI's time, and 43898a87 took 3.07, 3.21 and 3.17. The same command had given these on another day, before and after clocks became exact:

@@ -50,8 +50,28 @@ Reads, writes and seeks no longer lift the program's limits, and the inventory o
 
 The loss in `hdf5` is not explained. Nine more turns on a busy computer did not show it: 0.17 before and 0.16 after.
 
-Classic netCDF misses its aim of 1.5. It makes 120,000 calls for 100 MB, and each still costs about 3 µs more: saving registers, `getpid`, the check of the offset, and six calls around each write for the lease.
 A small record still has its round trips to the loggers, and so has each append.
+
+## The calls around a block
+
+Classic netCDF makes 120,000 calls for 100 MB, and `perf` showed that Regrow added three to each. For a record of 5 MB the program makes 6,100, and the rank made 24,900. It now makes 14,600.
+
+| Change | Calls saved |
+|---|--:|
+| A rank that has never had a child does not ask for its process id | 6,100 |
+| The lease's handler stays until the C library sets its own, and a timer's thread is known without asking | 2,400 |
+| After 32 writes, a run stores its progress and its digests through mappings | 1,800 |
+
+By turns on three cores of an overloaded computer, `netcdf-classic` went from 0.57 s to 0.48, `direct` from 0.29 to 0.23, and `shared` from 0.25 to 0.18 (medians of three; the worst were 0.59 and 0.54, 0.31 and 0.29, 0.37 and 0.18).
+MPICH's own times were twice those of the quiet computer, so no ratio is given. Classic netCDF probably still misses its aim of 1.5.
+
+| Not taken | Why |
+|---|---|
+| Leave the lease's timer running between writes | its signal would leave a frame on the program's stack, at a moment that replay does not repeat |
+| Restartable sequences in place of the timer | the kernel does not see that its virtual machine was paused |
+| Trust the offset, and not ask the kernel | 3,700 calls, but each way of moving it unseen that was overlooked would be a wrong file |
+| Save fewer registers | `xsave` and `xrstor` take 190 ns, and 154 without those of the x87 |
+| Do not read ahead over other ranks' slabs | a file for each 100 KB cost more: 0.28 s against 0.17 on three ranks (medians of seven, overloaded) |
 
 ## The shared clock
 
@@ -81,3 +101,6 @@ These are the requests of `bench/programs/files/requests.c` on NFS 4.2, which `b
 A flushed line cannot come to three this way: its bytes, the file's length, two claims and two readings are six. The order would have to come from somewhere other than the file server.
 
 At the start, the loader's search cost a dozen requests for each path that it tried in vain. Those are now written down together. What is left is mostly the reading of kept programs and libraries, and the lookups of their long paths.
+A trace of one machine's 450 requests, the mount's included, showed about 80 for the directories in those paths, 50 for pins, and 48 for reading an unstripped `libmpi`. The launcher's pins are now read as one file.
+With the directories joined into one name as well, 344 were left. That was taken out again: tools look for a library's own path in `/proc/PID/maps`, and 71 tests showed that ours do too.
+The launcher does not pin `/etc/ld.so.cache`, which would save about 40 more, because a login host may lack libraries that the others have.
