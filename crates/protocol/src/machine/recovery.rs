@@ -17,7 +17,7 @@ use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, ReceiptLog, Want};
 use crate::receipt::Receipt;
 use crate::roster::ReplicaSet;
-use crate::{Basis, CheckpointId, CopyId, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
+use crate::{Basis, CheckpointId, CopyId, Holder, Incarnation, IncarnationId, MachineId, ORIGIN, Time};
 use fetching::Fetch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -75,6 +75,8 @@ pub struct Recovery {
     /// When a member first did not deliver, since the last progress.
     troubled: Option<Time>,
     fetching: Vec<Fetch>,
+    /// When each copy last ended a fetch. A member's share may be sound though its whole copy is not.
+    unread: BTreeMap<Holder, Time>,
     /// No vault has a checkpoint, and the archive's has been asked for.
     is_loading: bool,
     /// `Some(None)` once it is known that there is no checkpoint.
@@ -99,6 +101,7 @@ impl Recovery {
             failed: BTreeMap::new(),
             troubled: None,
             fetching: Vec::new(),
+            unread: BTreeMap::new(),
             is_loading: false,
             checkpoint: None,
             reading: None,

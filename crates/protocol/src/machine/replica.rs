@@ -171,9 +171,11 @@ impl Replica {
         }
     }
 
+    /// A share beside a damaged whole copy has lain on the same disk, so it does not count in that one's place.
     pub fn handle_damage(&mut self, id: CopyId, cx: &mut Context<impl World>) {
-        if let Some(copy) = self.copies.get_mut(&id) {
-            *copy = Copy::Damaged;
+        if self.copies.contains_key(&id) {
+            let spoilt = self.copies.iter_mut().filter(|(it, _)| id == **it || id == it.checkpoint.into());
+            spoilt.for_each(|(_, copy)| *copy = Copy::Damaged);
             self.tell_writer(cx);
         }
     }

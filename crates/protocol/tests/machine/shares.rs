@@ -2,7 +2,7 @@
 
 use crate::hosting::{NEIGHBOUR, append, running, save, writer};
 use crate::lone::*;
-use regrow_protocol::machine::{Config, Limits, RankEvent};
+use regrow_protocol::machine::{Config, Limits, RankEvent, VaultEvent};
 use regrow_protocol::message::Message;
 use regrow_protocol::rank::Capture;
 use regrow_protocol::{Copies, CopyId, MachineId, Share};
@@ -102,4 +102,38 @@ fn a_recovery_waits_only_a_moment_to_hear_of_shares_that_it_could_do_without() {
         acts.retain(|act| matches!(act, Act::FetchShares(..)));
         assert!(matches!(&acts[..], [Act::FetchShares(_, from)] if from.len() == heard), "{acts:?}");
     }
+}
+
+fn whole_and_share() -> Vec<CopyId> {
+    [None, shares_on(&ALL)[0].1].map(|share| CopyId { checkpoint: checkpoint(0, 1), share }).into()
+}
+
+#[test]
+fn a_recovery_reads_the_share_of_a_vault_whose_whole_copy_has_failed() {
+    let mut lone = Lone::new(Config { replicas: 3, ..config() });
+    lone.place(0, &[set(2, 0, &ALL), set(3, 1, &ALL)]);
+    for (vault, share) in shares_on(&ALL).into_iter().take(3) {
+        let copies = if vault == ME {
+            whole_and_share()
+        } else {
+            vec![CopyId { checkpoint: checkpoint(0, 1), share }]
+        };
+        lone.hear(
+            vault,
+            Message::Sealed { by: incarnation_id(1), receipts: None, copies, durable: None },
+            &[],
+        );
+    }
+    lone.vault(VaultEvent::FetchFailed { id: checkpoint(0, 1), from: ME, reason: "damaged".into() });
+    assert!(lone.wait(Duration::from_secs(1)).iter().any(|act| matches!(act, Act::FetchShares(..))));
+}
+
+#[test]
+fn a_vault_does_not_offer_the_share_beside_a_damaged_whole_copy() {
+    let mut lone = running(config());
+    let writer = writer(&lone);
+    lone.hear(ME, Message::Inquire { writer, durable: None, discarded: None }, &[]);
+    whole_and_share().into_iter().for_each(|copy| drop(lone.vault(VaultEvent::Arrived(copy))));
+    let acts = lone.vault(VaultEvent::Damaged(checkpoint(0, 1).into()));
+    assert_eq!(sent_to(ME, &acts), [Message::Holding { writer, copies: Vec::new(), recount: 0 }]);
 }

@@ -2,7 +2,7 @@
 
 use super::{Answer, PASSED_OVER, RETRY, Recovery};
 use crate::machine::{Context, Manifest, Task, World};
-use crate::{CheckpointId, Holder, MachineId, Time, redundancy};
+use crate::{CheckpointId, Holder, MachineId, Share, Time, redundancy};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -25,10 +25,8 @@ impl Fetch {
 }
 
 impl Answer {
-    /// The whole if it has that, and otherwise its share.
-    fn best_of(&self, id: CheckpointId, machine: MachineId) -> Option<Holder> {
-        let share = self.copies.iter().filter(|copy| copy.checkpoint == id).map(|copy| copy.share).min()?;
-        Some(Holder { machine, share })
+    fn copies_of(&self, id: CheckpointId) -> impl Iterator<Item = Option<Share>> {
+        self.copies.iter().filter(move |copy| copy.checkpoint == id).map(|copy| copy.share)
     }
 }
 
@@ -47,7 +45,8 @@ impl Recovery {
     pub fn handle_fetch_failure(&mut self, id: CheckpointId, from: MachineId, reason: &str, now: Time) {
         let ended = self.fetching.iter().position(|fetch| fetch.id == id && fetch.asks(from));
         if let Some(ended) = ended.filter(|_| self.checkpoint.is_none()) {
-            self.fetching.remove(ended);
+            let holder = self.fetching.remove(ended).from.into_iter().find(|holder| holder.machine == from);
+            self.unread.extend(holder.map(|holder| (holder, now)));
             self.fail(from, reason, now);
         }
     }
@@ -99,13 +98,15 @@ impl Recovery {
         let claimed = self.answers.values().flat_map(|answer| &answer.copies).map(|copy| copy.checkpoint);
         for id in BTreeSet::from_iter(claimed).into_iter().rev() {
             let usable = self.answers.iter().filter(|&(&member, _)| self.is_usable(member, passed_over, cx));
-            let holders = Vec::from_iter(usable.filter_map(|(&member, answer)| answer.best_of(id, member)));
+            let holders = Vec::from_iter(usable.flat_map(|(&machine, answer)| {
+                answer.copies_of(id).map(move |share| Holder { machine, share })
+            }));
             if are_enough(&holders) {
                 return Some(Some((id, holders)));
             }
             // A member that has not answered may have had a whole copy.
             let may_have = |&member: &MachineId| match self.answers.get(&member) {
-                Some(answer) => answer.best_of(id, member).map(|holder| holder.share),
+                Some(answer) => answer.copies_of(id).min(),
                 None => Some(None),
             };
             if self.sets.iter().any(|set| redundancy(set.members.iter().filter_map(may_have)) >= k) {
@@ -123,9 +124,10 @@ impl Recovery {
         let whole = self.in_turn(whole.iter().map(|holder| holder.machine).collect(), cx);
         let choices = whole.into_iter().map(|machine| vec![Holder { machine, share: None }]).chain([shares]);
         let is_new = |holder: &Holder| !self.fetching.iter().any(|fetch| fetch.asks(holder.machine));
-        choices
-            .filter(|from| are_enough(from) && from.iter().any(is_new))
-            .min_by_key(|from| !are_enough(from.iter().filter(is_sound)))
+        choices.filter(|from| are_enough(from) && from.iter().any(is_new)).min_by_key(|from| {
+            let last_failure = from.iter().filter_map(|holder| self.unread.get(holder)).max();
+            (!are_enough(from.iter().filter(is_sound))).then_some(last_failure)
+        })
     }
 }
 
