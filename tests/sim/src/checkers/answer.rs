@@ -5,7 +5,7 @@
 
 use super::output::without_remarks;
 use super::{Common, Fact, Verdict, ensure};
-use crate::workload::{Letter, Received, Record, failure_free};
+use crate::workload::{Letter, Op, Received, Record, failure_free};
 use regrow_protocol::Rank;
 use regrow_protocol::roster::End;
 use std::collections::{BTreeMap, VecDeque};
@@ -38,7 +38,8 @@ impl Answer {
                 for ((&rank, record), unread) in self.records.iter().zip(self.mail()) {
                     check_mail(rank, record, unread)?;
                 }
-                if !workload.sensitive && !common.diverges {
+                // That holds even beyond the limits, where receipts may have been lost.
+                if !workload.sensitive && !workload.contains(|&op| op == Op::Diverge) {
                     for ((rank, record), expected) in self.records.iter().zip(failure_free(workload)) {
                         ensure!(
                             (record.state, &record.stdout) == (expected.state, &expected.stdout),

@@ -5,7 +5,7 @@
 //! A successor checks its replay against what a receiver says it has, so no predecessor may add to that afterwards.
 
 use super::{Common, Fact, Verdict, agrees, ensure, offset};
-use regrow_protocol::{Destination, Incarnation, IncarnationId, Rank};
+use regrow_protocol::{Destination, Incarnation, IncarnationId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -60,5 +60,36 @@ impl History {
             _ => {}
         }
         Ok(())
+    }
+}
+
+/// Compares the end of a delivery with the `pieces` that its sender has shipped, in order, and that are not history yet.
+/// Gives the rest of it and where that ends, unless they differ.
+pub fn strip_tentative<'a, 'b>(
+    mut bytes: &'a [u8],
+    mut end: u64,
+    pieces: impl DoubleEndedIterator<Item = (u64, &'b [u8])>,
+) -> Option<(&'a [u8], u64)> {
+    for (at, piece) in pieces.rev() {
+        if let Some(shipped) = end.checked_sub(at).and_then(|len| piece.get(..len as usize)) {
+            let overlap = &shipped[shipped.len().saturating_sub(bytes.len())..];
+            (bytes, end) = (bytes.strip_suffix(overlap)?, end - overlap.len() as u64);
+        }
+    }
+    Some((bytes, if bytes.is_empty() { ORIGIN } else { end }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_must_end_with_the_unsafe_bytes_that_were_shipped() {
+        let strip = |bytes: &'static [u8], end| {
+            strip_tentative(bytes, end, [(10, &b"ebb"[..]), (13, b"flood")].into_iter())
+        };
+        assert_eq!(strip(b"anebbflo", 16), Some((&b"an"[..], 10)));
+        assert_eq!(strip(b"loo", 17), Some((&[][..], ORIGIN)));
+        assert_eq!(strip(b"anabbflo", 16), None);
     }
 }

@@ -5,6 +5,7 @@
 
 mod answer;
 mod carried;
+mod cleared;
 mod copies;
 mod cut;
 mod durable;
@@ -421,15 +422,19 @@ impl Checkers {
         }
         match *fact {
             Fact::Shipped { route: Route::Lane, .. } => Ok(()),
-            Fact::Delivered { incarnation_id, source, end, lane: lane @ Some(incarnation), .. }
-                if !carried.is_safe(
-                    IncarnationId { rank, incarnation },
-                    Destination::Rank(incarnation_id.rank),
-                    end,
-                    copies,
-                ) =>
-            {
-                judge(&Fact::Delivered { incarnation_id, source, bytes: &[], end: ORIGIN, lane })
+            Fact::Delivered { incarnation_id, source, bytes, end, lane: lane @ Some(incarnation) } => {
+                let stream = (IncarnationId { rank, incarnation }, Destination::Rank(incarnation_id.rank));
+                let pieces = pieces.iter().filter(|(by, to, ..)| (*by, *to) == stream);
+                let (bytes, end) =
+                    history::strip_tentative(bytes, end, pieces.map(|(.., at, bytes)| (*at, &bytes[..])))
+                        .ok_or_else(|| {
+                            format!(
+                                "{incarnation_id:?} got bytes up to {end} that {:?} never shipped",
+                                stream.0
+                            )
+                        })
+                        .map_err(Promise::OneHistory.broken())?;
+                judge(&Fact::Delivered { incarnation_id, source, bytes, end, lane })
             }
             _ => judge(fact),
         }
