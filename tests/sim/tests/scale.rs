@@ -12,6 +12,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         lose: lose.to_vec(),
         calm_seconds: 12,
         state_mib: 16,
+        shares: false,
         link_mib_s: 100,
         cold_ms: 0,
         readings: 0,
@@ -50,4 +51,9 @@ fn the_busiest_machine_does_no_more_in_a_larger_job() {
 fn a_halo_that_carries_its_readings_survives_the_loss_of_a_rack() {
     let figures = survive(Trial { readings: 4, machines: 8, racks: 4, ..trial(4, &[Loss::Rack]) });
     assert!(figures.calm.carried_bytes[0] > 16.0 && figures.repairs[0].load.gathers.bytes > 0, "{figures}");
+}
+
+#[test]
+fn coded_checkpoints_outlast_a_loss_during_a_racks_repair_and_then_another_rack() {
+    survive(Trial { shares: true, racks: 16, ..trial(2, &[Loss::RackThenOne, Loss::Rack]) });
 }

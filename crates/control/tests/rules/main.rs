@@ -7,6 +7,7 @@ mod orders;
 mod placing;
 mod ranks;
 mod rounds;
+mod shares;
 mod stores;
 mod sweeps;
 
@@ -40,8 +41,12 @@ impl Job {
     }
 
     fn in_racks(k: usize, sizes: &[u64]) -> Job {
+        Job::of_racks(Ledger::new(k, true), sizes)
+    }
+
+    fn of_racks(ledger: Ledger, sizes: &[u64]) -> Job {
         let racks = (0..).zip(sizes).flat_map(|(rack, &size)| (0..size).map(move |_| rack));
-        Job::of(Ledger::new(k, true), (0..).zip(racks).map(|(id, rack)| machine(id, rack)))
+        Job::of(ledger, (0..).zip(racks).map(|(id, rack)| machine(id, rack)))
     }
 
     fn of(ledger: Ledger, machines: impl IntoIterator<Item = Machine>) -> Job {

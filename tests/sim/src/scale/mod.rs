@@ -12,6 +12,7 @@ pub use loss::Loss;
 use crate::meter::{Meter, Traffic};
 use crate::workload::{Op, Workload};
 use crate::{CarrySettings, LaneSettings, Layout, Scenario, Sim};
+use regrow_protocol::Copies;
 use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::Limits;
 use regrow_protocol::roster::{End, Roster};
@@ -50,6 +51,9 @@ pub struct Trial {
     /// The size of each rank's checkpoint
     #[arg(long, default_value_t = 16)]
     pub state_mib: u64,
+    /// Store checkpoints as shares, rather than as whole copies
+    #[arg(long)]
+    pub shares: bool,
     /// How fast a machine sends checkpoints, and receives them
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
     pub link_mib_s: u64,
@@ -116,6 +120,7 @@ impl Trial {
             racks: self.racks.max(1),
             layout: self.layout,
             real_control: true,
+            copies: if self.shares { Copies::Coded } else { Copies::Whole },
             lanes: (self.readings > 0).then_some(LaneSettings::STEADY),
             carrying: CarrySettings::roomy(Mode::Carry),
             // Real tails are long, and then each round is committed.
