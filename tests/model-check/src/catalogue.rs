@@ -79,10 +79,11 @@ catalogue! {
     DAMAGED_SHARE = Scenario { faults: &[Damage, Crash(0)], ..STRAY_SHARES };
     /// That is two failures, so the job may halt.
     DAMAGED_SHARE_AND_LOSS = Scenario { faults: &[Damage, Die(HomeOf(0))], ..ZOMBIE_SHARES }.may_halt();
-    /// A partner dies, the set is then too small for the shares, and the rank's own machine dies.
-    SHARES_MADE_WHOLE = Scenario { faults: &[Die(Bystander), Die(HomeOf(0))], ..ZOMBIE_SHARES }.calm(2).replicas(2, 4);
-    /// Here the set has a member to stand in.
-    SHARE_REBUILT = SHARES_MADE_WHOLE.replicas(2, 5);
+    /// A partner dies, another member stands in for it, and then the rank's own machine dies.
+    SHARE_REBUILT = Scenario { faults: &[Die(Bystander), Die(HomeOf(0))], ..ZOMBIE_SHARES }.calm(2).replicas(2, 4);
+    /// Two partners die, and leave the set too small for the shares.
+    SHARES_MADE_WHOLE =
+        Scenario { faults: &[Die(Bystander), Die(Bystander), Die(HomeOf(0))], ..SHARE_REBUILT }.mishaps(0).replicas(2, 5);
     SHARES_AND_WHOLE_COPY = ZOMBIE_SHARES.storing(WholeAtHome);
 
     /// A rank dies before or after its forecast, or the correction, is saved.
@@ -176,7 +177,7 @@ catalogue! {
     LARGE_BOTH_LOST =
         Scenario::new(&[&[Choose, Send, Checkpoint], &[Receive]], &[Die(HomeOf(1)), Crash(0)]).calm(3);
     /// A 3+2 code loses two machines, at any stage.
-    LARGE_FIVE_SHARES = SHARES_MADE_WHOLE.calm(1).replicas(3, 5);
+    LARGE_FIVE_SHARES = SHARE_REBUILT.mishaps(0).calm(1).replicas(3, 5);
     LARGE_STRAY_SHARES = STRAY_SHARES.mishaps(1);
     LARGE_TRIMMING = Scenario::new(&[&[Send], &[Receive, Checkpoint]], &[Die(HomeOf(1)), Crash(0)]).calm(1);
     LARGE_BOTH_CHECKPOINT =

@@ -31,7 +31,7 @@ fn home_and(job: &Story, partners: impl IntoIterator<Item = usize>) -> Vec<Machi
 
 #[test]
 fn shares_outlast_the_ranks_machine_and_any_run_of_k_minus_2_others() {
-    for (k, machines, shares) in [(2, 3, 3), (3, 5, 5), (3, 10, 8), (4, 7, 7), (5, 20, 16)] {
+    for (k, machines, shares) in [(2, 3, 3), (3, 5, 5), (3, 6, 5), (3, 10, 8), (4, 7, 7), (5, 20, 16)] {
         for first in 0..=shares + 1 - k {
             let mut job = coded(k, machines, 1);
             assert_eq!(job.checkpoint(0).holders_of(0).len(), shares);
@@ -44,7 +44,7 @@ fn shares_outlast_the_ranks_machine_and_any_run_of_k_minus_2_others() {
 #[test]
 fn shares_outlast_a_rack_of_more_than_k_machines() {
     let mut job = coded(3, 15, 3);
-    assert_eq!(job.checkpoint(0).holders_of(0).len(), 6);
+    assert_eq!(job.checkpoint(0).holders_of(0).len(), 5);
     let rack = job.rack_of(job.machine_of(0));
     assert_eq!(rack.len(), 5);
     job.lose(rack).finish().assert_same_as_failure_free();
@@ -90,12 +90,14 @@ fn vaults_that_are_all_slow_are_not_sent_whole_copies_as_well() {
 
 #[test]
 fn a_lost_machines_share_is_rebuilt_without_a_new_checkpoint_or_made_up_for_by_whole_copies() {
-    for (machines, repair) in [(10, "shares rebuilt from shares"), (6, "whole copies rebuilt from shares")] {
+    for (machines, repair) in [(6, "shares rebuilt from shares"), (5, "whole copies rebuilt from shares")] {
         let mut job = coded(3, machines, 1);
         let partner = job.checkpoint(0).partners_of(0).into_iter().find(|&it| it != job.machine_of(1));
-        job.lose(partner).run_until(|job| job.can_lose() == 2);
+        job.lose(partner).run_until(|job| {
+            job.placement(0).sets[0].members.len() < machines && job.can_lose() == machines - 4
+        });
         assert_eq!((job.count(repair), job.checkpoints_of(0)), (1, 1));
-        job.lose(home_and(&job, [0])).finish().assert_same_as_failure_free();
+        job.lose(home_and(&job, 0..machines - 5)).finish().assert_same_as_failure_free();
     }
 }
 

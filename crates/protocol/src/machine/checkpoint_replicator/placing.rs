@@ -1,7 +1,7 @@
 //! Chooses between whole copies and shares, and which vault gets what.
 //!
-//! A code has k-1 shares of parity, and one share for each member that is well. So it needs them all. A share that is late
-//! or lost goes to a member that has none. If there is no such member, the checkpoint also gets k whole copies, for which any
+//! A code has k-1 shares of parity, so it needs all its shares, each on another member. A share that is late or lost
+//! goes to a member that has none. If there is no such member, the checkpoint also gets k whole copies, for which any
 //! k members will do.
 
 use super::CheckpointReplicator;
@@ -43,7 +43,9 @@ impl CheckpointReplicator {
                 && !self.is_silent(member, cx.now)
                 && self.disgraced.get(member).is_none_or(|&until| cx.now >= until)
         };
-        let vaults = Vec::from_iter(self.members.iter().copied().filter(is_well).take(most));
+        let mut vaults = Vec::from_iter(self.members.iter().copied().filter(is_well));
+        // Beyond 2k-1, one more share saves less than a member that can stand in.
+        vaults.truncate(vaults.len().saturating_sub(1).max(2 * k - 1).min(most));
         if vaults.len() <= k {
             return Form::Whole;
         }
