@@ -89,9 +89,7 @@ pub enum Bug {
     NeverRebuild,
     /// A checkpoint gets no whole copies when its set has become too small for its shares.
     NeverMakeWhole,
-    /// Several lost shares are reported as one.
-    UnderstateLostShares,
-    // From here on they are bugs of carrying and of logger lanes, but for the last two.
+    // From here on they are bugs of carrying and of logger lanes, but for the last three.
     /// A rank carries only its own receipts.
     PassNothingOn,
     /// A lane between two ranks on one machine carries nothing.
@@ -146,6 +144,8 @@ pub enum Bug {
     FenceIgnoresClaims,
     /// A source says that it has sent no more, and goes on shipping to the asker's predecessor.
     SkipFence,
+    /// Several lost shares are reported as one.
+    UnderstateLostShares,
 }
 
 impl Bug {
@@ -176,6 +176,7 @@ impl Bug {
             | Bug::TakeWithFullRing
             | Bug::AskForOwnOnly
             | Bug::AskLostLoggers
+            | Bug::AnswerAfterSeal
             | Bug::ForgetAsks => Promise::PastIsCarried,
             Bug::SkipSeal | Bug::WipedReplica => Promise::SavedForGood,
             Bug::TrimEarly
@@ -185,9 +186,7 @@ impl Bug {
             | Bug::CommitEarly
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
-            Bug::AnswerAfterSeal | Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => {
-                Promise::NewGroundIsNew
-            }
+            Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour | Bug::CommitAfterClose => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,

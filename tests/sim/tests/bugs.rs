@@ -34,8 +34,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last four take more luck than seeds have, and have stories in carrying.rs, lanes.rs and forecasts.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence], Bug::value_variants());
+            // The last five take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs and shares.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -82,7 +82,6 @@ caught! {
     a_recovery_that_insists_on_stray_shares_is_caught: InsistOnStrayShares,
     a_share_that_is_never_rebuilt_is_caught: NeverRebuild,
     shares_that_stay_in_too_small_a_set_are_caught: NeverMakeWhole,
-    understating_lost_shares_is_caught: UnderstateLostShares,
     carrying_only_a_ranks_own_receipts_is_caught: PassNothingOn,
     carrying_nothing_within_a_machine_is_caught: CarryNothingWithinMachine,
     counting_too_few_holders_is_caught: CountTooFewHolders,

@@ -3,7 +3,7 @@
 use regrow_protocol::machine::Limits;
 use regrow_protocol::{Copies, MachineId};
 use regrow_sim::workload::Workload;
-use regrow_sim::{Scenario, Story};
+use regrow_sim::{Bug, Scenario, Story};
 use std::time::Duration;
 
 const HALTED: i32 = 70;
@@ -11,10 +11,14 @@ const IN_PLACE: &str = "whole copies in place of shares";
 
 /// A ring of two ranks. Machine `i` is in rack `i % racks`.
 fn coded(k: usize, machines: usize, racks: usize) -> Story {
+    coded_with(None, k, machines, racks)
+}
+
+fn coded_with(bug: Option<Bug>, k: usize, machines: usize, racks: usize) -> Story {
     let limits = Limits { least_coded: 0, ..Limits::default() };
     let calm = Scenario::calm(Workload::ring(2, 100), k);
     let mut scenario =
-        Scenario { copies: Copies::Coded, limits, machines, spares: machines - 2, racks, ..calm };
+        Scenario { copies: Copies::Coded, limits, machines, spares: machines - 2, racks, bug, ..calm };
     (0..2).for_each(|rank| scenario.workload.linger(rank));
     let mut job = Story::new(scenario);
     job.run_steps(5);
@@ -101,9 +105,8 @@ fn a_lost_machines_share_is_rebuilt_without_a_new_checkpoint_or_made_up_for_by_w
     }
 }
 
-#[test]
-fn damaged_shares_lower_what_the_job_can_lose_until_they_are_rebuilt() {
-    let mut job = coded(3, 5, 1);
+fn damage_two_shares(bug: Option<Bug>) {
+    let mut job = coded_with(bug, 3, 5, 1);
     for partner in job.checkpoint(0).partners_of(0).into_iter().take(2) {
         job.damage_copies_on(partner).hang_disk_of(partner);
     }
@@ -111,6 +114,17 @@ fn damaged_shares_lower_what_the_job_can_lose_until_they_are_rebuilt() {
     job.heal().run_until(|job| job.claims_to_lose() == 2);
     assert_eq!((job.count("shares rebuilt from shares"), job.checkpoints_of(0)), (2, 1));
     job.lose(home_and(&job, [3])).finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn damaged_shares_lower_what_the_job_can_lose_until_they_are_rebuilt() {
+    damage_two_shares(None);
+}
+
+#[test]
+#[should_panic(expected = "RedundancyReturns")]
+fn understating_lost_shares_is_caught() {
+    damage_two_shares(Some(Bug::UnderstateLostShares));
 }
 
 #[test]

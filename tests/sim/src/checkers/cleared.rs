@@ -4,7 +4,7 @@
 //! does not see it. As there, either the successor's start or a zombie's send may come first.
 
 use super::copies::Copies;
-use super::{Common, Verdict, ensure};
+use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::IncarnationId;
 use std::collections::BTreeMap;
 
@@ -17,13 +17,18 @@ pub struct Cleared {
 }
 
 impl Cleared {
-    pub fn note_send(&mut self, by: IncarnationId, end: u64, copies: &Copies, common: &Common) -> Verdict {
-        let awaited = self.awaited.entry(by).or_default();
-        *awaited = end.max(*awaited);
-        self.check(by, copies, common)
-    }
-
-    pub fn note_start(&mut self, heir: IncarnationId, copies: &Copies, common: &Common) -> Verdict {
+    pub fn observe(
+        &mut self,
+        fact: &Fact,
+        awaited: Option<(IncarnationId, u64)>,
+        copies: &Copies,
+        common: &Common,
+    ) -> Verdict {
+        if let Some((by, end)) = awaited {
+            self.awaited.entry(by).and_modify(|known| *known = end.max(*known)).or_insert(end);
+            self.check(by, copies, common)?;
+        }
+        let Fact::Started { incarnation_id: heir, .. } = *fact else { return Ok(()) };
         for (origin, [_, most]) in copies.inheritance(heir).into_iter().filter(|_| common.is_current(heir)) {
             self.bequests.insert(origin, (most, heir));
             self.check(origin, copies, common)?;

@@ -285,6 +285,7 @@ pub struct Checkers {
     copies: copies::Copies,
     saved: saved::Saved,
     carried: carried::Carried,
+    cleared: cleared::Cleared,
     inherited: inherited::Inherited,
     history: history::History,
     ground: ground::Ground,
@@ -320,6 +321,7 @@ impl Checkers {
             copies: Default::default(),
             saved: Default::default(),
             carried: Default::default(),
+            cleared: Default::default(),
             inherited: Default::default(),
             history: Default::default(),
             ground: Default::default(),
@@ -377,6 +379,10 @@ impl Checkers {
                 self.saved.observe(fact, &self.copies, common).map_err(Promise::SavedFirst.broken())?;
             if common.scenario.carries() {
                 self.carried.observe(fact, &self.copies, common).map_err(Promise::PastIsCarried.broken())?;
+                let awaited = self.saved.awaited.take();
+                self.cleared
+                    .observe(fact, awaited, &self.copies, common)
+                    .map_err(Promise::PastIsCarried.broken())?;
             }
             self.inherited.observe(fact, relied, common).map_err(Promise::SavedForGood.broken())?;
             self.redundancy.observe(fact, relied, common).map_err(Promise::RedundancyReturns.broken())?;

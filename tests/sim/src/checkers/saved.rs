@@ -10,7 +10,6 @@
 //! the daemon has read them. Those that the daemon writes are for output, and have no order with it. Where receipts are
 //! [carried](super::carried), it waits for no reading of a clock and no answer to a poll, and for the rest until they are safe.
 
-use super::cleared::Cleared;
 use super::copies::Copies;
 use super::stated::Statements;
 use super::{Common, Fact, Route, ensure};
@@ -27,7 +26,8 @@ pub struct Saved {
     checkpointed: BTreeMap<Rank, Vec<Act>>,
     /// By sender, receiver and sequence number: what each incarnation has sent, as its receiver would see it.
     letters: BTreeMap<(Rank, Rank, u64), BTreeMap<Incarnation, Letter>>,
-    cleared: Cleared,
+    /// The latest send on a lane, and how far its rank's own receipts had to be safe for it.
+    pub awaited: Option<(IncarnationId, u64)>,
     pub tally: BTreeMap<&'static str, u64>,
     scratch: Vec<u8>,
 }
@@ -86,9 +86,6 @@ impl Saved {
         copies: &Copies,
         common: &Common,
     ) -> Result<Option<(IncarnationId, u64)>, String> {
-        if let Fact::Started { incarnation_id, .. } = *fact {
-            self.cleared.note_start(incarnation_id, copies, common)?;
-        }
         let so_far = |id| (ORIGIN + copies.log_len(id) as u64, self.lives[&id].sights.len());
         let mut on_lane = None;
         let (incarnation_id, (mut needed, sights), what) = match *fact {
@@ -133,7 +130,7 @@ impl Saved {
                     end.map(made),
                     copies.safe(incarnation_id)
                 );
-                self.cleared.note_send(incarnation_id, end.map_or(0, made), copies, common)?;
+                self.awaited = end.map(|end| (incarnation_id, made(end)));
                 logged(0)
             }
             Some(write) => own_miss.and_then(|miss| logged(miss.max(stated.all).max(write.outcomes))),
