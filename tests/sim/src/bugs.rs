@@ -32,8 +32,6 @@ pub enum Bug {
     IgnoreReceipts,
     /// Output is released without a receipt for the missed poll before it.
     ForgetMisses,
-    /// Replay is found to match whatever the receiver got the first time.
-    HideDivergence,
     /// A crash restarts the next rank too.
     RestartNeighbour,
     /// A faithful replay is found to differ.
@@ -89,7 +87,7 @@ pub enum Bug {
     NeverRebuild,
     /// A checkpoint gets no whole copies when its set has become too small for its shares.
     NeverMakeWhole,
-    // From here on they are bugs of carrying and of logger lanes, but for the last three.
+    // From here on they are bugs of carrying and of logger lanes, but for the last four.
     /// A rank carries only its own receipts.
     PassNothingOn,
     /// A lane between two ranks on one machine carries nothing.
@@ -146,6 +144,8 @@ pub enum Bug {
     SkipFence,
     /// Several lost shares are reported as one.
     UnderstateLostShares,
+    /// Replay is found to match whatever the receiver got the first time.
+    HideDivergence,
 }
 
 impl Bug {

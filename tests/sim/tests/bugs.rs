@@ -34,8 +34,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last five take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs and shares.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares], Bug::value_variants());
+            // The last six take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs and shares.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -54,7 +54,6 @@ caught! {
     falling_back_with_short_tails_is_caught: FallBackWithShortTails,
     ignoring_receipts_is_caught: IgnoreReceipts,
     forgetting_missed_polls_is_caught: ForgetMisses,
-    hiding_divergence_is_caught: HideDivergence,
     restarting_a_survivor_is_caught: RestartNeighbour,
     a_needless_halt_is_caught: CryWolf,
     a_hang_is_caught: NeverRewind,

@@ -177,3 +177,24 @@ fn receives_by_tag_are_retraced_from_forecasts_that_give_no_sequence_numbers() {
     job.run_until(|job| job.steps_of(1) > 0).lose_machines_of([0]).finish().assert_same_as_failure_free();
     assert_eq!(job.count("verdicts"), 0);
 }
+
+/// A later message or line would give the difference away by its own checksum.
+fn diverge_in_the_last_message(bug: Option<Bug>) {
+    let sender = vec![Op::Diverge, Op::send(1, 0, 8), Op::Compute(9 * SECOND)];
+    let receiver = [&receive(Some(0))[..], &[Op::Compute(9 * SECOND)]].concat();
+    for seed in 0..16 {
+        let mut job = Story::new(Scenario { seed, bug, ..sensitive([sender.clone(), receiver.clone()]) });
+        job.run_for(SECOND).crash(0).finish().assert_reported(70, "diverged");
+    }
+}
+
+#[test]
+fn a_replay_that_diverges_in_its_last_message_halts() {
+    diverge_in_the_last_message(None);
+}
+
+#[test]
+#[should_panic(expected = "SameAnswer")]
+fn hiding_divergence_is_caught() {
+    diverge_in_the_last_message(Some(Bug::HideDivergence));
+}
