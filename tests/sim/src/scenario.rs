@@ -183,7 +183,7 @@ impl Scenario {
 
     pub fn draw_with(seed: u64, focus: Focus) -> Scenario {
         let mut scenario = Scenario::draw_without_lanes(seed, focus);
-        if focus.rebalancing {
+        if focus.rebalancing && scenario.protected {
             let rng = &mut Rng::new(seed.rotate_left(24) ^ 3);
             (scenario.rebalance_after, scenario.replaced) = (Some(rng.millis(1, 300)), 100);
             scenario.spares = scenario.spares.min(rng.pick(&[0, 0, 1]));
