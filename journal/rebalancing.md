@@ -32,6 +32,7 @@ The move is a drain's: the rank is held at a checkpoint, so there is nothing to 
 The leader calls a review only when the ledger says that one is due, so a balanced job makes no decisions for this.
 
 With six machines of two ranks of 16 MiB, on three cores of a busy computer, a move began 15.1 s after the machine had joined, and its ranks ran again 1.2 s later.
+With three machines of one rank and one core, the halo made 2,425 steps/s while packed, and 4,925 and 4,835 in the two 8 s from 20 s after the return. Its other undisturbed stretches made 4,103 to 4,948, so this computer was too noisy to show the last few percent.
 
 `regrow-sim --rebalancing --drains` found one more bug, in 1 of 150 seeds. The drain of an idle machine can begin and end in one decision, so a move to that machine saw no drain, and went ahead.
 
@@ -58,7 +59,8 @@ A new set gives up the open round, so this is done in the decision that commits 
 | The speed of a fixed chain of multiplications, times the share of their demand that the scheduler gives the ranks | Chosen. Neither depends on how much work a rank has |
 
 What ranks lose to each other and to their daemon is left out, so a crowded machine is not a slow one. Daemons with the same CPUs of one computer count as one machine, so `--machines` never has a slow one, however loaded the computer.
-The threshold of 60% is a judgement, and not a measurement: one stray process halves a rank, and a busy processor's clock can be a third below an idle one's. In case that is wrong for some model, a block is moved for slowness once a day at most.
+In the job of three machines above, one stray process halved the speed, to 2,400 steps/s, and its machine was named within 48 s. It was measured at 58%, which the first threshold of 60% only just caught.
+The threshold is now 65%, and no higher because a busy processor's clock can be a third below an idle one's (not measured). In case that is wrong for some model, a block is moved for slowness once a day at most.
 Slow memory, a slow network, and time that a hypervisor takes are not seen.
 
 ## Bound ranks

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// In percent of the median. A busy processor's clock may be a third below an idle one's, and one stray process halves a rank.
-const SLOW_BELOW: u32 = 60;
+const SLOW_BELOW: u32 = 65;
 const SOUND_FROM: u32 = 80;
 /// With fewer there is no telling what is usual.
 const FEWEST_COMPARED: usize = 3;
