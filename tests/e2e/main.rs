@@ -43,6 +43,7 @@ mod lock_gaps;
 mod locks;
 mod looking_after;
 mod loose_ends;
+mod memory;
 mod models;
 mod monitors;
 mod mpi;

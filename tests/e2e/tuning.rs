@@ -1,5 +1,6 @@
 //! What Regrow chooses when `--checkpoint-every` and `--log-memory` are left out.
 
+use crate::memory::leave;
 use regrow_tests::{Cluster, Job, Program};
 
 const MIB: u64 = 1 << 20;
@@ -31,9 +32,6 @@ fn options_that_are_given_are_left_alone() {
 fn a_busy_log_gets_most_of_the_pool_and_gives_memory_back_when_the_machine_runs_short() {
     let options = "-n 10 --machines 5 --spares 1 --checkpoint-every 1h --log-spill 16MiB";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "slow 100+"));
-    let leave = |cluster: &Cluster, mib: u64| {
-        cluster.shell(&format!("printf 'MemAvailable: %12d kB\\n' {} 1<>meminfo", mib << 10))
-    };
     leave(&cluster, 1024);
     for name in ["m0", "m1", "m2", "m3", "m4", "m5"] {
         cluster.boot_after(name, "mount --bind meminfo /proc/meminfo");
@@ -128,9 +126,6 @@ fn a_job_survives_failures_with_stores_of_a_few_megabytes() {
 fn known_issue_a_log_that_cannot_spill_shrinks_to_a_lower_budget_while_its_receiver_stands_still() {
     let options = "-n 2 --machines 3 -k 2 --checkpoint-every 1h --log-spill 16MiB";
     let mut cluster = Cluster::init(options, &Program::new("flood.c", "slow 1000000"));
-    let leave = |cluster: &Cluster, mib: u64| {
-        cluster.shell(&format!("printf 'MemAvailable: %12d kB\\n' {} 1<>meminfo", mib << 10))
-    };
     leave(&cluster, 1024);
     for name in ["m0", "m1", "m2"] {
         cluster.boot_after(name, "mount --bind meminfo /proc/meminfo");

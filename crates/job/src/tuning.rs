@@ -33,6 +33,9 @@ pub const FIRST_LOG_BUDGET: u64 = 1 << 30;
 /// The size of the mapping, unless the daemon's limits allow less.
 pub const LARGEST_LOG_BUDGET: u64 = 16 << 30;
 
+/// However little memory is left, this much of an image stays in it.
+pub const LEAST_STAGING: u64 = 16 << 20;
+
 /// What one daemon has chosen. A part is `None` if the user gave it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
@@ -109,20 +112,49 @@ pub fn receipts_per_checkpoint(log_budget: u64) -> u64 {
 /// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
-    /// The memory that is free, with what the logs hold already.
+    /// The memory that is free, with what logs and staging hold already.
     pub memory: u64,
+    /// The logs' part of that, which they cannot give back at once.
+    pub logs: u64,
     /// The free space of the store, with what the logs have spilled there. `None` if that is not known.
     pub store: Option<u64>,
     pub is_store_in_memory: bool,
     pub k: u64,
     pub ranks: u64,
-    /// The memory of the largest rank.
+    /// The memory of the average rank.
     pub state: u64,
-    /// How many checkpoints every rank has had. Staging is whole after one, and the store after two.
+    /// By how much the ranks' next images exceed those whose room in the stores they take over.
+    pub growth: u64,
+    /// How many checkpoints every rank has had. The store holds two.
     pub checkpoints: u64,
 }
 
 impl Room {
+    /// The memory that the ranks' images may take. What is beyond that overflows to the store.
+    /// `None` if a checkpoint would get a rank killed.
+    pub fn for_staging(&self) -> Option<u64> {
+        let (images, next) = (self.ranks * self.state, self.k * self.growth);
+        let at_once = self.at_once();
+        if self.is_store_in_memory {
+            return at_once.checked_sub(images + next).map(|spare| images + spare / (1 + self.k));
+        }
+        // The other half is for the logs, for a program that grows, and for the ranks of a lost machine.
+        let fair = at_once.min(self.memory.saturating_sub(self.ranks * LEAST_LOG_BUDGET) / 2);
+        if self.store.is_none_or(|free| images.saturating_sub(fair) <= free.saturating_sub(next)) {
+            Some(fair)
+        } else if images <= at_once {
+            Some(images)
+        } else {
+            // A rank that has a checkpoint keeps it, and is moved to another machine if the store does fill.
+            (self.checkpoints > 0 && self.growth < images / 2).then_some(at_once)
+        }
+    }
+
+    /// Whether a store in memory needs more than there is, unless the checkpoints compress.
+    pub fn may_be_outgrown_by_store(&self) -> bool {
+        self.is_store_in_memory && self.at_once() < self.ranks * self.state + self.generations()
+    }
+
     /// The memory that the logs may share.
     pub fn log_pool(&self) -> u64 {
         let (memory, tails) = (self.in_memory(), self.for_tails());
@@ -186,11 +218,15 @@ impl Room {
         2u64.saturating_sub(self.checkpoints) * self.k * self.ranks * self.state
     }
 
+    /// What a checkpoint can take without waiting for the logs to shrink.
+    fn at_once(&self) -> u64 {
+        self.memory.saturating_sub(self.logs) / 8 * 7
+    }
+
     fn usable(&self) -> u64 {
-        let staging = if self.checkpoints == 0 { self.ranks * self.state } else { 0 };
-        // A survivor may be given more ranks: each with its memory, its staging and the checkpoint that it starts from.
-        let guests = self.ranks.div_ceil(4) * 3 * self.state;
-        self.memory.saturating_sub(staging + guests)
+        let left = self.memory - self.for_staging().unwrap_or(0).min(self.ranks * self.state);
+        // A survivor may be given more ranks, each with its staging.
+        left - (self.ranks.div_ceil(4) * 2 * self.state).min(left / 2)
     }
 
     /// A quarter is slack, for a program that grows.
@@ -276,17 +312,19 @@ mod tests {
             k: 3,
             ranks: 8,
             state: GIB,
+            logs: 0,
+            growth: 8 * GIB,
             checkpoints: 0,
         };
-        let (staging, generations, guests) = (8 * GIB, 48 * GIB, 6 * GIB);
+        let (staging, generations, guests) = (8 * GIB, 48 * GIB, 4 * GIB);
         let pool = room.log_pool();
         assert!(pool > 8 * GIB && staging + generations + guests + pool + pool * 9 / 4 < room.memory);
-        let later = Room { memory: room.memory - staging - generations, checkpoints: 2, ..room };
+        let later = Room { memory: room.memory - generations, growth: 0, checkpoints: 2, ..room };
         assert_eq!(later.log_pool(), pool);
         assert_eq!(Room { memory: GIB, ..room }.log_pool(), 0);
         let room = Room { is_store_in_memory: false, ..room };
-        assert_eq!(room.log_pool(), 86 * GIB / 4 * 3);
-        assert_eq!(Room { store: Some(generations + 10 * GIB), ..room }.log_pool(), 48 * GIB);
+        assert_eq!(room.log_pool(), 88 * GIB / 4 * 3);
+        assert_eq!(Room { store: Some(generations + 10 * GIB), ..room }.log_pool(), 49 * GIB);
         assert_eq!(Room { store: Some(generations + GIB), ..room }.log_pool(), 8 * GIB);
     }
 
@@ -303,6 +341,8 @@ mod tests {
                 k: 3,
                 ranks: 2,
                 state: 0,
+                logs: 0,
+                growth: 0,
                 checkpoints: 2,
             };
             let (pool, spills) = (room.log_pool(), room.for_spills(room.log_pool()));
@@ -310,6 +350,30 @@ mod tests {
             assert!(2 * room.least_budget() <= room.for_tails());
             assert!(room.k * room.for_tails() + spills.max(room.for_tails()) <= free);
         }
+    }
+
+    #[test]
+    fn images_that_do_not_fit_in_memory_overflow_to_a_disk_and_are_refused_without_one() {
+        let (images, memory) = (12 * GIB, 8 * GIB);
+        let room = Room {
+            memory,
+            logs: 0,
+            store: Some(100 * GIB),
+            is_store_in_memory: false,
+            k: 3,
+            ranks: 8,
+            state: images / 8,
+            growth: images,
+            checkpoints: 0,
+        };
+        assert!(room.for_staging().unwrap() + room.log_pool() < memory * 3 / 4);
+        assert!(Room { logs: 7 * GIB, ..room }.for_staging().unwrap() < GIB);
+        assert_eq!(Room { is_store_in_memory: true, ..room }.for_staging(), None);
+        let room = Room { store: Some(36 * GIB), ..room };
+        assert_eq!(
+            [memory, 16 * GIB].map(|memory| Room { memory, ..room }.for_staging()),
+            [None, Some(images)]
+        );
     }
 
     #[test]

@@ -7,6 +7,7 @@
 use crate::blocking::Blocking;
 use crate::log::{Block, Extents, LargeFile, Log, Page, Place};
 use crate::memfd::private_memory;
+use crate::staging::Image;
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_vault::{Checksums, Source, Stretch, with_patience};
@@ -42,7 +43,7 @@ pub struct Pinned {
 
 /// A rank's image, and the whole tails that its log had then.
 struct Capture {
-    staging: Arc<LargeFile>,
+    image: Image,
     tails: Vec<Extents>,
 }
 
@@ -59,7 +60,7 @@ pub struct Fetched {
 }
 
 impl Pinned {
-    pub fn new(manifest: &Manifest, staging: &Arc<LargeFile>, log: &Log, patience: Duration) -> Arc<Pinned> {
+    pub fn new(manifest: &Manifest, image: Image, log: &Log, patience: Duration) -> Arc<Pinned> {
         let share = |tail: &Tail| {
             let mut extents = Extents::starting_at(tail.base.position);
             if tail.bytes() > 0 {
@@ -69,7 +70,7 @@ impl Pinned {
             extents
         };
         let tails = manifest.tails.iter().map(share).collect();
-        Pinned::lay_out(manifest, Arc::new(Capture { staging: staging.clone(), tails }), patience)
+        Pinned::lay_out(manifest, Arc::new(Capture { image, tails }), patience)
     }
 
     /// The same capture, with the parts of its whole tails that `manifest` names.
@@ -82,7 +83,7 @@ impl Pinned {
     }
 
     fn lay_out(manifest: &Manifest, capture: Arc<Capture>, patience: Duration) -> Arc<Pinned> {
-        let staging = &capture.staging;
+        let image = &capture.image;
         let encoded = postcard::to_stdvec(manifest).expect("a Vec accepts every write");
         let mut head = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
         head.resize(head.len().next_multiple_of(ALIGNMENT), 0);
@@ -90,11 +91,11 @@ impl Pinned {
         let mut bytes = Extents::starting_at(0);
         let head_len = head.len() as u64;
         bytes.push(&Page::new(Place::Heap(head)), 0, head_len);
-        bytes.push(&Page::new(Place::File(staging.clone())), 0, manifest.image_len);
+        bytes.extend(&image.bytes, image.bytes.range());
         for (tail, whole) in manifest.tails.iter().zip(&capture.tails) {
             bytes.extend(whole, tail.base.position..tail.end);
         }
-        let bulk = (staging.clone(), head_len..head_len + manifest.image_len);
+        let bulk = (image.file.clone(), head_len..head_len + image.kept);
         Arc::new(Pinned {
             bytes,
             head_len,

@@ -362,6 +362,7 @@ impl RankProcesses for DaemonIo<'_> {
 
     fn request_capture(&mut self, rank: Rank) {
         if let Some(rank_process) = self.rank_process(rank) {
+            rank_process.staging.await_capture();
             rank_process.link.want_capture();
         }
     }
@@ -369,6 +370,7 @@ impl RankProcesses for DaemonIo<'_> {
     fn note_durable(&mut self, rank: Rank, covered_receipts: u64) {
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.board.note_checkpoint();
+            rank_process.stored_lens = [rank_process.stored_lens[1], rank_process.image_len];
             if rank_process.captured_receipts.take_if(|it| *it <= covered_receipts).is_some() {
                 rank_process.board.set_capture_durable(true);
             }
@@ -401,8 +403,8 @@ impl Vaults for DaemonIo<'_> {
             if manifest.exit.is_some() {
                 (rank_process.flaw, rank_process.rooted) = (None, None);
             }
-            rank_process.pinned =
-                Some(Pinned::new(manifest, &rank_process.staging, &rank_process.log, patience));
+            let image = rank_process.staging.take_image(manifest.image_len);
+            rank_process.pinned = Some(Pinned::new(manifest, image, &rank_process.log, patience));
         }
     }
 
@@ -422,6 +424,8 @@ impl Vaults for DaemonIo<'_> {
             pinned.revoke();
         }
         self.state.vault.cancel(rank);
+        // The next capture may be asked for at once.
+        self.rank_process(rank).into_iter().for_each(|rank_process| rank_process.staging.shrink());
     }
 
     fn deposit(&mut self, id: CopyId, to: MachineId) {

@@ -70,6 +70,7 @@ mod resident;
 mod rings;
 #[expect(unsafe_code, reason = "forks, and takes inherited descriptors")]
 mod script;
+mod staging;
 mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
@@ -80,7 +81,6 @@ mod timeouts;
 mod tokens;
 mod tuner;
 mod user_signals;
-mod warming;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;
 

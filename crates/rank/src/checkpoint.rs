@@ -12,6 +12,7 @@ const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
 /// How long a program that has had `SIGTERM` gets to end the rank uncaptured.
 const TERMINATION: Duration = Duration::from_secs(10);
+const TOO_LARGE: &str = "more memory than its machine has room to copy";
 
 pub enum Returned {
     /// In the process that was captured, or that could not be yet.
@@ -72,6 +73,7 @@ impl Checkpointer {
             forgets_directory: outside.knows_working_directory(),
             leaves_out_children: outside.has_background_children(),
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
+            ..Options::default()
         };
         let (began, roots) = (clock(), outside.roots());
         daemon.begin_capture(began);
@@ -80,7 +82,15 @@ impl Checkpointer {
             // A failure only makes the capture slower.
             let _ = regrow_huge_pages::warm(fd::inherited(fd::STAGING), len, || true);
         }
-        match regrow_snapshot::capture(&mut self.staging, &options, &mut || daemon.pause()) {
+        let outcome = daemon.attempt_capture(|gate, pause| {
+            let wait_for_room = |at| gate.wait_for_room(at);
+            let options = match gate.kept() {
+                Some(_) => Options { wait_for_room: Some(&wait_for_room), ..options },
+                None => Options { unrestorable: Some(TOO_LARGE), ..options },
+            };
+            regrow_snapshot::capture(&mut self.staging, &options, pause)
+        });
+        match outcome {
             Ok(Captured::Original { len, unrestorable }) => {
                 let flaw = outside.flaw().or_else(|| flaw_of(&unrestorable));
                 if let Some(reason) = flaw.clone().or(roots) {

@@ -57,6 +57,10 @@ pub struct Pages {
 }
 
 impl Pages {
+    pub fn staging_gate(&self) -> &crate::StagingGate {
+        &self.mapping.header().from_daemon.staging_gate
+    }
+
     /// The caller must know that the rank has finished writing these bytes, and has not been given
     /// their page again. Otherwise they are garbage, though nothing worse happens.
     pub fn bytes(&self, span: Span) -> &[u8] {

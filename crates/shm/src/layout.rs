@@ -105,6 +105,7 @@ pub struct FromDaemon {
     pub log_pages: AtomicU32,
     /// The size that staging should have, before the capture that is wanted.
     pub staging_len: AtomicU64,
+    pub staging_gate: crate::StagingGate,
 }
 
 #[derive(Default)]

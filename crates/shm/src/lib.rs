@@ -30,6 +30,7 @@ mod record;
 mod ring;
 mod runs;
 mod spin;
+mod staging_gate;
 mod stopwatch;
 #[cfg_attr(loom, path = "interleavings/sync.rs")]
 #[cfg_attr(not(loom), expect(unsafe_code, reason = "sleeps in `select`"))]
@@ -52,6 +53,7 @@ pub use rank_end::{RankEnd, wake_self};
 pub use record::{Record, Span};
 pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
+pub use staging_gate::{STAGING_POLL, StagingGate, StagingPosition};
 pub use user_signals::{USER_SIGNALS, UserSignals};
 pub use wake_socket::Address;
 

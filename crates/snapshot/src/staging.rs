@@ -66,14 +66,9 @@ impl Sink {
         Ok(())
     }
 
-    pub fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()> {
-        // SAFETY: a slice is readable.
-        unsafe { self.copy(at, bytes.as_ptr() as u64, bytes.len() as u64) }
-    }
-
     /// # Safety
     /// `len` bytes at the address `from` must be readable.
-    pub unsafe fn copy(&mut self, at: u64, from: u64, len: u64) -> Result<()> {
+    unsafe fn copy(&mut self, at: u64, from: u64, len: u64) -> Result<()> {
         let direct = len.min(self.mapped.saturating_sub(at));
         if direct > 0 {
             // SAFETY: the source is readable, and window and file both reach `mapped`.
@@ -84,7 +79,7 @@ impl Sink {
     }
 
     /// Copies up to the first page that cannot be read, and returns how much that was.
-    pub fn copy_readable(&mut self, at: u64, from: u64, len: u64) -> Result<u64> {
+    fn copy_readable(&mut self, at: u64, from: u64, len: u64) -> Result<u64> {
         let mut done = 0;
         while done < len {
             // SAFETY: the kernel only reads our memory, and reports a bad address.
@@ -92,6 +87,56 @@ impl Sink {
                 Ok(0) | Err(Errno::FAULT) => break,
                 Ok(written) => done += written as u64,
                 Err(errno) => return Err(errno),
+            }
+        }
+        Ok(done)
+    }
+}
+
+/// Waits until an image may be written at a position, and says up to where, or `None` if it never may. Positions only
+/// grow, except that the header is written last. It is called while threads are parked, so it must not allocate.
+pub type WaitForRoom<'a> = &'a dyn Fn(u64) -> Option<u64>;
+
+/// A sink that is written no further than there is room.
+pub(crate) struct BoundedSink<'a> {
+    pub sink: &'a mut Sink,
+    pub room: Option<WaitForRoom<'a>>,
+}
+
+impl BoundedSink<'_> {
+    pub fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()> {
+        // SAFETY: a slice is readable.
+        unsafe { self.copy(at, bytes.as_ptr() as u64, bytes.len() as u64) }
+    }
+
+    /// # Safety
+    /// `len` bytes at the address `from` must be readable.
+    pub unsafe fn copy(&mut self, at: u64, from: u64, len: u64) -> Result<()> {
+        // SAFETY: each piece is part of those bytes.
+        let copy =
+            |sink: &mut Sink, done, len| unsafe { sink.copy(at + done, from + done, len) }.map(|()| len);
+        self.in_pieces(at, len, copy).map(drop)
+    }
+
+    /// Copies up to the first page that cannot be read, and returns how much that was.
+    pub fn copy_readable(&mut self, at: u64, from: u64, len: u64) -> Result<u64> {
+        self.in_pieces(at, len, |sink, done, len| sink.copy_readable(at + done, from + done, len))
+    }
+
+    fn in_pieces(
+        &mut self,
+        at: u64,
+        len: u64,
+        copy: impl Fn(&mut Sink, u64, u64) -> Result<u64>,
+    ) -> Result<u64> {
+        let mut done = 0;
+        while done < len {
+            let end = self.room.map_or(Some(u64::MAX), |wait| wait(at + done)).ok_or(Errno::NOMEM)?;
+            let piece = len.min(end - at) - done;
+            let copied = copy(self.sink, done, piece)?;
+            done += copied;
+            if copied < piece {
+                break;
             }
         }
         Ok(done)

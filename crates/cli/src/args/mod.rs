@@ -304,7 +304,7 @@ pub struct JobOptions {
     /// Restart rank 0 just after the start and after three minutes, to show whether the program can be replayed
     #[arg(long)]
     pub rehearse: bool,
-    /// The most sender log that one rank keeps in memory [default: chosen from the machine's free memory, up to 4GiB]
+    /// The most sender log that one rank keeps in memory [default: chosen from the machine's free memory, up to 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub log_memory: Option<u64>,
     /// The most sender log that one rank spills to disk [default: 4 times --log-memory, or 4GiB]

@@ -252,7 +252,7 @@ impl RankProcess {
             Record::Reluctant(reason) => news.events.push(RankEvent::Reluctant(reason)),
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
-                if self.staging.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
+                if self.staging.file.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
             {
                 return Err(Corrupt);
             }

@@ -1,5 +1,6 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
+mod admission;
 mod computers;
 mod deaths;
 mod doubts;
@@ -24,13 +25,13 @@ use crate::gauges::Gauges;
 use crate::held_time::HeldTime;
 use crate::lanes::ends::Ends;
 use crate::left_output::LeftOutput;
-use crate::log::{Budget, LargeFile, Log, Spiller};
+use crate::log::{Budget, Log, Spiller};
 use crate::memfd::private_memory;
 use crate::oom::OomKills;
 use crate::process::{Inherited, Launcher, Process};
+use crate::staging::{Staging, Warming, private_bytes};
 use crate::time_to_saved::Unsaved;
 use crate::tokens;
-use crate::warming::Warming;
 use mio::Registry;
 use regrow_job::Pauses;
 use regrow_job::binding::Cpu;
@@ -103,7 +104,11 @@ pub struct RankProcess {
     pub image_len: u64,
     /// The receipts that that covers, until it is durable.
     pub captured_receipts: Option<u64>,
-    pub staging: Arc<LargeFile>,
+    pub staging: Staging,
+    /// Of the last two that were durable, whose room in the stores the next two take over.
+    pub stored_lens: [u64; 2],
+    /// Until it has been restored.
+    promise: Option<Arc<admission::Promise>>,
     pub pinned: Option<Arc<Pinned>>,
     /// Why the latest capture could not be restored.
     pub flaw: Option<String>,
@@ -188,7 +193,13 @@ impl RankProcess {
             Log::new(&setup, &link, budget, spawn_config.store.into(), job.log_spill, spawn_config.workers);
         checkpoint.into_iter().for_each(|checkpoint| log.inherit(checkpoint));
 
-        let staging = LargeFile::new(private_memory("regrow-staging")?);
+        let staging = Staging::new(
+            link.pages(),
+            spawn_config.store.into(),
+            spawn_config.workers.clone(),
+            spawn_config.job.disk_timeout(),
+        )?;
+        let promise = Arc::default();
         let mut receipts_file = private_memory("regrow-receipts")?;
         #[expect(clippy::disallowed_methods, reason = "the file is in memory")]
         receipts_file.write_all(receipts)?;
@@ -221,18 +232,21 @@ impl RankProcess {
             let (job, board) = (spawn_config.job.clone(), Board(board.0.try_clone()?));
             crate::blocking::spawn("arrival", move |blocking| own_disks::arrive(&job, &board, blocking))?;
         }
+        let image_len = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len);
         let input = Arc::<input::Input>::default();
         let spawn = {
             let (input, cpus) = (input.clone(), spawn_config.cpus.clone());
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
-            let (staging, checkpoint) = (staging.clone(), checkpoint.cloned());
+            let (staging, checkpoint, promise) =
+                (staging.file.clone(), checkpoint.cloned(), Arc::downgrade(&promise));
             let (receipts, board) = (receipts_file.try_clone()?, Board(board.0.try_clone()?));
             move |blocking: &Blocking| {
                 if board.lists_own_disks() && incarnation_id.incarnation == 0 {
                     own_disks::arrive(&job, &board, blocking);
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
+                admission::wait_for_memory(&promise, image_len, blocking)?;
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input = if incarnation_id.rank == 0 { input.open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
@@ -273,7 +287,9 @@ impl RankProcess {
             rooted: None,
             was_flawed: false,
             rooting: None,
-            image_len: checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len),
+            image_len,
+            stored_lens: [0, image_len],
+            promise: Some(promise),
             staging,
             captured_receipts: None,
             pinned: checkpoint.map(Fetched::pin),
@@ -346,8 +362,20 @@ impl RankProcess {
         self.starting.is_some()
     }
 
+    pub fn is_restoring(&self) -> bool {
+        self.phase == Phase::Restoring && self.is_running()
+    }
+
+    /// How large its next image will be.
+    pub fn size(&self) -> u64 {
+        // An image may hold more than the process's own pages.
+        let seen = self.staging.waiting_at().map_or(0, |at| at + at / 8).max(self.image_len);
+        if self.is_running() { seen.max(private_bytes(self.pid).unwrap_or(0)) } else { 0 }
+    }
+
     pub fn check_start(&mut self, now: Time) -> Option<Proposal> {
-        let is_waiting = self.is_starting() || self.phase == Phase::Restoring && self.is_running();
+        let is_waiting = self.is_starting() || self.is_restoring();
+        self.promise.take_if(|_| !is_waiting);
         is_waiting.then(|| self.slow_start.poll(self.incarnation_id, now)).flatten()
     }
 
@@ -356,11 +384,17 @@ impl RankProcess {
     pub fn check_log(&mut self, now: Time, patience: Duration) -> Option<Proposal> {
         let of_pinned = self.pinned.as_ref().and_then(|pinned| pinned.failure.get().map(String::as_str));
         let of_log = self.log.tick(&self.link, now, patience).map(|failure| ("sender log", failure));
-        let (what, failure) = of_log.or(of_pinned.map(|failure| ("checkpoint or its sender log", failure)))?;
+        let unread = of_log.or(of_pinned.map(|failure| ("checkpoint or its sender log", failure)));
+        let reason = match (unread, &self.staging.failure) {
+            (Some((what, failure)), _) => format!("its {what} cannot be read back from the store: {failure}"),
+            (None, Some(failure)) => {
+                format!("its checkpoint fits neither in memory nor in the store: {failure}")
+            }
+            (None, None) => return None,
+        };
         if std::mem::replace(&mut self.has_lost_log, true) {
             return None;
         }
-        let reason = format!("its {what} cannot be read back from the store: {failure}");
         tracing::warn!("rank {} cannot stay here: {reason}", self.incarnation_id.rank);
         Some(Proposal::Unfit { incarnation_id: self.incarnation_id, reason })
     }
@@ -445,12 +479,15 @@ impl RankProcess {
     }
 
     pub fn warm_staging(&mut self, vault: &Vault, cores: Cores, now: Time, interval: Duration) {
+        let most = self.staging.allowed();
         let warming = self.warming.as_mut().filter(|_| self.phase == Phase::Initialized);
-        let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid)) else { return };
+        let Some(len) = warming.and_then(|warming| warming.poll(now, interval, self.pid, most)) else {
+            return;
+        };
         // A thread would stop one rank at a time, and each time the whole job. The ranks do it all at once, and only if they capture.
         if cores == Cores::OneForEachRank {
             self.link.want_staging(len);
-        } else if let Ok(staging) = self.staging.file().try_clone() {
+        } else if let Ok(staging) = self.staging.file.file().try_clone() {
             vault.warm(staging, len);
         }
     }

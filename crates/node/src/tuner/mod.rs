@@ -4,6 +4,7 @@
 //! whose interval has passed calls the round for all.
 
 mod budgets;
+mod captures;
 mod cost;
 mod memory;
 
@@ -12,9 +13,9 @@ pub use memory::available_memory;
 use crate::blocking::Pending;
 use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
-use crate::log::Log;
-use crate::warming::private_bytes;
+use crate::rank_process::RankProcess;
 use budgets::Budgets;
+use captures::Captures;
 use cost::{CostMeter, Progress};
 use memory::Store;
 use regrow_control::{JobState, View, What};
@@ -47,6 +48,7 @@ pub struct Tuner {
     look_at_store: Option<Pending<Store>>,
     looked: Time,
     budgets: Budgets,
+    captures: Captures,
 }
 
 impl Tuner {
@@ -62,6 +64,7 @@ impl Tuner {
             look_at_store: None,
             looked: now,
             budgets: Budgets::default(),
+            captures: Captures::default(),
         }
     }
 
@@ -87,8 +90,10 @@ impl Tuner {
         if let Some(outcome) = self.look_at_store.as_ref().and_then(Pending::poll) {
             (self.look_at_store, self.store) = (None, outcome.ok());
         }
-        let is_awaited = |log: &Log| chooses_logs && (log.is_new || log.budget.is_outgrown);
-        if now < self.next_review && !state.rank_processes.values().any(|it| is_awaited(&it.log)) {
+        let is_awaited = |it: &RankProcess| {
+            chooses_logs && (it.log.is_new || it.log.budget.is_outgrown) || it.staging.waiting_at().is_some()
+        };
+        if now < self.next_review && !state.rank_processes.values().any(is_awaited) {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
@@ -101,7 +106,9 @@ impl Tuner {
         let Some(store) = self.store.or((now >= self.looked + STORE_PATIENCE).then(Store::default)) else {
             return;
         };
-        let room = find_room(store, machine, state);
+        let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
+        let room = find_room(store, &sizes, machine, state);
+        self.captures.choose(room, &sizes, state);
         let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {
             // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.
@@ -137,22 +144,26 @@ impl Tuner {
 }
 
 /// This machine's part of what its computer has left. Daemons that share one divide that by their ranks.
-fn find_room(store: Store, machine: &Machine, state: &DaemonState) -> Room {
+fn find_room(store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState) -> Room {
     let processes = || state.rank_processes.values();
-    let ranks = processes().count() as u64;
+    let ranks = sizes.len() as u64;
     let (_, neighbours) = on_this_computer(state.me, &state.roster);
     let own = |bytes: u64| bytes / (neighbours as u64).max(ranks) * ranks;
     let spilled: u64 = processes().map(|it| it.log.usage().1).sum();
-    let held =
+    let logs =
         processes().map(|it| it.log.resident()).sum::<u64>() + if store.is_in_memory { spilled } else { 0 };
+    let staging: u64 = processes().map(|it| it.staging.resident()).sum();
+    let arriving = processes().filter(|it| it.is_starting()).map(|it| it.image_len).sum();
+    let replaced = |it: &RankProcess| it.stored_lens[usize::from(it.pinned.is_some())];
     Room {
-        memory: own(available_memory()).saturating_add(held),
+        memory: own(available_memory()).saturating_add(logs + staging).saturating_sub(arriving),
+        logs,
         store: store.free.map(|free| own(free).saturating_add(spilled)),
         is_store_in_memory: store.is_in_memory,
         k: state.job.description().k.into(),
         ranks,
-        state: processes().map(|it| it.image_len.max(private_bytes(it.pid()).unwrap_or(0))).sum::<u64>()
-            / ranks,
+        state: sizes.iter().sum::<u64>().div_ceil(ranks),
+        growth: processes().zip(sizes).map(|(it, size)| size.saturating_sub(replaced(it))).sum(),
         checkpoints: machine.statuses().map(|status| status.checkpoints).min().unwrap_or(0),
     }
 }

@@ -1,6 +1,7 @@
 //! The rank's side of a capture.
 
 use super::RankEnd;
+use crate::StagingGate;
 use crate::record::Record;
 use crate::runs::{Cutter, Run};
 use regrow_protocol::lateness::{Awaited, Occasion, Reason};
@@ -17,7 +18,17 @@ impl RankEnd {
 
     /// The size to which the rank should grow its staging first.
     pub fn staging_wanted(&self) -> u64 {
-        self.header().from_daemon.staging_len.load(Acquire)
+        let from_daemon = &self.header().from_daemon;
+        from_daemon.staging_len.load(Acquire).min(from_daemon.staging_gate.kept().unwrap_or(0))
+    }
+
+    /// Runs one attempt at a capture, which is given the gate, and [`pause`](Self::pause). It must use neither once it
+    /// has returned in a restored process.
+    pub fn attempt_capture<T>(&mut self, attempt: impl FnOnce(&StagingGate, &mut dyn FnMut()) -> T) -> T {
+        // SAFETY: only an append moves the mapping, and the gate is reached through atomics alone.
+        let gate = unsafe { &*std::ptr::from_ref(&self.header().from_daemon.staging_gate) };
+        gate.begin_attempt();
+        attempt(gate, &mut || self.pause())
     }
 
     /// Times a capture, until the end of its [`pause`](Self::pause) or until it is given up.

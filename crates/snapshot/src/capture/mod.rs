@@ -27,13 +27,13 @@ use crate::process::Process;
 use crate::procfs::{self, Lossy, ProcPath};
 use crate::restore::abandon;
 use crate::scratch::{self, Table};
-use crate::staging::Sink;
+use crate::staging::{BoundedSink, Sink, WaitForRoom};
 use crate::sys::{SignalsBlocked, syscall, thread_pointer};
 use crate::thread::Rseq;
 use crate::vdso::Place;
 use crate::{CaptureError, Staging, context};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Options<'a> {
     /// Descriptors that a restored process inherits, at the same numbers, from the restoring one.
     /// The launcher's stdin, stdout and stderr are inherited too, wherever the program has moved them.
@@ -51,6 +51,10 @@ pub struct Options<'a> {
     pub leaves_out_children: bool,
     /// Succeed even if something cannot come back. The image then holds only the names of those things.
     pub force: bool,
+    /// Something that the caller knows cannot come back.
+    pub unrestorable: Option<&'a str>,
+    /// Without it, staging takes as much memory as the image.
+    pub wait_for_room: Option<WaitForRoom<'a>>,
 }
 
 #[derive(Clone, Debug)]
@@ -198,7 +202,11 @@ fn write_image(
     process: &Process,
 ) -> Result<Outcome, Failure> {
     let Workspace { sink, manifest, text, files, identities } = workspace;
+    let sink = BoundedSink { sink, room: options.wait_for_room };
     let mut writer = Writer::new(sink, manifest).doing("write to the staging memory")?;
+    if let Some(name) = options.unrestorable {
+        writer.refuse(format_args!("{name}")).doing("describe the process")?;
+    }
     refuse_stragglers(&mut writer, parked, text).doing("list the threads")?;
     if !options.leaves_out_children {
         refuse_children(&mut writer, parked, text).doing("list the child processes")?;

@@ -8,18 +8,18 @@ use rustix::io::{Errno, Result};
 
 use crate::image::{CONTENTS_AT, Extent, Header, Record};
 use crate::scratch::Table;
-use crate::staging::Sink;
+use crate::staging::BoundedSink;
 use crate::sys::PAGE;
 
 pub struct Writer<'w> {
-    sink: &'w mut Sink,
+    sink: BoundedSink<'w>,
     manifest: &'w mut Table<u8>,
     end: u64,
     refused: bool,
 }
 
 impl<'w> Writer<'w> {
-    pub fn new(sink: &'w mut Sink, manifest: &'w mut Table<u8>) -> Result<Self> {
+    pub fn new(mut sink: BoundedSink<'w>, manifest: &'w mut Table<u8>) -> Result<Self> {
         manifest.clear();
         // The previous image stops being one before any of it is overwritten.
         sink.write(0, &[0; Header::LEN])?;
@@ -83,7 +83,7 @@ impl<'w> Writer<'w> {
     }
 
     /// Returns the length of the image.
-    pub fn finish(self) -> Result<u64> {
+    pub fn finish(mut self) -> Result<u64> {
         self.sink.write(self.end, self.manifest)?;
         self.sink.write(0, Header::new(self.end, self.manifest).encode().as_flattened())?;
         Ok(self.end + self.manifest.len() as u64)

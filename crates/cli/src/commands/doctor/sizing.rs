@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use regrow_control::deal_ranks;
 use regrow_job::Description;
 use regrow_job::tuning::{
-    Interval, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LONGEST_INTERVAL, Room, estimated_cost,
+    Interval, LARGEST_LOG_BUDGET, LEAST_LOG_BUDGET, LEAST_STAGING, LONGEST_INTERVAL, Room, estimated_cost,
     time_between_losses, worthwhile_log,
 };
 use std::collections::BTreeMap;
@@ -98,16 +98,25 @@ fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
     let memory = facts.memory.saturating_sub((state + OVERHEAD).saturating_mul(ranks));
     let (store, is_store_in_memory) =
         (facts.store.map(|it| it.free), facts.store.is_some_and(|it| it.is_in_memory));
-    let room = Room { memory, store, is_store_in_memory, k: job.k.into(), ranks, state, checkpoints: 0 };
+    let room = Room {
+        memory,
+        logs: 0,
+        growth: state * ranks,
+        store,
+        is_store_in_memory,
+        k: job.k.into(),
+        ranks,
+        state,
+        checkpoints: 0,
+    };
     (room.log_pool() / ranks).max(room.least_budget())
 }
 
-/// The rank itself, its capture, and two generations of checkpoints if the store is in memory.
+/// The rank itself, and if the store is in memory, its capture and two generations of checkpoints.
 fn copies_in_memory(job: &Description, facts: &Facts) -> u64 {
     match facts.store {
-        _ if !job.protection => 1,
-        Some(Disk { is_in_memory: true, .. }) => 2 + 2 * u64::from(job.k),
-        _ => 2,
+        Some(Disk { is_in_memory: true, .. }) if job.protection => 2 + 2 * u64::from(job.k),
+        _ => 1,
     }
 }
 
@@ -119,8 +128,10 @@ fn check_memory(
     facts: &Facts,
     findings: &mut Findings,
 ) {
-    let least = (copies_in_memory(job, facts) * state + OVERHEAD).saturating_mul(ranks);
+    let least =
+        (copies_in_memory(job, facts) * state + state.min(LEAST_STAGING) + OVERHEAD).saturating_mul(ranks);
     let full = least.saturating_add(job.log_memory.unwrap_or(LEAST_LOG_BUDGET).saturating_mul(ranks));
+    let without_overflow = (3 * state + LEAST_LOG_BUDGET).saturating_mul(ranks);
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
     if facts.memory < least {
         let text = format!(
@@ -134,6 +145,13 @@ fn check_memory(
             "{available} is available, and {} is needed for {ranks} once the sender logs fill. Lower --log-memory, or \
              ask the scheduler for more memory.",
             ByteSize(full)
+        );
+        findings.on(name).warn(Topic::Memory, text);
+    } else if job.protection && facts.memory < without_overflow {
+        let text = format!(
+            "{available} is available for {ranks}. With less than {}, checkpoints pass through the store and pause \
+             them for longer.",
+            ByteSize(without_overflow)
         );
         findings.on(name).warn(Topic::Memory, text);
     }

@@ -458,7 +458,8 @@ impl RankProcesses for World {
 impl Vaults for World {
     fn pin(&mut self, id: CheckpointId, manifest: &Manifest) {
         let hosted = self.rank(id.rank);
-        hosted.pinned = Some(Pinned::new(manifest, &hosted.staging, &hosted.log, Duration::MAX));
+        let image = crate::staging::Image::new(&hosted.staging, manifest.image_len, None);
+        hosted.pinned = Some(Pinned::new(manifest, image, &hosted.log, Duration::MAX));
     }
 
     fn repin(&mut self, id: CheckpointId, manifest: &Manifest) {

@@ -17,13 +17,13 @@ pub struct Warming {
 
 impl Warming {
     /// The size to give staging, when that has grown. It is the lesser of two looks at the process, since
-    /// staging never shrinks, and what a program needs while it starts may soon be freed.
-    pub fn poll(&mut self, now: Time, interval: Duration, pid: u32) -> Option<u64> {
+    /// what a program needs while it starts may soon be freed.
+    pub fn poll(&mut self, now: Time, interval: Duration, pid: u32, most: u64) -> Option<u64> {
         if now < self.next_look {
             return None;
         }
         self.next_look = now + LONGEST_GAP.min(interval / LOOKS_PER_INTERVAL);
-        let size = private_bytes(pid)?;
+        let size = private_bytes(pid)?.min(most);
         let lasting = size.min(std::mem::replace(&mut self.seen, size));
         (lasting > self.warmed).then(|| {
             self.warmed = lasting;
