@@ -1,6 +1,8 @@
 //! The rules by which the interval between checkpoints and the sender logs' budgets are chosen, where the user has
 //! given none. Daemons apply them to what they measure, and `regrow doctor` to what it finds.
 
+use regrow_protocol::Copies;
+use regrow_protocol::machine::Limits;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -17,7 +19,7 @@ const REPLAY: f64 = 0.7;
 const PRIOR_WATCH: Duration = Duration::from_secs(600);
 /// The bytes of a rank's memory for which a checkpoint costs a second, at best.
 const CHECKPOINT_RATE: f64 = (256 << 20) as f64;
-/// The bytes that a growing log touches for the first time, at the cost of a second.
+/// The bytes of budget whose first use costs a second. A log asks for a checkpoint when it has touched half.
 const FIRST_TOUCH_RATE: f64 = (4u64 << 30) as f64;
 /// The part of a log that a round is expected to leave as tails is no more than one in this many.
 const LEFT_BY_A_ROUND: u64 = 32;
@@ -120,6 +122,9 @@ pub struct Room {
     pub store: Option<u64>,
     pub is_store_in_memory: bool,
     pub k: u64,
+    pub copies: Copies,
+    /// Those of the whole job.
+    pub machines: u64,
     pub ranks: u64,
     /// The memory of the average rank.
     pub state: u64,
@@ -133,7 +138,7 @@ impl Room {
     /// The memory that the ranks' images may take. What is beyond that overflows to the store.
     /// `None` if a checkpoint would get a rank killed.
     pub fn for_staging(&self) -> Option<u64> {
-        let (images, next) = (self.ranks * self.state, self.k * self.growth);
+        let (images, next) = (self.ranks * self.state, self.stored(self.growth));
         let at_once = self.at_once();
         if self.is_store_in_memory {
             return at_once.checked_sub(images + next).map(|spare| images + spare / (1 + self.k));
@@ -163,6 +168,7 @@ impl Room {
             Some(store) if !self.is_store_in_memory => {
                 memory.min(tails.saturating_mul(LEFT_BY_A_ROUND)).min(self.usable() / 2 + store / 2)
             }
+            None if !self.is_store_in_memory => self.usable() / 2,
             _ => memory.min(tails),
         }
     }
@@ -215,7 +221,17 @@ impl Room {
     }
 
     fn generations(&self) -> u64 {
-        2u64.saturating_sub(self.checkpoints) * self.k * self.ranks * self.state
+        2u64.saturating_sub(self.checkpoints) * self.stored(self.ranks * self.state)
+    }
+
+    /// What all copies or shares of `bytes` of images add up to.
+    fn stored(&self, bytes: u64) -> u64 {
+        let shares = self.machines.min(self.copies.most_shares(self.k as usize) as u64);
+        if shares <= self.k || self.state < Limits::default().least_coded {
+            return self.k * bytes;
+        }
+        let share = bytes / (shares + 1 - self.k);
+        (shares - 1) * share + if self.copies == Copies::Coded { share } else { bytes }
     }
 
     /// What a checkpoint can take without waiting for the logs to shrink.
@@ -310,6 +326,8 @@ mod tests {
             store: Some(6000 * GIB),
             is_store_in_memory: true,
             k: 3,
+            copies: Copies::Whole,
+            machines: 6,
             ranks: 8,
             state: GIB,
             logs: 0,
@@ -325,7 +343,9 @@ mod tests {
         let room = Room { is_store_in_memory: false, ..room };
         assert_eq!(room.log_pool(), 88 * GIB / 4 * 3);
         assert_eq!(Room { store: Some(generations + 10 * GIB), ..room }.log_pool(), 49 * GIB);
-        assert_eq!(Room { store: Some(generations + GIB), ..room }.log_pool(), 8 * GIB);
+        let room = Room { store: Some(generations + GIB), ..room };
+        assert_eq!(room.log_pool(), 8 * GIB);
+        assert_eq!(Room { copies: Copies::Coded, ..room }.store_left(), Some(generations / 2 + GIB));
     }
 
     #[test]
@@ -339,6 +359,8 @@ mod tests {
                 store,
                 is_store_in_memory,
                 k: 3,
+                copies: Copies::Whole,
+                machines: 6,
                 ranks: 2,
                 state: 0,
                 logs: 0,
@@ -361,6 +383,8 @@ mod tests {
             store: Some(100 * GIB),
             is_store_in_memory: false,
             k: 3,
+            copies: Copies::Whole,
+            machines: 6,
             ranks: 8,
             state: images / 8,
             growth: images,

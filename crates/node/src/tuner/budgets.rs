@@ -28,7 +28,12 @@ impl Budgets {
         let logs = || state.rank_processes.values().map(|it| &it.log);
         // Where no log is small enough for the store, a small one only stops its rank. Memory and other vaults may still do.
         self.store_full_since = room.is_store_full().then(|| self.store_full_since.unwrap_or(now));
-        let is_hopeless = self.store_full_since.is_some_and(|since| now >= since + FULL_STORE_PATIENCE);
+        let patience = if room.checkpoints == 0 && !room.is_store_in_memory {
+            Duration::ZERO
+        } else {
+            FULL_STORE_PATIENCE
+        };
+        let is_hopeless = self.store_full_since.is_some_and(|since| now >= since + patience);
         let (real, room) = (room, Room { store: room.store.filter(|_| !is_hopeless), ..room });
         // A small store leaves no room for streams that a rank does not have yet.
         let least = logs()

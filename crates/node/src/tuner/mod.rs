@@ -88,7 +88,13 @@ impl Tuner {
             self.learn(cost, state);
         }
         if let Some(outcome) = self.look_at_store.as_ref().and_then(Pending::poll) {
-            (self.look_at_store, self.store) = (None, outcome.ok());
+            self.look_at_store = None;
+            // Room is set aside for the first two checkpoints, so what has arrived of one would be counted twice.
+            let is_filling = machine.statuses().any(|status| {
+                let rank_process = state.rank_processes.get(&status.incarnation_id.rank);
+                status.checkpoints < 2 && rank_process.is_some_and(|it| it.pinned.is_some())
+            });
+            self.store = self.store.filter(|_| is_filling).or(outcome.ok());
         }
         let is_awaited = |it: &RankProcess| {
             chooses_logs && (it.log.is_new || it.log.budget.is_outgrown) || it.staging.waiting_at().is_some()
@@ -161,6 +167,8 @@ fn find_room(store: Store, sizes: &[u64], machine: &Machine, state: &DaemonState
         store: store.free.map(|free| own(free).saturating_add(spilled)),
         is_store_in_memory: store.is_in_memory,
         k: state.job.description().k.into(),
+        copies: state.job.description().copies,
+        machines: state.roster.machines.values().filter(|it| !it.lost).count() as u64,
         ranks,
         state: sizes.iter().sum::<u64>().div_ceil(ranks),
         growth: processes().zip(sizes).map(|(it, size)| size.saturating_sub(replaced(it))).sum(),

@@ -105,6 +105,8 @@ fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
         store,
         is_store_in_memory,
         k: job.k.into(),
+        copies: job.copies,
+        machines: job.hosts.len() as u64,
         ranks,
         state,
         checkpoints: 0,
