@@ -272,7 +272,7 @@ impl CheckpointReplicator {
         self.unanswered.remove(&from);
         let latest = self.latest.as_mut().filter(|_| writer.incarnation_id == self.writer.incarnation_id)?;
         let attempts = latest.attempts.iter().filter(|(to, _)| to.machine == from);
-        let asked = attempts.map(|(_, attempt)| attempt.since.unwrap_or(attempt.at)).max();
+        let asked = attempts.map(|(_, attempt)| attempt.at).max();
         // A member of an earlier set gives no new copy, but may have lost one that is still counted on.
         let is_member = writer == self.writer && self.members.contains(&from);
         for stored in self.previous.iter_mut().chain([&mut *latest]) {

@@ -137,3 +137,20 @@ fn a_vault_does_not_offer_the_share_beside_a_damaged_whole_copy() {
     let acts = lone.vault(VaultEvent::Damaged(checkpoint(0, 1).into()));
     assert_eq!(sent_to(ME, &acts), [Message::Holding { writer, copies: Vec::new(), recount: 0 }]);
 }
+
+#[test]
+fn a_repair_that_took_long_does_not_delay_the_retries_of_the_next() {
+    let mut lone = placed_on(Copies::Coded, &ALL);
+    let tell = |lone: &mut Lone, (vault, share), has_it: bool| {
+        let copies = Vec::from_iter(has_it.then_some(CopyId { checkpoint: checkpoint(0, 1), share }));
+        lone.hear(vault, Message::Holding { writer: writer(lone), copies, recount: 0 }, &[]);
+    };
+    let shares = deposits(&mut lone, large());
+    shares.iter().for_each(|&share| tell(&mut lone, share, true));
+    for _ in 0..2 {
+        tell(&mut lone, shares[1], false);
+        let acts = lone.wait(Duration::from_secs(30));
+        assert!(acts.iter().filter(|act| matches!(act, Act::Rebuild(_, _, B))).count() >= 3);
+        tell(&mut lone, shares[1], true);
+    }
+}

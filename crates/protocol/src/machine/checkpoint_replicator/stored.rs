@@ -39,7 +39,7 @@ pub struct Code {
     pub shares: Vec<Share>,
     /// The only share that each vault may ever be sent. Several may be given the same.
     pub assigned: BTreeMap<MachineId, Share>,
-    /// The longest that a share has taken to arrive.
+    /// The longest that a deposit has taken since it was last asked for. Repairs are left out, or each wait would lengthen the next.
     pub slowest: Duration,
 }
 
@@ -120,8 +120,8 @@ impl Stored {
             self.holders.insert(vault, best);
             self.lost_on.retain(|&loser, lost| loser != vault || !has(lost));
             for (_, arrived) in self.attempts.extract_if(.., |to, _| to.machine == vault && has(&to.share)) {
-                if let (Form::Coded(code), Some(since)) = (&mut self.form, arrived.since) {
-                    code.slowest = code.slowest.max(now - since);
+                if let (Form::Coded(code), Stage::Depositing { .. }) = (&mut self.form, self.stage) {
+                    code.slowest = code.slowest.max(now - arrived.at);
                 }
             }
         }
