@@ -68,11 +68,13 @@ pub fn reduce(
                 return bytes.store();
             }
         };
-        let bytes = Reduction::new(link, reducer, own).reduce(gatherer).await;
-        match (role, &result) {
-            (Role::RemoteMember { root }, _) if link.rank() == 0 => link.across().send(root, &bytes),
-            (_, Some(result)) => result.unpack(&bytes),
-            _ => {}
+        for (first, count) in reduce::portions(link, reducer, own) {
+            let bytes = Reduction::new(link, reducer, &own.items(first, count)).reduce(gatherer).await;
+            match (role, &result) {
+                (Role::RemoteMember { root }, _) if link.rank() == 0 => link.across().send(root, &bytes),
+                (_, Some(result)) => result.items(first, count).unpack(&bytes),
+                _ => {}
+            }
         }
     }))
 }
@@ -92,7 +94,10 @@ pub fn allreduce(
         if link.is_inter() {
             result.unpack(&reduce_across(link, &reducer, &own).await);
         } else if result.len() > 0 {
-            Reduction::new(link, &reducer, &own).allreduce(&result).await;
+            for (first, count) in reduce::portions(link, &reducer, &own) {
+                let [own, result] = [&own, &result].map(|whole| whole.items(first, count));
+                Reduction::new(link, &reducer, &own).allreduce(&result).await;
+            }
         }
     }))
 }
