@@ -99,6 +99,10 @@ impl Port for Link {
         }
     }
 
+    fn take_into(&mut self, source: Rank, room: &mut [u8]) -> Option<Mark> {
+        self.daemon()?.take_into(source, room)
+    }
+
     fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
         match self {
             Link::Daemon(daemon) => daemon.append(to, len, fill),

@@ -17,7 +17,7 @@ enum Memory {
 
 impl ProgramBuffer {
     /// # Safety
-    /// `start` must stay valid for writes of `capacity` bytes until the receive completes.
+    /// `start` must stay valid for reads and writes of `capacity` bytes until the receive completes.
     pub unsafe fn new(start: *mut u8, capacity: usize) -> ProgramBuffer {
         ProgramBuffer(Memory::Contiguous { start, capacity })
     }
@@ -45,5 +45,11 @@ impl Buffer for ProgramBuffer {
             // SAFETY: promised to `scattered`.
             Memory::Scattered(memory) => unsafe { (*memory).write(offset, bytes) },
         }
+    }
+
+    fn room(&mut self) -> Option<&mut [u8]> {
+        let Memory::Contiguous { start, capacity } = self.0 else { return None };
+        // SAFETY: promised to `new`.
+        Some(unsafe { std::slice::from_raw_parts_mut(start, capacity) })
     }
 }

@@ -86,6 +86,11 @@ pub struct Arrival<'a> {
 pub trait Buffer {
     /// Stores `bytes` at `offset`, dropping what does not fit.
     fn write(&mut self, offset: u64, bytes: &[u8]);
+
+    /// All of it, if it is plain memory that may be written in place.
+    fn room(&mut self) -> Option<&mut [u8]> {
+        None
+    }
 }
 
 /// A question whose answer depends on timing.
@@ -205,6 +210,12 @@ pub struct Capture {
 /// A rank's link to its daemon.
 pub trait Port {
     fn take<T>(&mut self, consume: impl FnOnce(Arrival) -> T) -> Option<T>;
+
+    /// Takes the next pieces of this source's stream straight into `room`, for as long as they are at hand and fit.
+    /// Returns the mark at their end, worked out from that copy. The rest of `room` may have been written too.
+    fn take_into(&mut self, _source: Rank, _room: &mut [u8]) -> Option<Mark> {
+        None
+    }
 
     /// Appends as many of `len` bytes to the sender log as there is room for, and says how many. `fill` writes them
     /// there, a part at a time, and returns the stream's digest after each.

@@ -26,7 +26,7 @@ struct Lane {
     index: usize,
     ring: Reader,
     is_wide: bool,
-    /// Frames are checked and taken only from here, since other ranks could change them in the ring.
+    /// Frames are checked and taken only from a copy, since other ranks could change them in the ring.
     private: Vec<u8>,
     /// The whole frames in that which have yet to be taken. They come before any in the ring, and some may be for other streams.
     untaken: Range<usize>,
@@ -187,6 +187,12 @@ impl IncomingLanes {
         None
     }
 
+    /// See [`Port::take_into`](regrow_protocol::rank::Port::take_into).
+    pub fn take_into(&mut self, source: Rank, mut room: &mut [u8]) -> Option<Mark> {
+        let lane = self.lanes.get_mut(self.turn).filter(|it| it.source == source && it.untaken.is_empty())?;
+        std::iter::from_fn(|| lane.take_into(&mut self.merger, &mut room)).last()
+    }
+
     /// Whether a lane has something that was not there at the last [`take`](Self::take).
     #[inline]
     pub fn has_mail(&mut self) -> bool {
@@ -289,6 +295,24 @@ impl Lane {
             }
         }
         Ok(None)
+    }
+
+    /// Commits the oldest frame in the ring, if it is exactly the next piece, with the start of `room` as its private
+    /// copy. Anything else, damage included, is left to [`next_piece`](Self::next_piece).
+    fn take_into(&mut self, merger: &mut Merger, room: &mut &mut [u8]) -> Option<Mark> {
+        let (mut record, next) = self.ring.peek().ok()??;
+        let frame = Frame::split_off(&mut record, MOST_STREAMS).ok()??;
+        let digest = frame.digest.filter(|_| (frame.stream, frame.carried) == (self.index, self.carried))?;
+        let copy = room.split_off_mut(..frame.bytes.len())?;
+        copy.copy_from_slice(frame.bytes);
+        let Fit::Next(fresh, end) = merger.fit(self.source, frame.position, copy) else { return None };
+        let is_sound = fresh.len() == copy.len() && end.digest == digest;
+        (is_sound && self.memory.stream(self.index).inlet.commit(end)).then(|| {
+            merger.advance(self.source, end);
+            self.ring.advance(next);
+            self.pass(self.untaken.end, copy.len());
+            end
+        })
     }
 
     /// Says whether there was a frame.

@@ -7,11 +7,11 @@ use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
 use crate::tally::Counted;
-use regrow_protocol::Rank;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::lateness::{Occasion, Reason};
 use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::receipt::{Receipt, is_glance};
+use regrow_protocol::{Mark, Rank};
 use rustix::process::{Resource, getrlimit};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -108,6 +108,10 @@ impl Port for RankEnd {
             self.tell(&Record::RefusedLane);
         }
         consumed
+    }
+
+    fn take_into(&mut self, source: Rank, room: &mut [u8]) -> Option<Mark> {
+        self.receiving.take_into(source, room)
     }
 
     fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {

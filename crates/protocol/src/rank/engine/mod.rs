@@ -320,6 +320,7 @@ impl<B: Buffer> Engine<B> {
             return Err(Stall::Pending);
         };
         let (source, is_verdict) = taken?;
+        self.mailbox.fill_in_place(source, port);
         if is_verdict && let Some(replay) = &mut self.replay {
             replay.exhausted = Some((source, self.mailbox.taken_from(source)));
         }

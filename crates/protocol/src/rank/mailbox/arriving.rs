@@ -4,11 +4,13 @@ use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::Rank;
 use crate::rank::envelope::{self, Header, TRAILER};
 use crate::rank::requests::State;
-use crate::rank::{Arrival, Buffer, Request, Stall, Status};
+use crate::rank::{Arrival, Buffer, Port, Request, Stall, Status};
 use std::collections::VecDeque;
 
 /// An unexpected payload gets room for up to this much at once, rather than being copied whenever it outgrows it.
 const MOST_RESERVED: u64 = 16 << 20;
+/// With less of a payload to come, the next piece most likely ends beyond it.
+const LEAST_IN_PLACE: u64 = 8 << 10;
 
 /// Where in a stream the next byte belongs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -87,6 +89,22 @@ impl<B: Buffer> Mailbox<B> {
         }
         // The next piece goes on from `end`, which would hide any damage to this one.
         if digest_before(&[]) == end.digest { Ok(()) } else { Err(Stall::Damaged(source)) }
+    }
+
+    /// Saves a copy, for as much of a payload that has its receive as the port has at hand.
+    #[inline]
+    pub fn fill_in_place(&mut self, source: Rank, port: &mut impl Port) {
+        let peer = peer(&mut self.peers, source);
+        if let Cursor::Payload { receive: Some(request), filled, len, .. } = &mut peer.cursor
+            && *len - *filled > LEAST_IN_PLACE
+            && let State::Filling { buffer, .. } = self.requests.get_mut(*request)
+            && let Some(room) = buffer.room()
+            && let end = room.len().min(*len as usize - TRAILER)
+            && let Some(room) = room.get_mut(*filled as usize..end)
+            && let Some(taken) = port.take_into(source, room)
+        {
+            *filled += taken.position - std::mem::replace(&mut peer.taken, taken).position;
+        }
     }
 
     fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
