@@ -103,6 +103,7 @@ impl Port for Link {
         self.daemon()?.take_into(source, room)
     }
 
+    #[inline(always)]
     fn append(&mut self, to: Rank, len: usize, mut fill: impl FnMut(&mut [u8]) -> u32) -> usize {
         match self {
             Link::Daemon(daemon) => daemon.append(to, len, fill),

@@ -25,14 +25,15 @@ const ONE_ROUND: usize = 96 << 10;
 /// A lane's narrow ring has room for two messages of this length, and stays in the cache.
 const SEGMENT: usize = 64 << 10;
 
-/// A portion has this much for each member, so that its messages are long, but not more than the second figure in all.
-const SHARE_OF_PORTION: usize = 512 << 10;
-const LONGEST_PORTION: usize = 8 << 20;
+/// A portion has this much for each member, so that its messages are long, but stays within these bounds.
+const SHARE_OF_PORTION: usize = 64 << 10;
+const PORTION: Range<usize> = 1 << 20..8 << 20;
 
 /// Cuts a long operand into portions to be reduced one after another, so that their scratch memory is small and is used again.
 /// Gives the first item and the count of each.
 pub fn portions(link: Link<'_>, reducer: &Reducer, operand: &Data) -> impl Iterator<Item = (usize, usize)> {
-    let (count, longest) = (operand.count(), LONGEST_PORTION.min(SHARE_OF_PORTION * link.size()));
+    let (count, longest) =
+        (operand.count(), (SHARE_OF_PORTION * link.size()).clamp(PORTION.start, PORTION.end));
     let is_cut = operand.len() > longest && reducer.may_split() && !link.is_inter();
     let each = if is_cut { count.div_ceil(operand.len().div_ceil(longest)) } else { count };
     let firsts = std::iter::successors(Some(0), move |first| Some(first + each).filter(|&next| next < count));

@@ -90,7 +90,9 @@ impl Header {
         let last = u64::from_le_bytes(*rest.first_chunk()?);
         let len = last & ((1 << LENGTH_BITS) - 1);
         match (last >> LENGTH_BITS) as u16 ^ mask(tag, context, len) {
-            ACKNOWLEDGEMENT => Some(Header::Acknowledgement(context)).filter(|it| it.encode() == *bytes),
+            ACKNOWLEDGEMENT if (tag, len) == (mix(0, context, 0) as i32, 0) => {
+                Some(Header::Acknowledgement(context))
+            }
             kind @ (STANDARD | SYNCHRONOUS) => {
                 Some(Header::Message(Envelope { context, tag, len, synchronous: kind == SYNCHRONOUS }))
             }

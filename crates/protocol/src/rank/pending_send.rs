@@ -49,7 +49,11 @@ impl PendingSend {
         self.appended += room.len();
         let (body, end) = room.split_at_mut(room.len().min(trailer_at.saturating_sub(at)));
         let header = &self.header[at.min(envelope::SIZE)..self.appended.min(envelope::SIZE)];
-        body[..header.len()].copy_from_slice(header);
+        match body.first_chunk_mut() {
+            // A constant length makes a move where there would be a call.
+            Some(start) if at == 0 => *start = self.header,
+            _ => body[..header.len()].copy_from_slice(header),
+        }
         if body.len() > header.len() {
             payload.read(at.saturating_sub(envelope::SIZE), &mut body[header.len()..]);
         }

@@ -72,7 +72,10 @@ impl<'a> Frame<'a> {
         let (len, carried) = (usize::from(shape as u16), (shape >> 16) as u16 % CARRIED_COUNTS);
         let digest = (shape & IS_PIECE != 0).then_some(sum);
         let frame = Frame { stream: (shape >> 26) as usize, position, carried, digest, bytes: &[] };
-        if sealed(position, shape, sum) != *header || len > LONGEST_PIECE || frame.streams() >> streams != 0 {
+        if header[16..] != seal(position, (fields >> 64) as u64)
+            || len > LONGEST_PIECE
+            || frame.streams() >> streams != 0
+        {
             return Err(Corrupt);
         }
         let Some((body, rest)) = rest.split_at_checked(len) else { return Ok(None) };
@@ -86,11 +89,16 @@ impl<'a> Frame<'a> {
 
 /// Zeros do not pass for a header.
 #[inline]
+fn seal(position: u64, fields: u64) -> [u8; 4] {
+    (!fold(position, fields)).to_le_bytes()
+}
+
+#[inline]
 fn sealed(position: u64, shape: u32, sum: u32) -> [u8; HEADER] {
     let (mut header, fields) = ([0; HEADER], u64::from(shape) | u64::from(sum) << 32);
     header[..8].copy_from_slice(&position.to_le_bytes());
     header[8..16].copy_from_slice(&fields.to_le_bytes());
-    header[16..].copy_from_slice(&(!fold(position, fields)).to_le_bytes());
+    header[16..].copy_from_slice(&seal(position, fields));
     header
 }
 

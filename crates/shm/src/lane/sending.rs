@@ -67,7 +67,7 @@ struct Stream {
 
 struct Lane {
     streams: Vec<Stream>,
-    wire: Box<dyn Wire>,
+    wire: Box<dyn AnyWire>,
     /// For a wire on which each post is dear.
     batching: Option<Box<Batching>>,
     /// The bytes that have been appended since the last post.
@@ -124,7 +124,7 @@ impl OutgoingLanes {
             streams.push(Stream { index, origin, ..Stream::default() });
         }
         let batching = socket.is_some().then(|| Box::new(Batching::new()));
-        let wire: Box<dyn Wire> = match socket {
+        let wire: Box<dyn AnyWire> = match socket {
             Some(socket) => Box::new(Connection::new(socket)),
             // SAFETY: the memory is kept beside the rings, and this rank is their sender.
             None => Box::new(unsafe { Rings::new(&memory, doorbells) }),
@@ -298,7 +298,7 @@ impl Stream {
     }
 
     /// The next bytes that may leave: their position, their place and their length.
-    #[inline]
+    #[inline(always)]
     fn due(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Place, usize)> {
         self.backlog.pieces.front()?;
         let Some(at) = memory.outlet(self.index).next() else {
@@ -311,7 +311,7 @@ impl Stream {
     }
 
     /// Whether there are any, and credit for them and for `extra`.
-    #[inline]
+    #[inline(always)]
     fn is_ready(&mut self, memory: &LaneMemory, cleared: Clearance, extra: u64) -> bool {
         self.due(memory, cleared).is_some_and(|(.., len)| self.can_afford(extra + cost(len)))
     }
@@ -323,7 +323,7 @@ impl Stream {
     }
 
     /// Claims the next bytes that may leave, and gives their frame. It must have been [prepared](prepare).
-    #[inline]
+    #[inline(always)]
     fn claim<'a>(&mut self, memory: &LaneMemory, log: &'a Mapping, cleared: Clearance) -> Option<Frame<'a>> {
         let (position, Place { start, digest }, len) = self.due(memory, cleared)?;
         if !self.can_afford(cost(len)) || !memory.outlet(self.index).claim(position, len as u64) {
@@ -386,21 +386,41 @@ impl Lane {
 
     fn ship(&mut self, cargo: &mut Cargo) {
         self.batched = 0;
-        let is_flushed = self.post_all(cargo).unwrap_or_else(|Broken| {
-            self.memory.note_broken();
-            for stream in &mut self.streams {
-                self.memory.outlet(stream.index).close();
-            }
-            true
-        });
+        let is_flushed = self
+            .wire
+            .post_all(&mut self.streams, &mut self.posted, &self.memory, cargo)
+            .unwrap_or_else(|Broken| {
+                self.memory.note_broken();
+                for stream in &mut self.streams {
+                    self.memory.outlet(stream.index).close();
+                }
+                true
+            });
         self.is_busy = !is_flushed || self.streams.iter().any(|stream| !stream.backlog.pieces.is_empty());
     }
+}
 
+/// Has the loop below compiled for each wire, since every short message passes through it.
+trait AnyWire: Wire {
     /// Posts all that may leave, unless the wire is full. Says whether all that was posted has left.
-    #[inline]
-    fn post_all(&mut self, cargo: &mut Cargo) -> Result<bool, Broken> {
-        let Lane { streams, wire, memory, posted, .. } = self;
-        let (memory, log, cleared) = (&*memory, cargo.log, cargo.cleared);
+    fn post_all(
+        &mut self,
+        streams: &mut [Stream],
+        posted: &mut u64,
+        memory: &LaneMemory,
+        cargo: &mut Cargo,
+    ) -> Result<bool, Broken>;
+}
+
+impl<W: Wire> AnyWire for W {
+    fn post_all(
+        &mut self,
+        streams: &mut [Stream],
+        posted: &mut u64,
+        memory: &LaneMemory,
+        cargo: &mut Cargo,
+    ) -> Result<bool, Broken> {
+        let (wire, log, cleared) = (self, cargo.log, cargo.cleared);
         'posting: while wire.flush()? {
             let (shipped, mut is_any_due) = (std::mem::take(posted), false);
             for stream in streams.iter().filter(|stream| shipped >> stream.index & 1 == 1) {
@@ -414,23 +434,23 @@ impl Lane {
                     // Its credit is zero until the receiver has the lane.
                     if stream.width == Width::MayWiden && stream.credit > 0 && !stream.can_afford(cost(len)) {
                         stream.width = Width::Wide;
-                        wire.post(&mut std::iter::once(Frame::widening(stream.index)), memory)?;
+                        wire.post(std::iter::once(Frame::widening(stream.index)), memory)?;
                         continue 'posting;
                     }
                 }
             }
-            let Some((ready @ 1.., mut carried)) = is_any_due.then(|| prepare(streams, memory, cargo)) else {
+            let Some((ready @ 1.., carried)) = is_any_due.then(|| prepare(streams, memory, cargo)) else {
                 return Ok(true);
             };
             *posted = ready;
             let mut ready = streams.iter_mut().filter(|stream| ready >> stream.index & 1 == 1).peekable();
-            let mut claim = || loop {
+            let claim = || loop {
                 match ready.peek_mut()?.claim(memory, log, cleared) {
                     None => _ = ready.next(),
                     frame => return frame,
                 }
             };
-            wire.post(&mut std::iter::from_fn(|| carried.take().or_else(&mut claim)), memory)?;
+            wire.post(carried.into_iter().chain(std::iter::from_fn(claim)), memory)?;
         }
         Ok(false)
     }

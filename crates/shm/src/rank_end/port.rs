@@ -13,6 +13,7 @@ use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::receipt::{Receipt, is_glance};
 use regrow_protocol::{Mark, Rank};
 use rustix::process::{Resource, getrlimit};
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const CORRUPT: &str = "the program has overwritten the memory that it shares with its daemon";
@@ -21,6 +22,9 @@ const CORRUPT: &str = "the program has overwritten the memory that it shares wit
 const FEW_PAGES: u64 = 32;
 /// A message is copied, digested and shipped this much at a time. That stays in the nearest cache, and the receiver works meanwhile.
 const PART: usize = 16 << 10;
+const CACHE_LINE: usize = 64;
+/// Beyond this the processor fetches ahead by itself.
+const MOST_PREFETCHED: usize = 1 << 10;
 
 impl RankEnd {
     /// Reports a receipt that the daemon need not decode.
@@ -45,6 +49,19 @@ impl RankEnd {
             self.mention(&Record::Report(Report::Carried(receipt.clone())));
         }
         self.encoded = long;
+    }
+
+    /// The log is never in the cache, and the next message of this length would have to wait for it before it could leave.
+    #[inline]
+    fn prefetch_room(&self, to: Rank, len: usize) {
+        let room = self.runs[to as usize].room();
+        let len = (len + CACHE_LINE).min(MOST_PREFETCHED).min(room.len as usize);
+        let start =
+            self.mapping.log(room.page as usize * self.setup.page_size as usize + room.offset as usize, len);
+        for offset in (0..len).step_by(CACHE_LINE) {
+            // SAFETY: every x86-64 has this instruction, which never faults.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()) };
+        }
     }
 
     /// Wakes the daemon for a hold. If no receipt has done that, it is to time the saving from now.
@@ -196,6 +213,7 @@ impl Port for RankEnd {
         if let Some(reason) = held_for.filter(|_| !self.needs_page) {
             self.header().counts.note_held_send(reason);
         }
+        self.prefetch_room(to, len);
         if has_lane && len >= LONG_MESSAGE {
             self.allow_lingering(appended);
         }

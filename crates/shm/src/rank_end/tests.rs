@@ -121,6 +121,19 @@ fn a_wild_store_into_a_wide_ring_breaks_the_lane_before_the_piece_is_taken() {
 }
 
 #[test]
+fn pieces_that_are_taken_in_place_are_checked_in_place() {
+    let (mut pair, mut room) = (Pair::new(), vec![0; 200_000]);
+    pair.send(200_000);
+    pair.file.write_all_at(&[255], 200_000).unwrap();
+    let fitting = pair.receiver.take_into(0, &mut room[..40_000]).unwrap();
+    let first = (fitting.position - ORIGIN) as usize;
+    let sound = pair.receiver.take_into(0, &mut room[first..]).unwrap();
+    let expected = Vec::from_iter((ORIGIN..sound.position).map(|at| (at % 251) as u8));
+    assert!(first <= 40_000 && (100_000..200_000).contains(&expected.len()) && room.starts_with(&expected));
+    assert!(pair.receiver.take(|_| ()).is_none() && pair.memory.is_broken());
+}
+
+#[test]
 fn a_muted_process_leaves_the_outbox_to_the_rank() {
     let (mut daemon, mut rank) = link(0, 4096);
     rank.missed(7);

@@ -2,6 +2,7 @@
 
 use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::Rank;
+use crate::ids::crc;
 use crate::rank::envelope::{self, Header, TRAILER};
 use crate::rank::requests::State;
 use crate::rank::{Arrival, Buffer, Port, Request, Stall, Status};
@@ -24,38 +25,40 @@ pub(super) enum Cursor {
         receive: Option<Request>,
         filled: u64,
         len: u64,
-        trailer: [u8; TRAILER],
+        trailer: u32,
     },
 }
 
 pub(super) const AT_HEADER: Cursor = Cursor::Header { bytes: [0; envelope::SIZE], filled: 0 };
 
 impl<B: Buffer> Mailbox<B> {
+    #[inline(always)]
     pub fn ingest(&mut self, Arrival { source, mut bytes, end, is_digested }: Arrival) -> Result<(), Stall> {
-        let mut mark = std::mem::replace(&mut peer(&mut self.peers, source).taken, end);
-        assert_eq!(mark.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
-        let mut undigested = bytes;
+        let taken = &mut peer(&mut self.peers, source).taken;
+        assert_eq!(taken.position + bytes.len() as u64, end.position, "the stream from {source} has a gap");
+        let (mut digest, mut undigested) = (taken.digest, bytes);
+        (taken.position, taken.digest) = (end.position, end.digest);
         let mut digest_before = |rest: &[u8]| {
             let len = undigested.len() - rest.len();
             let part = split_off(&mut undigested, len as u64);
-            mark = if is_digested && rest.is_empty() { end } else { mark.after(part) };
-            mark.digest
+            digest = if is_digested && rest.is_empty() { end.digest } else { crc(digest, part) };
+            digest
         };
         while !bytes.is_empty() {
             let peer = peer(&mut self.peers, source);
             match &mut peer.cursor {
                 Cursor::Header { filled: 0, .. } if let Some((header, rest)) = bytes.split_first_chunk() => {
                     bytes = rest;
-                    self.arrive(source, Header::decode(header))?;
+                    self.arrive(source, header)?;
                 }
                 Cursor::Header { bytes: header, filled } => {
                     let part = split_off(&mut bytes, (envelope::SIZE - *filled) as u64);
                     header[*filled..][..part.len()].copy_from_slice(part);
                     *filled += part.len();
                     if *filled == envelope::SIZE {
-                        let header = Header::decode(header);
+                        let header = *header;
                         peer.cursor = AT_HEADER;
-                        self.arrive(source, header)?;
+                        self.arrive(source, &header)?;
                     }
                 }
                 Cursor::Payload { receive, filled, len, trailer } => {
@@ -72,12 +75,11 @@ impl<B: Buffer> Mailbox<B> {
                         }
                     }
                     *filled += part.len() as u64;
-                    for &byte in split_off(&mut bytes, *len - *filled) {
-                        trailer[(*filled - trailer_at) as usize] = byte;
-                        *filled += 1;
-                    }
+                    let part = split_off(&mut bytes, *len - *filled);
+                    *trailer = part.iter().fold(*trailer, |word, &byte| word >> 8 | u32::from(byte) << 24);
+                    *filled += part.len() as u64;
                     if filled == len {
-                        if !envelope::is_trailer(*trailer, digest_before(bytes)) {
+                        if !envelope::is_trailer(trailer.to_le_bytes(), digest_before(bytes)) {
                             return Err(Stall::Damaged(source));
                         }
                         let receive = *receive;
@@ -107,9 +109,9 @@ impl<B: Buffer> Mailbox<B> {
         }
     }
 
-    fn arrive(&mut self, source: Rank, header: Option<Header>) -> Result<(), Stall> {
+    fn arrive(&mut self, source: Rank, header: &[u8; envelope::SIZE]) -> Result<(), Stall> {
         let peer = peer(&mut self.peers, source);
-        let envelope = match header.ok_or(Stall::Damaged(source))? {
+        let envelope = match Header::decode(header).ok_or(Stall::Damaged(source))? {
             Header::Message(envelope) => envelope,
             Header::Acknowledgement(sequence) => {
                 self.acknowledged(source, sequence);
@@ -127,8 +129,7 @@ impl<B: Buffer> Mailbox<B> {
         let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
         let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
         let receive = chosen.map(|(_, request, _)| request);
-        peer.cursor =
-            Cursor::Payload { receive, filled: 0, len: envelope.len + TRAILER as u64, trailer: [0; TRAILER] };
+        peer.cursor = Cursor::Payload { receive, filled: 0, len: envelope.len + TRAILER as u64, trailer: 0 };
         if let Some((_, request, pattern)) = chosen {
             self.unqueue(request, pattern);
             self.bind(request, source, sequence, envelope, &[]);

@@ -13,11 +13,13 @@ pub struct Broken;
 /// None of its calls may wait, and none may refer to the sender log once it has returned.
 pub trait Wire: Send {
     /// Takes as many of `frames` as suit it, but at least one, and sends them in order. Call only once all has been flushed.
-    fn post(
+    fn post<'a>(
         &mut self,
-        frames: &mut dyn Iterator<Item = Frame<'_>>,
+        frames: impl Iterator<Item = Frame<'a>>,
         memory: &LaneMemory,
-    ) -> Result<(), Broken>;
+    ) -> Result<(), Broken>
+    where
+        Self: Sized;
 
     /// Goes on with what has been posted, and says whether all of that has left.
     fn flush(&mut self) -> Result<bool, Broken>;

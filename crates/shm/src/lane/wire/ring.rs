@@ -41,7 +41,7 @@ impl Rings {
     }
 
     /// Copies a frame to the ring of each stream that it is for, but for those that have a bit in `skipped`.
-    #[inline]
+    #[inline(always)]
     pub fn push(
         &mut self,
         header: &[u8; HEADER],
@@ -72,16 +72,15 @@ impl Rings {
 }
 
 impl Wire for Rings {
-    fn post(
+    #[inline]
+    fn post<'a>(
         &mut self,
-        frames: &mut dyn Iterator<Item = Frame<'_>>,
+        mut frames: impl Iterator<Item = Frame<'a>>,
         memory: &LaneMemory,
     ) -> Result<(), Broken> {
-        for frame in frames {
-            self.push(&frame.header(), &frame, 0, memory)?;
-            self.wake(frame.streams(), memory);
-        }
-        Ok(())
+        frames.try_for_each(|frame| {
+            self.push(&frame.header(), &frame, 0, memory).map(|()| self.wake(frame.streams(), memory))
+        })
     }
 
     fn flush(&mut self) -> Result<bool, Broken> {

@@ -35,7 +35,7 @@ impl Connection {
 }
 
 impl Wire for Connection {
-    fn post(&mut self, frames: &mut dyn Iterator<Item = Frame<'_>>, _: &LaneMemory) -> Result<(), Broken> {
+    fn post<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>, _: &LaneMemory) -> Result<(), Broken> {
         let (mut slices, mut count, mut len) = ([[IoSlice::new(&[]); 2]; MOST_FRAMES_IN_A_WRITE], 0, 0);
         for (header, frame) in self.headers.iter_mut().zip(frames) {
             *header = frame.header();
