@@ -291,6 +291,22 @@ fn bursts_of_every_length_that_lie_unexpected_outlast_faults_in_their_lanes() {
 }
 
 #[test]
+fn long_messages_in_wide_rings_outlast_damage_and_a_kill() {
+    let options = "-n 4 --machines 2 --spares 3 --log-memory 128MiB --checkpoint-every 1s";
+    let mut cluster = Cluster::run(options, &Program::new("long_messages.c", ""));
+    let wait_for_wide_ring = |cluster: &mut Cluster| {
+        let rank = cluster.process_of(2);
+        cluster.wait("a wide ring", |_| rank.lanes().into_values().find(|&bytes| bytes > 1 << 20));
+    };
+    let lanes = cluster.wait_for_lanes(2, 3, NONE);
+    wait_for_wide_ring(&mut cluster);
+    cluster.damage_lanes(2).wait_for_lanes(2, 1, &lanes);
+    cluster.wait_for_checkpoints(1).kill_in_lane(2, InLane::Write).wait_for_recovery();
+    wait_for_wide_ring(&mut cluster);
+    cluster.stop().assert_passed();
+}
+
+#[test]
 fn a_wild_pointer_damages_no_message_of_a_neighbour() {
     Job::run("-n 3 --machines 1", &Program::new("wild_pointer.c", "")).finish().assert_passed();
 }
