@@ -12,7 +12,7 @@ use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::ProgramBuffer;
 use crate::recorder::Recorder;
-use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait};
+use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread};
 use regrow_protocol::halt::diverged;
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
@@ -21,7 +21,7 @@ use rustix::io::FdFlags;
 use std::cell::UnsafeCell;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use threads::Stay;
 use user_signals::{Deliveries, Interrupted, before_sleep};
@@ -73,8 +73,8 @@ static IS_RANKS_CHILD: AtomicBool = AtomicBool::new(false);
 /// Whether it is also part of a job. It then shares the rank's link to the daemon, and to use that would wreck the rank.
 static SHARES_LINK: AtomicBool = AtomicBool::new(false);
 
-/// Whether the MPI call that is under way has sent a long message.
-static WILL_LINGER: AtomicBool = AtomicBool::new(false);
+/// The thread whose present MPI call has sent a long message, or zero.
+static LINGERER: AtomicUsize = AtomicUsize::new(0);
 
 /// Call before returning to the program. The rank may stay for a while, to ship the long messages that it has sent.
 #[inline]
@@ -82,9 +82,12 @@ pub fn end_call() {
     #[cold]
     #[inline(never)]
     fn linger() {
-        with(Runtime::linger);
+        // Another thread or a signal handler may make a harmless call in the middle of the one that has sent.
+        if LINGERER.load(Relaxed) == thread() && !is_inside() {
+            with(Runtime::linger);
+        }
     }
-    if WILL_LINGER.load(Relaxed) {
+    if LINGERER.load(Relaxed) != 0 {
         linger();
     }
 }
@@ -312,13 +315,13 @@ impl Runtime {
         // Replay may end in a visit, and what follows that must not get ahead of this message.
         while self.replays_threads() && self.repeat_visit(Stay::Send) {}
         if self.link.daemon().is_some_and(|daemon| daemon.will_linger()) {
-            WILL_LINGER.store(true, Relaxed);
+            LINGERER.store(thread(), Relaxed);
         }
         sending.request
     }
 
     fn linger(&mut self) {
-        WILL_LINGER.store(false, Relaxed);
+        LINGERER.store(0, Relaxed);
         while self.link.daemon().is_some_and(|daemon| daemon.linger()) {
             self.engine.take_arrivals(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         }
