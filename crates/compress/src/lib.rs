@@ -8,7 +8,6 @@
 //! compressed, and one that is not needs no header.
 #![deny(unsafe_code)]
 
-mod differences;
 #[expect(unsafe_code, reason = "uses SSE2")]
 mod shuffle;
 
@@ -30,7 +29,6 @@ const PAGE: u64 = 4096;
 const ZEROES: u8 = 0;
 const LZ4: u8 = 1;
 const SHUFFLED_LZ4: u8 = 2;
-const DIFFERENCES: u8 = 3;
 
 /// The bytes are not what [`Codec::compress`] gave for a block of that size.
 #[derive(Debug, PartialEq, Eq)]
@@ -88,7 +86,6 @@ impl Codec {
                 output.fill(0);
                 return Ok(output);
             }
-            DIFFERENCES => differences::decode(body, output).ok_or(Malformed)?,
             LZ4 => _ = decode(output)?,
             SHUFFLED_LZ4 => {
                 let shuffled = at_least(&mut self.shuffled, size);
@@ -117,24 +114,14 @@ impl Codec {
         Ok(pays(total, (probes * PAGE) as usize))
     }
 
-    /// The shortest length that a method gives, and that method. Differences take much less time, and may be a little longer.
+    /// The shortest length that a method gives, and that method.
     fn best_method(&mut self, sample: &[u8]) -> (usize, u8) {
-        let [quick, plain, shuffled] =
-            [DIFFERENCES, LZ4, SHUFFLED_LZ4].map(|method| (self.encode(method, sample), method));
-        let slow = plain.min(shuffled);
-        if pays(quick.0, sample.len()) && quick.0 <= slow.0 + sample.len() / 32 {
-            quick
-        } else {
-            slow.min(quick)
-        }
+        (self.encode(LZ4, sample), LZ4).min((self.encode(SHUFFLED_LZ4, sample), SHUFFLED_LZ4))
     }
 
     /// Leaves the body in `output`, after the room for a header, and gives its length.
     fn encode<'a>(&'a mut self, method: u8, mut bytes: &'a [u8]) -> usize {
-        if method == DIFFERENCES {
-            let output = at_least(&mut self.output, HEADER + differences::most_bytes(bytes.len()));
-            return differences::encode(bytes, &mut output[HEADER..]);
-        } else if method == SHUFFLED_LZ4 {
+        if method == SHUFFLED_LZ4 {
             let shuffled = at_least(&mut self.shuffled, bytes.len());
             shuffle(bytes, shuffled);
             bytes = shuffled;

@@ -7,14 +7,14 @@ use std::array::from_fn;
 use std::mem::transmute;
 
 /// Sixteen doubles, or sixteen bytes of each of the eight planes.
-pub type Tile = [[u8; 16]; 8];
+type Tile = [[u8; 16]; 8];
 
 /// Both have the same length. Bytes after the last whole tile stay where they are.
 pub fn shuffle(from: &[u8], to: &mut [u8]) {
     let tiles = from.as_chunks::<16>().0.as_chunks::<8>().0;
     let rows = to.as_chunks_mut::<16>().0;
     for (index, tile) in tiles.iter().enumerate() {
-        for (plane, row) in to_planes(*tile).into_iter().enumerate() {
+        for (plane, row) in interleave::<4>(*tile).into_iter().enumerate() {
             rows[plane * tiles.len() + index] = row;
         }
     }
@@ -25,19 +25,9 @@ pub fn unshuffle(from: &[u8], to: &mut [u8]) {
     let tiles = to.as_chunks_mut::<16>().0.as_chunks_mut::<8>().0;
     let (rows, count, end) = (from.as_chunks::<16>().0, tiles.len(), size_of_val(tiles));
     for (index, tile) in tiles.iter_mut().enumerate() {
-        *tile = from_planes(from_fn(|plane| rows[plane * count + index]));
+        *tile = interleave::<3>(from_fn(|plane| rows[plane * count + index]));
     }
     to[end..].copy_from_slice(&from[end..]);
-}
-
-#[inline(always)]
-pub fn to_planes(doubles: Tile) -> Tile {
-    interleave::<4>(doubles)
-}
-
-#[inline(always)]
-pub fn from_planes(planes: Tile) -> Tile {
-    interleave::<3>(planes)
 }
 
 /// Each round interleaves the halves of the tile, which rotates the seven bits of every byte's index by one.
