@@ -64,10 +64,12 @@ impl Loan {
 
     /// All but the [`tails`](Self::tails).
     pub fn blocks(&self) -> Result<Borrowed<'_>, Failure> {
+        let stretch = self.source()?.stretch();
+        let in_file = stretch.as_ref().map_or(0..0, |stretch| stretch.range.clone());
         Ok(Borrowed {
             loan: self,
-            stretch: self.source()?.stretch(),
-            preparer: Preparer::new(&self.seat, &|buffer, at| self.read(buffer, at))?,
+            stretch,
+            preparer: Preparer::new(&self.seat, in_file, &|buffer, at| self.read(buffer, at))?,
             buffer: Vec::new(),
         })
     }
@@ -133,8 +135,7 @@ impl Blocks for Borrowed<'_> {
     /// kernel still has its pages to send, they no longer match, and the other vault refuses them.
     fn send(&mut self, head: Head, channel: &mut Channel) -> Result<(), Failure> {
         if let (Body::Source(offset), Some(Stretch { range, file })) = (self.preparer.body(), &self.stretch)
-            && range.start <= offset
-            && offset + head.len as u64 <= range.end
+            && head.len > 0
         {
             return channel
                 .send_block(head, Bare::File { file, offset: offset - range.start, len: head.len });

@@ -49,11 +49,13 @@ pub struct Stripe {
     bodies: Bodies,
 }
 
-/// That of a block which stays as it is is empty. No lock is held while one is sent, since that may hang.
+/// That of a block which can be sent from a file is empty. No lock is held while one is sent, since that may hang.
 type Bodies = Arc<Vec<Vec<u8>>>;
 
 pub struct Preparer<'a> {
     seat: &'a Seat,
+    /// The bytes of the source that the kernel can send from a file. Others may be dear to read again, and so are kept.
+    in_file: Range<u64>,
     codec: Codec,
     encoder: Encoder,
     /// The blocks that were last read, and their numbers.
@@ -67,7 +69,7 @@ pub struct Preparer<'a> {
 
 /// Where the bytes of a packed block are.
 pub enum Body<'a> {
-    /// In the source, at this offset.
+    /// At this offset in the source, within its file.
     Source(u64),
     Memory(&'a [u8]),
 }
@@ -102,14 +104,14 @@ fn digest(bytes: &[u8], suffix: &[u8; 2]) -> Digest {
 }
 
 impl<'a> Preparer<'a> {
-    pub fn new(seat: &'a Seat, read: Read) -> Result<Preparer<'a>, Failure> {
+    pub fn new(seat: &'a Seat, in_file: Range<u64>, read: Read) -> Result<Preparer<'a>, Failure> {
         let (profile, mut codec) = (&seat.profile, Codec::default());
         if profile.is_worthwhile.get().is_none() {
             let length = profile.tails_at.unwrap_or(profile.length);
             let _ = profile.is_worthwhile.set(codec.is_worthwhile(length, read)?);
         }
         let (encoder, buffer, own) = Default::default();
-        Ok(Preparer { seat, codec, encoder, buffer, buffered: 0..0, packed: None, own })
+        Ok(Preparer { seat, in_file, codec, encoder, buffer, buffered: 0..0, packed: None, own })
     }
 
     /// The digest of this deposit's block of a stripe.
@@ -187,8 +189,10 @@ impl<'a> Preparer<'a> {
                 Some(true) => self.codec.compress(bytes),
                 _ => compress_zeroes(bytes),
             };
-            compressed.unwrap_or_default().clone_into(body);
-            if !body.is_empty() {
+            let start = (number * BLOCK) as u64;
+            let is_in_file = self.in_file.start <= start && start + bytes.len() as u64 <= self.in_file.end;
+            compressed.unwrap_or(if is_in_file { &[] } else { bytes }).clone_into(body);
+            if compressed.is_some() {
                 *head = Head { digest: head.digest, ..Head::of(body) };
             }
             stored.push((*head, if body.is_empty() { bytes } else { &body[..] }));

@@ -145,8 +145,11 @@ impl Page {
     pub fn read_into(&self, offset: u64, buffer: &mut [u8], blocking: &Blocking) -> io::Result<()> {
         if !self.visit(offset, buffer.len() as u64, &mut |part| buffer.copy_from_slice(part.bytes())) {
             match &*self.0.read().unwrap() {
+                Place::Disk(block) if block.len == buffer.len() as u64 => block.read(buffer, blocking)?,
                 Place::Disk(block) => {
-                    buffer.copy_from_slice(&block.read(blocking)?[offset as usize..][..buffer.len()])
+                    let mut whole = vec![0; block.len as usize];
+                    block.read(&mut whole, blocking)?;
+                    buffer.copy_from_slice(&whole[offset as usize..][..buffer.len()])
                 }
                 Place::File(file) => file.file().read_exact_at(buffer, offset)?,
                 Place::Heap(_) | Place::Shared(_) => unreachable!("a page never returns to memory"),
@@ -169,19 +172,10 @@ impl Block {
         Ok(Block { file: file.clone(), offset, len, checksum: crc32fast::hash(bytes), _slot: Some(slot) })
     }
 
-    fn read(&self, blocking: &Blocking) -> io::Result<Vec<u8>> {
-        let bytes = self.read_unchecked(blocking)?;
-        if crc32fast::hash(&bytes) == self.checksum {
-            Ok(bytes)
-        } else {
-            Err(io::Error::other("it is damaged"))
-        }
-    }
-
     #[expect(clippy::disallowed_methods, reason = "it may wait")]
-    fn read_unchecked(&self, _: &Blocking) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.len as usize];
-        self.file.file().read_exact_at(&mut bytes, self.offset).map(|()| bytes)
+    fn read(&self, whole: &mut [u8], _: &Blocking) -> io::Result<()> {
+        self.file.file().read_exact_at(whole, self.offset)?;
+        if crc32fast::hash(whole) == self.checksum { Ok(()) } else { Err(io::Error::other("it is damaged")) }
     }
 }
 
