@@ -3,7 +3,6 @@
 use crate::{Allowance, HUGE};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
-use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -64,24 +63,6 @@ impl<'a> Mapped<'a> {
         // Read faults map many pages at a time, and map those of such a file writable.
         self.prepared = (offset < self.len && self.advise(offset..offset + HUGE, libc::MADV_POPULATE_READ))
             .then_some(offset);
-    }
-
-    /// Writes past the caches, which the ranks need more. Refuses what is not within the prepared page.
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> bool {
-        let (words, rest) = bytes.as_chunks::<{ size_of::<__m128i>() }>();
-        let to = self.address(offset).cast::<__m128i>();
-        if !self.is_prepared(offset, bytes.len()) || !rest.is_empty() || !to.is_aligned() {
-            return false;
-        }
-        // SAFETY: the destination is mapped and aligned, and nothing else refers to it. Every x86-64
-        // has these instructions, and the fence comes before any other use of the memory.
-        unsafe {
-            for (index, word) in words.iter().enumerate() {
-                _mm_stream_si128(to.add(index), _mm_loadu_si128(word.as_ptr().cast()));
-            }
-            _mm_sfence();
-        }
-        true
     }
 
     /// Lends bytes of the prepared page, to be filled.

@@ -245,6 +245,11 @@ impl Room {
         left - (self.ranks.div_ceil(4) * 2 * self.state).min(left / 2)
     }
 
+    /// What each copy may take while it is written. Up to 4k arrive for each rank, and together they get half of the slack.
+    pub fn for_each_copy(&self) -> u64 {
+        self.in_memory() / 6 / (4 * self.k * self.ranks)
+    }
+
     /// A quarter is slack, for a program that grows.
     fn in_memory(&self) -> u64 {
         match self.is_store_in_memory {

@@ -16,3 +16,8 @@ pub fn next_beat() -> Instant {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + EARLY;
     Instant::now() + EARLY + BEAT - Duration::from_nanos((now.as_nanos() % BEAT.as_nanos()) as u64)
 }
+
+pub fn until_next(period: Duration) -> Duration {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    period - Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64)
+}

@@ -20,6 +20,8 @@ use regrow_protocol::Share;
 
 /// The library works on so many bytes at a time.
 const UNIT: usize = 64;
+/// So much of each block is encoded at once, which keeps the work in the first cache. The code is the same.
+const SLICE: usize = 4096;
 const ENTRY: usize = 8;
 const ANY_CODE: &str = "the library has a code for every share that is valid";
 
@@ -61,18 +63,27 @@ impl Encoder {
     pub fn encode(&mut self, stripe: &[(Head, &[u8])], parity: &mut [Vec<u8>]) {
         let (data, longest) = (stripe.len(), stripe.iter().map(|(head, _)| head.len).max().unwrap_or(0));
         let len = parity_len(data, longest) - table_len(data);
-        let new = || ReedSolomonEncoder::new(data, parity.len(), len).expect(ANY_CODE);
-        let library = self.library.get_or_insert_with(new);
-        library.reset(data, parity.len(), len).expect(ANY_CODE);
-        for (_, bytes) in stripe {
-            library.add_original_shard(padded(bytes, len, &mut self.padded)).expect("all have one length");
-        }
-        for (block, code) in parity.iter_mut().zip(library.encode().expect("it has all").recovery_iter()) {
+        for block in &mut *parity {
             block.clear();
             block.reserve_exact(table_len(data) + len);
             block.extend(stripe.iter().flat_map(|&(head, _)| entry(head)));
             block.resize(table_len(data), 0);
-            block.extend_from_slice(code);
+        }
+        let new = || ReedSolomonEncoder::new(data, parity.len(), SLICE).expect(ANY_CODE);
+        let library = self.library.get_or_insert_with(new);
+        for start in (0..len).step_by(SLICE) {
+            let len = SLICE.min(len - start);
+            library.reset(data, parity.len(), len).expect(ANY_CODE);
+            for (_, bytes) in stripe {
+                let slice = &bytes[bytes.len().min(start)..bytes.len().min(start + len)];
+                library
+                    .add_original_shard(padded(slice, len, &mut self.padded))
+                    .expect("all have one length");
+            }
+            for (block, code) in parity.iter_mut().zip(library.encode().expect("it has all").recovery_iter())
+            {
+                block.extend_from_slice(code);
+            }
         }
     }
 }

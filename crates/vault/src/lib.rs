@@ -6,7 +6,6 @@
 
 mod beat;
 mod block;
-#[expect(unsafe_code, reason = "calls sync_file_range")]
 mod block_writer;
 mod caching_engine;
 mod calls;
@@ -14,6 +13,7 @@ mod checksums;
 mod code;
 mod copy;
 mod deposit;
+mod direct_writer;
 mod fetch;
 mod fullness;
 #[cfg(feature = "fuzz")]

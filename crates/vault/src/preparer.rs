@@ -7,6 +7,7 @@
 use crate::Failure;
 use crate::block::{BLOCK, Digest, Head, Shape};
 use crate::code::Encoder;
+use crate::stored_file::aligned;
 use crate::window::Cursor;
 use regrow_compress::{Codec, compress_zeroes};
 use std::ops::Range;
@@ -58,8 +59,9 @@ pub struct Preparer<'a> {
     in_file: Range<u64>,
     codec: Codec,
     encoder: Encoder,
-    /// The blocks that were last read, and their numbers.
+    /// The blocks that were last read, their bytes and their numbers. Some processors copy far slower to a place that is not aligned.
     buffer: Vec<u8>,
+    len: usize,
     buffered: Range<usize>,
     /// The bodies of the stripe that was last packed, and the column and number of this deposit's block.
     packed: Option<(Bodies, usize, usize)>,
@@ -111,7 +113,7 @@ impl<'a> Preparer<'a> {
             let _ = profile.is_worthwhile.set(codec.is_worthwhile(length, read)?);
         }
         let (encoder, buffer, own) = Default::default();
-        Ok(Preparer { seat, in_file, codec, encoder, buffer, buffered: 0..0, packed: None, own })
+        Ok(Preparer { seat, in_file, codec, encoder, buffer, len: 0, buffered: 0..0, packed: None, own })
     }
 
     /// The digest of this deposit's block of a stripe.
@@ -148,11 +150,12 @@ impl<'a> Preparer<'a> {
             self.load(&blocks, read)?;
             self.survey(stripe, parity);
         }
+        // A block with no digest will be needed, and is in this core's cache now.
+        if !stripe.is_packed && (is_to_pack || stripe.heads.iter().any(|head| head.digest.is_none())) {
+            self.load(&blocks, read)?;
+            self.pack_all(stripe);
+        }
         if is_to_pack {
-            if !stripe.is_packed {
-                self.load(&blocks, read)?;
-                self.pack_all(stripe);
-            }
             self.packed = Some((Arc::clone(&stripe.bodies), column, blocks.start + column));
         }
         Ok(stripe.heads[column])
@@ -160,15 +163,18 @@ impl<'a> Preparer<'a> {
 
     fn load(&mut self, blocks: &Range<usize>, read: Read) -> Result<(), Failure> {
         if std::mem::take(&mut self.buffered) != *blocks {
-            self.buffer.resize(blocks.clone().map(|number| self.seat.shape.size(number)).sum(), 0);
-            read(&mut self.buffer, self.seat.shape.length.min((blocks.start * BLOCK) as u64))?;
+            self.len = blocks.clone().map(|number| self.seat.shape.size(number)).sum();
+            read(
+                aligned(&mut self.buffer, self.len),
+                self.seat.shape.length.min((blocks.start * BLOCK) as u64),
+            )?;
         }
         self.buffered = blocks.clone();
         Ok(())
     }
 
-    fn survey(&self, stripe: &mut Stripe, parity: usize) {
-        let blocks = numbered(&self.buffered, &self.buffer);
+    fn survey(&mut self, stripe: &mut Stripe, parity: usize) {
+        let blocks = numbered(&self.buffered, aligned(&mut self.buffer, self.len));
         let mut heads = Vec::from_iter(blocks.map(|(number, bytes)| self.seat.profile.survey(number, bytes)));
         let digests: Option<Vec<_>> = heads.iter().map(|head| head.digest).collect();
         let digest = digests.map(|digests| digest(digests.as_flattened(), &[u8::MAX; 2]));
@@ -183,7 +189,9 @@ impl<'a> Preparer<'a> {
         let ((bodies, parity), (heads, parity_heads)) =
             (bodies.split_at_mut(data), stripe.heads.split_at_mut(data));
         let mut stored = Vec::new();
-        for (((number, bytes), head), body) in numbered(&self.buffered, &self.buffer).zip(heads).zip(bodies) {
+        for (((number, bytes), head), body) in
+            numbered(&self.buffered, aligned(&mut self.buffer, self.len)).zip(heads).zip(bodies)
+        {
             let compressed = match profile.is_worthwhile.get() {
                 _ if !profile.is_before_tails(number, bytes.len()) => None,
                 Some(true) => self.codec.compress(bytes),

@@ -13,6 +13,7 @@ use regrow_protocol::{CopyId, MachineId, Rank};
 use regrow_transport::{Credentials, dial};
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,8 @@ pub struct Store {
     pub calls: Calls,
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
+    /// The memory that each copy may take while it is written.
+    pub buffers: AtomicU64,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -136,9 +139,6 @@ impl Store {
     ) -> Result<(), Failure> {
         for number in first..blocks.shape().blocks() {
             self.while_open()?;
-            if crate::block_writer::race('y') {
-                std::thread::yield_now();
-            }
             match blocks.advance_if_changed(number, digests)? {
                 Some(head) => blocks.send(head, channel)?,
                 None if number.is_multiple_of(UNCHANGED_AT_ONCE) => channel.send(&Message::Unchanged)?,

@@ -274,8 +274,8 @@ pub struct Partial<'a> {
 }
 
 impl Partial<'_> {
-    pub fn writer(&self) -> Result<BlockWriter<'_>, Failure> {
-        BlockWriter::new(&self.file, self.room).map_err(Failure::Write)
+    pub fn writer(&self, memory: u64) -> Result<BlockWriter<'_>, Failure> {
+        BlockWriter::new(&self.file, self.room, memory).map_err(Failure::Write)
     }
 
     /// Puts what its writer has written on the disk, and then its name.

@@ -19,6 +19,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// What a read or write that passes by the page cache must be aligned to, in memory and in the file.
 pub const SECTOR: usize = 4096;
 
+/// `len` bytes of a buffer, from the start of a sector on. They stay in their place until more are asked for.
+pub fn aligned(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    let bytes = at_least(buffer, len + SECTOR);
+    let start = bytes.as_ptr().addr().wrapping_neg() % SECTOR;
+    &mut bytes[start..][..len]
+}
+
 /// Where each block of a file ends, and its checksum.
 #[derive(Default)]
 pub struct Index(Vec<(u64, u32)>);
@@ -98,9 +105,7 @@ impl StoredFile {
         let first = self.index.start(numbers.start) / SECTOR as u64 * SECTOR as u64;
         let place = |number| (self.index.start(number) - first) as usize;
         let (file, len) = (self.open()?, place(numbers.end));
-        buffer.resize(len.next_multiple_of(SECTOR) + SECTOR, 0);
-        let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR;
-        let aligned = &mut buffer[start..][..len.next_multiple_of(SECTOR)];
+        let aligned = aligned(buffer, len.next_multiple_of(SECTOR));
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         let is_read = match file.read_at(aligned, first) {
             Ok(read) => read >= len,

@@ -1,6 +1,7 @@
 //! The vault as its daemon sees it: each request goes to a thread pool, and each outcome becomes an event.
 
 use crate::calls::Calls;
+use crate::direct_writer::MOST_BUFFERED;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::preparer::History;
@@ -108,6 +109,7 @@ impl Vault {
                 calls: Calls::default(),
                 traffic: Mutex::default(),
                 throttles: Throttles::default(),
+                buffers: MOST_BUFFERED.into(),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
@@ -176,6 +178,11 @@ impl Vault {
         let loan = Loan::of(source, id.share, related.filter_map(|(_, other)| other.loan()), history);
         drop((outgoing, histories));
         self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
+    }
+
+    /// Limits the memory that each copy takes while it is written to a disk.
+    pub fn allow_buffers(&self, bytes: u64) {
+        self.0.store.buffers.store(bytes.min(MOST_BUFFERED), std::sync::atomic::Ordering::Relaxed);
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -92,7 +92,7 @@ impl<T> Cursor<T> {
 impl<T: Default> Cursor<T> {
     /// For stripes of `width` blocks.
     pub fn first(width: usize) -> Cursor<T> {
-        let capacity = WINDOW.div_ceil(width);
+        let capacity = (if crate::block_writer::race('w') { 32 } else { WINDOW }).div_ceil(width);
         Arc::new(Window { capacity, state: Mutex::default(), has_room: Condvar::new() }).join()
     }
 
@@ -121,7 +121,7 @@ impl<T: Default> Cursor<T> {
                 state.allowances[number] = ALLOWANCE;
             } else {
                 let since = Instant::now();
-                state = window.has_room.wait_timeout(state, allowance.min(FAIR_WAIT)).unwrap().0;
+                state = window.has_room.wait_timeout(state, allowance.min(ALLOWANCE / 4)).unwrap().0;
                 state.allowances[number] = allowance.saturating_sub(since.elapsed());
             }
         }
