@@ -117,7 +117,7 @@ The feedback above was not known yet, and may have been the real cause. **A mast
 
 ## Known weaknesses
 
-- A long message between machines is copied five times and checked three times. From 256 KiB it takes 1.5 to 2 times as long as under Open MPI, with protection off.
+- [Long messages](long-messages.md) are slower than under Open MPI.
 - With protection on, every byte also goes to memory that may never have been touched, and heavy traffic soon waits for checkpoints.
 - Under `--encrypt` there are no lanes between machines.
 - Daemons tick in step only if their machines' clocks agree.

@@ -1,0 +1,80 @@
+# Long messages
+
+**Decision:** each end sums a byte once, into the stream's digest, and that one sum checks both the frame and the message. A stream that long messages
+overrun moves to a wider ring, and its sender stays in the call while they leave. Long messages take about a third less time than before.
+**They miss the targets,** which were 1.15 of Open MPI's time for a ping-pong and 1.35 for a halo and an allreduce.
+
+## The problem
+
+A ping-pong of 1 MiB between machines took five times as long as under Open MPI. A byte was copied six times and summed six times.
+A lane had credit for 224 KiB, and the rest of a message went through two daemons, on the ranks' own cores.
+
+## The limits
+
+These are microseconds for each MiB, from small programs that do nothing else. Zen 5 is a busy virtual machine, and Zen 3 a quiet one.
+
+| Zen 5 | | Zen 3: writing new memory | One process | 20 at once |
+|---|--:|---|--:|--:|
+| CRC-32 | 26 | shared, a fault for each page | 926, 963 | 1193, 1194 |
+| a copy within the cache | 14 | shared, by `pwrite` | 438, 454 | 650, 719 |
+| a copy to memory that is not cached, as the log is | 35 | **shared, after `MADV_COLLAPSE`** | 167, 205 | 665, 680 |
+| that, and then CRC-32 | 50 | private huge pages, which a daemon could not read | 114, 129 | 190, 242 |
+
+On Zen 3 Open MPI moves a MiB in 104 us within a machine, with one copy, and in 143 between two. A profile there gave about 80 us for each of Regrow's copies and
+40 for each sum. A sender must make one of each before it ships. So **the log alone costs as much as Open MPI's whole transfer, and twice as much while it grows.**
+The targets cannot be met over loopback unless shipping costs the sender nothing. A real link of 10 Gbit/s takes 840 us for a MiB, which would hide most of this. None was tried.
+
+## One sum at each end
+
+The receiver has to keep the stream's digest, against which a restarted sender is checked. Now the sender keeps it too, over the log's copy.
+
+- A frame holds the digest at its end. The receiver compares that with its own before it commits, so damage on a lane is still repaired from the log.
+  A neighbour that reads the socket checks only the header.
+- A message ends with a trailer that follows from the digest, so damage to the log still halts the job. The digest itself would not do: a CRC followed
+  by its own value is a constant, and a replay that diverged would go unseen. `protocol/src/rank/envelope.rs` has the function that loses nothing.
+- Nothing reads the program's buffer twice. So datatypes are packed straight into the log, and a buffer that [changes during its send](bug-flag-set-during-a-send.md) halts nothing.
+
+| Other options | Verdict |
+|---|---|
+| Three CRCs, derived from one pass by shifting | 360 ns for each shift, which is four times the sum of a halo's message |
+| Sum in the ring, and then copy | not built. A neighbour's wild store between the two would be believed. The program's buffer serves as the checked copy instead |
+| One loop that copies and sums | 34 to 40 us against 42 to 46, at best, on Zen 5. Not worth a CRC of our own for each width of vector |
+| Fetch the log's next 4 KiB during the sum | worse: 55 us |
+| Streaming stores into the log | 33 and 47 us against 35, and the bytes are then not in the cache to be shipped |
+
+## Credit
+
+| Option | Verdict |
+|---|---|
+| Rings of 1 MiB for all | [rejected before](lanes.md), for their memory |
+| **A second ring of 1 MiB, which a stream moves to when a long message runs out of credit** | chosen. Short messages never touch it |
+| **At the end of an MPI call, ship and take mail for as long as the daemons would have cost** | chosen (`shm/src/rank_end/linger.rs`). It is not in the send, so that a collective or `MPI_Sendrecv` has posted its receives by then |
+| Leave the rest until `MPI_Wait` | not built. A program that computes in between would lose its overlap |
+
+With only that, daemons still showed high in the profile of a halo of 4 MiB messages. A receiver that is itself copying 4 MiB takes nothing for over 2 ms,
+and then its sender's daemon took over. That time now grows with the backlog.
+
+## Not built
+
+Within a machine the receiver could read the sender's log, and between machines `sendfile` could send from it. Each saves the sender's second copy, and only they could come near the targets.
+But a page may be spilled and used again while it is lent. The digest would catch all but one in 2^32 of those, and that is no ground for a design.
+The daemon would have to learn what is lent, and keep it. `sendfile` also raises `SIGPIPE` in the program.
+
+## Results
+
+These are times over Open MPI's from `bench/messages`, on the quiet Zen 3 with default settings, one run each. The logs were growing throughout.
+The changes were not timed apart. `5x4` is five machines of four ranks.
+
+| Before / after | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|---|---|---|---|---|---|---|
+| ping-pong, `1x2` | 3.64 / 4.20 | 4.66 / 4.90 | 1.06 / 0.90 | 2.38 / 1.65 | 2.95 / 2.30 | 3.67 / 2.71 | 4.34 / 3.46 |
+| ping-pong, `2x1` | 1.18 / 1.27 | 1.24 / 1.25 | 1.29 / 1.19 | 1.50 / 1.19 | 3.88 / 2.11 | 5.11 / 3.01 | 4.29 / 2.49 |
+| halo, `1x4` | 3.55 / 3.97 | 2.98 / 2.69 | 1.52 / 1.18 | 4.99 / 3.27 | 5.87 / 4.07 | 7.64 / 5.77 | 4.85 / 3.14 |
+| halo, `5x4` | 0.95 / 1.00 | 1.57 / 1.55 | 1.75 / 1.70 | 1.79 / 1.57 | 4.26 / 2.62 | 4.97 / 3.24 | 3.85 / 2.39 |
+| allreduce, `1x4` | 3.02 / 3.37 | 2.80 / 2.91 | 0.89 / 0.95 | 1.23 / 1.05 | 1.60 / 1.47 | 1.85 / 1.55 | 2.87 / 2.45 |
+| allreduce, `5x4` | 0.53 / 0.57 | 0.88 / 0.90 | 0.80 / 0.78 | 1.31 / 1.27 | 1.25 / 1.20 | 1.79 / 1.79 | 1.61 / 1.61 |
+
+The guess that fewer sums must help short messages was wrong. A message of 8 B lost about 0.1 us, to the trailer's three tiny sums and to values that were
+stored in parts and loaded whole. A rank that sends to itself broke even at 944 B, and gained a fifth at 4 KiB.
+
+With protection off, allreduce on `5x4` took 1.20 at 1 MiB and 1.50 at 4 MiB. So an operand is now reduced in portions of about 1 MiB, whose scratch memory stays in the cache.
