@@ -17,6 +17,7 @@ The [bugs](#bugs) follow the decisions.
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
+| [Long messages](long-messages.md) | one sum at each end, wider rings, and a sender that stays to ship; why the log keeps them from the targets |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
 | [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
