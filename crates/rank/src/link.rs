@@ -128,6 +128,10 @@ impl Port for Link {
         }
     }
 
+    fn note_forecast(&mut self, lead: u64) {
+        self.daemon().into_iter().for_each(|daemon| daemon.note_forecast(lead));
+    }
+
     fn explain(&mut self, occasion: Occasion) {
         if let Link::Daemon(daemon) = self {
             daemon.explain(occasion);

@@ -229,6 +229,9 @@ pub trait Port {
 
     /// Says what the next receipt or missed poll is for, to a driver that counts them.
     fn explain(&mut self, _occasion: Occasion) {}
+
+    /// Says how many outcomes of its kind come before the first that the next forecast is for.
+    fn note_forecast(&mut self, _lead: u64) {}
 }
 
 impl Pattern {

@@ -53,6 +53,9 @@ pub struct RankEnd {
     counters: Adder,
     /// The latest count of forecasts that the daemon has been told of.
     forecasts: u64,
+    forecasts_written: u64,
+    /// Whether the forecast that is about to be reported need not wake the daemon.
+    can_forecast_wait: bool,
     /// Whether the daemon has something to hear that should not wait for its next tick.
     is_urgent: bool,
     /// How many records have been written since it was last woken for that reason.
@@ -123,6 +126,8 @@ impl RankEnd {
             needs_page: false,
             counters: Adder::default(),
             forecasts: 0,
+            forecasts_written: 0,
+            can_forecast_wait: false,
             is_urgent: false,
             unhurried: 0,
             gate: Gate::new(setup.incarnation),

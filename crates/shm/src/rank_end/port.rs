@@ -26,6 +26,10 @@ const CACHE_LINE: usize = 64;
 /// Beyond this the processor fetches ahead by itself.
 const MOST_PREFETCHED: usize = 1 << 10;
 
+/// A forecast that is written this many outcomes ahead waits for the daemon's next tick, unless so many are waiting already.
+const LONG_LEAD: u64 = 8000;
+const MOST_UNSAVED_FORECASTS: u64 = 3;
+
 impl RankEnd {
     /// Reports a receipt that the daemon need not decode.
     #[inline]
@@ -241,6 +245,7 @@ impl Port for RankEnd {
         let mut can_wait = match report {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
             Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
+            Report::Receipt(Receipt::Forecast(_)) => std::mem::take(&mut self.can_forecast_wait),
             _ => false,
         };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {
@@ -284,6 +289,12 @@ impl Port for RankEnd {
         if !self.is_muted {
             self.header().from_rank.missed.store(call, Release);
         }
+    }
+
+    fn note_forecast(&mut self, lead: u64) {
+        let unsaved = self.forecasts_written.saturating_sub(self.cleared_by_daemon().forecasts);
+        self.can_forecast_wait = lead >= LONG_LEAD && unsaved < MOST_UNSAVED_FORECASTS;
+        self.forecasts_written += 1;
     }
 
     #[inline]

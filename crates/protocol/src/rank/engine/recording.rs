@@ -42,8 +42,10 @@ impl<B: Buffer> Engine<B> {
 
     /// Writes a forecast, unless the rank is replaying. The engine makes its own; a test may add wild ones.
     pub fn forecast(&mut self, port: &mut impl Port, forecast: Forecast) {
-        assert!(forecast.first >= self.plan_for(&forecast).0, "a forecast is for what has not happened");
+        let lead = forecast.first.checked_sub(self.plan_for(&forecast).0);
+        let lead = lead.expect("a forecast is for what has not happened");
         if self.replay.is_none() {
+            port.note_forecast(lead);
             self.record(port, Receipt::Forecast(forecast.clone()));
             self.reliance.written += 1;
             self.adopt(self.reliance.written, forecast);

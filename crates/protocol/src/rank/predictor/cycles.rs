@@ -4,7 +4,7 @@
 //! again. So it learns a halo exchange in a few steps, and then also the gathering in every hundredth.
 //! The longer a match has held, the further ahead it is trusted.
 
-use super::{MOST_RECEIVES, Plan};
+use super::{Plan, TOP_UP, renewal};
 use crate::forecast::{Forecast, Outcomes};
 use crate::{ORIGIN, Rank};
 use std::collections::VecDeque;
@@ -74,11 +74,12 @@ impl Cycles {
 
     /// A forecast to write before the next receive is posted, if the plan is wrong or running out.
     pub fn propose(&mut self, evidence: u32) -> Option<Forecast> {
-        let count = MOST_RECEIVES.min(self.run as u64);
         let first = if self.is_planned { self.plan.end().max(self.next) } else { self.next };
-        if self.period == 0 || self.run < evidence as usize || first > self.next + count / 2 {
+        if self.period == 0 || self.run < evidence as usize {
             return None;
         }
+        // Each forecast spells out the cycle, so a long one is written less often.
+        let count = renewal(first - self.next, self.run as u64, TOP_UP.max(8 * self.period as u64))?;
         self.is_planned = true;
         let lead = first - self.frontier;
         let lap = &self.history[self.history.len() - self.period..];

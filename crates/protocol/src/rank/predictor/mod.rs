@@ -17,9 +17,20 @@ use std::collections::VecDeque;
 /// Counts the forecasts that a rank has written, from 1. An inherited one is 0, or has an old number.
 pub type Serial = u64;
 
-/// The most receives that one forecast is for. It is renewed half-way, and there are two kinds of receive. So a rank
-/// that loses its loggers goes on for at most three times as many, which `docs/guarantees.md` promises.
+/// The most receives that one forecast is for. A plan reaches half as far again, and there are two kinds of receive. So a
+/// rank that loses its loggers goes on for at most three times as many, which `docs/guarantees.md` promises.
 const MOST_RECEIVES: u64 = 1 << 13;
+/// A long plan is topped up after this many receives. Each forecast then has time to wait for the daemon's next tick.
+const TOP_UP: u64 = MOST_RECEIVES / 4;
+
+/// How many receives to add to a plan that has so many `left`, if any are due. One that is trusted for `trust` receives is
+/// renewed half-way, and one that can grow no longer is topped up by `step`.
+#[inline]
+fn renewal(left: u64, trust: u64, step: u64) -> Option<u64> {
+    let (trust, step) = if trust < MOST_RECEIVES { (trust, trust) } else { (MOST_RECEIVES, step) };
+    let room = (trust + trust / 2).checked_sub(left)?;
+    (room >= step.min(trust)).then_some(room.min(trust))
+}
 
 /// When a rank writes its receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
