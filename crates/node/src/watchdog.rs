@@ -10,7 +10,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// For another thread to write to the log why.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 const HALTED: i32 = 70;
@@ -73,7 +73,7 @@ impl Watch {
 fn watch(clock: libc::clockid_t, patience: Duration, _: &Blocking) {
     let mut watch = Watch::default();
     let how = loop {
-        std::thread::sleep(LOOK_EVERY);
+        std::thread::sleep(regrow_beat::until_next(LOOK_EVERY));
         let Some(used) = read(clock).filter(|_| !IS_OVER.load(Relaxed)) else { return };
         if let Some(how) = watch.look(used, TICKS.load(Relaxed), patience) {
             break how;

@@ -4,9 +4,9 @@
 //! the disk frees them, some rank would always be stopped. So a writer that has filled all its pages waits for a *beat* at which
 //! all others fill theirs, and which comes before the disk runs out of work. See journal/storing-checkpoints.md.
 
-use crate::beat::{BEAT, until_next};
 use crate::stored_file::SECTOR;
 use memmap2::{Advice, MmapMut};
+use regrow_beat::{BEAT, until_next};
 use regrow_huge_pages::HUGE;
 use std::fs::File;
 use std::io;

@@ -4,7 +4,6 @@
 //! is an [`Event`]. Which checkpoints count, and when one may go, is for the protocol to decide.
 #![deny(unsafe_code)]
 
-mod beat;
 mod block;
 mod block_writer;
 mod caching_engine;

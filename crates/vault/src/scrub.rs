@@ -7,11 +7,11 @@
 //! recover, so it is kept and merely not counted.
 
 use crate::Failure;
-use crate::beat::{BEAT, next_beat};
 use crate::block::BLOCK;
 use crate::copy::Synced;
 use crate::store::Store;
 use crate::stored_file::StoredFile;
+use regrow_beat::{BEAT, next_beat};
 use regrow_protocol::CopyId;
 use std::sync::Mutex;
 use std::thread;

@@ -40,7 +40,7 @@ use contacts::Contacts;
 use event_formatter::EventFormatter;
 use event_writer::EventWriter;
 use printer::Printer;
-use regrow_control::View;
+use regrow_control::{JobState, View};
 use regrow_job::{JobDir, Reply, Request, Resumed};
 use regrow_protocol::Time;
 use regrow_protocol::message::Message;
@@ -170,7 +170,7 @@ impl Console {
     /// `daemons_live` if the caller knows of a running daemon, whatever the network suggests.
     pub fn turn(&mut self, daemons_live: bool) -> Option<Ending> {
         let needs_sync = self.collector.as_ref().is_some_and(Collector::needs_sync);
-        self.client.wait(if needs_sync { self.next_sync.saturating_sub(self.now) } else { TURN });
+        self.client.wait(if needs_sync { self.next_sync.saturating_sub(self.now) } else { self.rest() });
         self.now += std::mem::replace(&mut self.last_turn, Instant::now()).elapsed().min(LONGEST_TURN);
 
         let collected = self.receive().and_then(|()| self.answer());
@@ -188,6 +188,13 @@ impl Console {
             self.look();
         }
         self.chores(daemons_live)
+    }
+
+    /// How long a turn waits for news. The console may share its computer with ranks, which each turn would stop.
+    fn rest(&self) -> Duration {
+        let is_calm =
+            self.view().state == JobState::Running && !self.is_ending() && self.verdict.has_quorum(self.now);
+        if is_calm { regrow_beat::until_next(regrow_beat::CALM_TICK) } else { TURN }
     }
 
     /// Collects no more from the daemons. Those that relay stay until this.

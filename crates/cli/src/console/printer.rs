@@ -143,7 +143,7 @@ impl Terminal {
             self.flush();
             match (printed, last_words) {
                 (Ok(BATCH), _) => {}
-                (_, None) => thread::park_timeout(FOLLOW_EVERY),
+                (_, None) => thread::park_timeout(regrow_beat::until_next(FOLLOW_EVERY)),
                 (printed, Some(last_words)) => {
                     let is_stopped = lock(&self.shared).is_stopped;
                     // After a stop, the next leg prints whatever the journal lacks.

@@ -169,8 +169,11 @@ impl Control {
             return;
         }
         // Ticks that were missed are not made up, and answers get time to arrive between any two.
+        // They keep their phase, which the driver has made that of the other machines.
         let length = pace::tick(&self.config);
-        self.next_tick = (self.next_tick + length).max(now + length / 2);
+        let earliest = now + length / 2;
+        let past = (earliest - self.next_tick).as_nanos() % length.as_nanos();
+        self.next_tick = earliest + length - Time::from_nanos(past as u64);
         if self.is_over() {
             return;
         }

@@ -35,7 +35,7 @@ const DOZE: Duration = Duration::from_millis(4);
 
 /// Ticks are this long while ranks use their lanes and nothing else happens. It is also how long a message may wait whose
 /// rank expected to send another at once, and did not.
-const CALM_TICK: Duration = TICK.saturating_mul(4);
+const CALM_TICK: Duration = regrow_beat::CALM_TICK;
 
 /// Receipts that nobody waits for may linger at least this long, before they get a write of their own.
 const LINGER: Duration = Duration::from_micros(600);
@@ -95,7 +95,8 @@ impl EventLoop {
         crate::orphans::reap();
         let mut now = self.state.clock.now();
         let has_routine_news = self.state.rank_processes.values_mut().any(|it| it.link.look());
-        let mut is_calm = !std::mem::take(&mut self.has_had_work) && has_routine_news;
+        let is_idle_spare = self.state.rank_processes.is_empty() && self.view.state == JobState::Running;
+        let mut is_calm = !std::mem::take(&mut self.has_had_work) && (has_routine_news || is_idle_spare);
         let mut end = now + self.ticker.set(if is_calm { CALM_TICK } else { TICK });
         self.attend_ranks(now, true);
         self.lanes.tick(&mut self.machine, now, world!(self));
@@ -155,7 +156,7 @@ impl EventLoop {
             if self.has_had_work && std::mem::take(&mut is_calm) {
                 end = now + self.ticker.set(TICK);
             }
-            let was_woken = self.wait(now, end, has_worked)?;
+            let was_woken = self.wait(now, end, has_worked, is_calm)?;
             now = self.state.clock.now();
             if was_woken {
                 self.last_work = now;
@@ -216,12 +217,12 @@ impl EventLoop {
     }
 
     /// Waits for something to happen, and says whether anything did.
-    fn wait(&mut self, now: Time, end: Time, has_worked: bool) -> io::Result<bool> {
+    fn wait(&mut self, now: Time, end: Time, has_worked: bool, is_calm: bool) -> io::Result<bool> {
         let has_backlog = self.peers.has_completions()
             || self.clients.mesh.has_backlog()
             || !self.state.loopback.is_empty();
         let is_drowsy = !has_backlog && now < end && now >= self.last_work + self.state.cores.daemon_spin();
-        let most = self.flush_lingering(now, has_worked);
+        let most = self.flush_lingering(now, has_worked, is_calm);
         let mut timeout = Duration::ZERO;
         // If one of those writes failed, its link has just been listed for reading.
         if is_drowsy && !self.peers.has_completions() {
@@ -255,10 +256,11 @@ impl EventLoop {
     }
 
     /// Writes the frames that have lingered long enough. Says how soon to ask again.
-    fn flush_lingering(&mut self, now: Time, has_worked: bool) -> Duration {
+    fn flush_lingering(&mut self, now: Time, has_worked: bool, is_calm: bool) -> Duration {
         // A write of their own is best made when no payload is waiting behind it.
         let due = self.last_cleared + if has_worked { 2 * LINGER } else { LINGER };
-        if self.peers.has_lingering() && now < due {
+        // In a calm no payload will come for them to join, and to wake again would stop the ranks twice.
+        if self.peers.has_lingering() && now < due && !is_calm {
             return due - now;
         }
         self.peers.submit(Haste::Lingering);

@@ -9,6 +9,7 @@ mod tests;
 
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Events, Interest, Poll, Token, Waker};
+use regrow_beat::{CALM_TICK, until_next};
 use regrow_control::{Config, Control, Output, View};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Proposal;
@@ -78,7 +79,8 @@ impl Member {
         let driver = Driver {
             // The id is random, so it serves as the seed.
             control: Control::new(config, credentials.me.0, Duration::ZERO, unix_ms),
-            started: Instant::now(),
+            // So that its ticks fall on those of the event loop, and of other machines.
+            started: Instant::now() + until_next(CALM_TICK) - CALM_TICK,
             mesh: Mesh::new(credentials.clone(), Channel::Control, poll.registry().try_clone()?, MESH),
             last_used: HashMap::new(),
             knocks: KNOCKS.map(|_| None).collect(),
