@@ -8,21 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 pub fn setup() -> Setup {
-    Setup {
-        rank: 0,
-        incarnation: 0,
-        ranks: 4,
-        appnum: 0,
-        first_placement: Default::default(),
-        protected: true,
-        carrying: Default::default(),
-        is_resumed: false,
-        daemon: 0,
-        machine: String::new(),
-        created: Duration::ZERO,
-        page_size: 64,
-        pages: 32,
-    }
+    Setup { ranks: 4, protected: true, page_size: 64, pages: 32, ..Setup::default() }
 }
 
 /// The first word goes over the whole header, and then the next claims how much is in the outbox.

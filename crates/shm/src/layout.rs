@@ -50,7 +50,7 @@ const ASIDE_SPAN: usize = 0x1000 << 32;
 pub const VERSION: u64 = u64::from_le_bytes(*b"regrow24");
 
 /// What the daemon tells a rank before it starts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Setup {
     pub rank: Rank,
     pub incarnation: Incarnation,

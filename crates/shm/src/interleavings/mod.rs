@@ -15,21 +15,7 @@ fn check(preemptions: Option<usize>, daemon: fn(&mut DaemonEnd), rank: fn(&mut R
     let mut model = loom::model::Builder::new();
     model.preemption_bound = preemptions;
     model.check(move || {
-        let setup = Setup {
-            rank: 0,
-            incarnation: 0,
-            ranks: 1,
-            appnum: 0,
-            first_placement: Default::default(),
-            protected: true,
-            carrying: Default::default(),
-            is_resumed: false,
-            daemon: 0,
-            machine: String::new(),
-            created: Duration::ZERO,
-            page_size: 8,
-            pages: 2,
-        };
+        let setup = Setup { ranks: 1, protected: true, page_size: 8, pages: 2, ..Setup::default() };
         let (mut daemon_end, file) = DaemonEnd::create(&setup).unwrap();
         // Loom's header is not the one in the file.
         let carrying = crate::carrying::Carrying::open(file.link.as_fd(), &setup).unwrap();

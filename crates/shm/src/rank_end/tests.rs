@@ -11,24 +11,9 @@ use regrow_protocol::{Mark, ORIGIN};
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
-    let setup = Setup {
-        rank: 0,
-        incarnation,
-        ranks: 3,
-        protected: true,
-        carrying: Default::default(),
-        is_resumed: false,
-        daemon: 0,
-        machine: String::new(),
-        created: Duration::ZERO,
-        page_size,
-        pages: 64,
-        appnum: 0,
-        first_placement: Default::default(),
-    };
+    let setup = Setup { incarnation, ranks: 3, protected: true, page_size, pages: 64, ..Setup::default() };
     let (daemon, files) = DaemonEnd::create(&setup).unwrap();
     (daemon, RankEnd::of(files.link.as_fd()).unwrap())
 }
