@@ -7,7 +7,7 @@
  *   spin    The same, but now and then a rank reads the clock more often than can be carried.
  *   relay   A message goes from rank 3 through ranks 0, 1 and 2, until `rest`. One more does at `go`. Then as `halo`.
  */
-#include "testing.h"
+#include "history.h"
 #include <sys/resource.h>
 #include <time.h>
 
@@ -83,13 +83,6 @@ static void say(const char *line) {
     fflush(stdout);
 }
 
-static void print_history(void) {
-    static uint64_t printed;
-    printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
-    fflush(stdout);
-    printed = history;
-}
-
 static void pass_on(void) {
     Message message = compose(0);
     MPI_Send(&message, sizeof message, MPI_BYTE, along(1), 0, MPI_COMM_WORLD);
@@ -108,7 +101,7 @@ static void relay(void) {
         for (int step = 0; step < STEPS_IN_A_ROUND; step++) relay_once();
     } while (!is_told("rest"));
     /* Output waits for all receipts, so the next deliveries' forecasts are saved once this has been seen. */
-    print_history();
+    print_history(history);
     while (rank == 3 && access("go", F_OK)) usleep(10000);
     /* The send after a look at a file is held, and may then go through the daemons. The one to rank 0 must not. */
     for (int time = 0; time < 2 && rank >= 2; time++)
@@ -130,7 +123,7 @@ int main(int argc, char **argv) {
             swap();
             usleep(PAUSE_US);
         }
-        if (round % size == rank) print_history();
+        if (round % size == rank) print_history(history);
         if (rank == 0) printf("round %ld\n", round), fflush(stdout);
     }
     /* The last message on a channel has none after it to vouch for it. */
@@ -140,6 +133,6 @@ int main(int argc, char **argv) {
                      MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         REQUIRE(claimed == heard[i], "ORPHAN: a rank does not recall sending what was received");
     }
-    print_history();
+    print_history(history);
     return pass("observations");
 }

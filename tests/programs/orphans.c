@@ -12,7 +12,7 @@
  *
  * With 0 for ROUNDS, it goes on until there is a file named `enough`.
  */
-#include "testing.h"
+#include "history.h"
 
 enum { PEERS = 3, LONGEST_BURST = 3, POSTED = 3, MOST_FILLER = 20000, PAUSE_US = 2000 };
 enum { PAIR_TAG = 0, ROUND_TAGS = 30000 };
@@ -157,13 +157,6 @@ static void meet_in_pairs(void) {
     MPI_Barrier(MPI_COMM_WORLD);
 }
 
-static void print_history(void) {
-    static uint64_t printed;
-    printf("rank %d went from %" PRIx64 " to %" PRIx64 "\n", rank, printed, history);
-    fflush(stdout);
-    printed = history;
-}
-
 /* The last message on a channel has none after it to vouch for it. */
 static void compare_channels(void) {
     uint64_t *claimed = calloc(size, sizeof *claimed);
@@ -196,10 +189,10 @@ int main(int argc, char **argv) {
             MPI_Allreduce(&history, &all, 1, MPI_UINT64_T, MPI_BXOR, MPI_COMM_WORLD);
             remember(all);
         }
-        if (choose(20) == 0) print_history();
+        if (choose(20) == 0) print_history(history);
         report_progress(round, length.least);
     }
     compare_channels();
-    print_history();
+    print_history(history);
     return pass("orphans");
 }
