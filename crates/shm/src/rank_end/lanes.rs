@@ -17,6 +17,7 @@ impl RankEnd {
         }
         self.mind_in_wait(false);
         self.ship_cleared();
+        self.log_growth.keep_time(&self.mapping);
     }
 
     #[inline]
