@@ -14,7 +14,6 @@ mod doorbell;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod holds;
-mod home;
 #[cfg(all(test, loom))]
 mod interleavings;
 #[expect(unsafe_code, reason = "maps shared memory, and renumbers sockets")]

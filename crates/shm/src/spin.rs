@@ -23,8 +23,6 @@ const RESPITE: std::ops::Range<Duration> = Duration::from_millis(256)..Duration:
 /// machine's clock, and then give the scheduler this long to spread them out.
 const GRACE: Duration = Duration::from_millis(150);
 const SHORTEST_SPIN: Duration = Duration::from_micros(50);
-/// A daemon allows a spin of this length only if each rank has a core.
-const LONG_SPIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pause {
@@ -63,12 +61,6 @@ impl Spin {
         } else {
             Pause::Yield
         }
-    }
-
-    /// Whether a rank that may spin for `most` can expect a core to itself.
-    #[inline]
-    pub fn has_own_core(&self, now: Duration, most: Duration) -> bool {
-        most >= LONG_SPIN && now >= self.crowded_until + GRACE
     }
 
     #[inline]

@@ -15,7 +15,6 @@ mod wait;
 use crate::carrying::Carrying;
 use crate::fd;
 use crate::holds::Reasons;
-use crate::home::Home;
 use crate::lane::{IncomingLanes, OutgoingLanes};
 use crate::layout::{Header, Mapping, Setup, VERSION};
 use crate::log_growth::LogGrowth;
@@ -66,7 +65,6 @@ pub struct RankEnd {
     /// Whether the latest send that followed an observation was spared a hold.
     has_carried: bool,
     spin: Spin,
-    home: Home,
     reasons: Reasons,
     /// How many polls have missed since it last sent, waited or found something.
     vain_polls: u32,
@@ -136,7 +134,6 @@ impl RankEnd {
             carrying,
             has_carried: false,
             spin: Spin::default(),
-            home: Home::default(),
             reasons: Reasons::new(),
             vain_polls: 0,
             is_wait_described: false,

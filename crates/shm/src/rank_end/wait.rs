@@ -2,7 +2,6 @@
 
 use super::RankEnd;
 use crate::doorbell::ASLEEP;
-use crate::home::Home;
 use crate::spin::Pause;
 use crate::sync;
 use regrow_protocol::lateness::Awaited;
@@ -151,13 +150,7 @@ impl RankEnd {
             }
             match self.spin.pause(began, now, spin) {
                 Pause::Spin => std::hint::spin_loop(),
-                Pause::Yield => {
-                    match self.spin.has_own_core(now, spin) {
-                        true => self.home.keep(now),
-                        false => self.home = Home::default(),
-                    }
-                    rustix::thread::sched_yield()
-                }
+                Pause::Yield => rustix::thread::sched_yield(),
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
         }
