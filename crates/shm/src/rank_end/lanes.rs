@@ -17,7 +17,6 @@ impl RankEnd {
         }
         self.mind_in_wait(false);
         self.ship_cleared();
-        self.log_growth.keep_time(&self.mapping);
     }
 
     #[inline]
