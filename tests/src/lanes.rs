@@ -4,6 +4,7 @@ use crate::process::Process;
 use crate::{Job, Program, succeed};
 use rustix::process::Signal;
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 /// Only a lane whose rings have carried messages has this much memory.
@@ -46,6 +47,20 @@ impl Job {
             let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && !old.contains(inode));
             (used.count() >= count).then(|| lanes.into_keys().collect())
         })
+    }
+
+    /// Waits until some rank of the same machine has shared a safe mark.
+    pub fn wait_for_shared_marks(&mut self, rank: usize) -> &mut Job {
+        let process = self.process_of(rank);
+        self.wait(&format!("rank {rank} to be shown a safe mark"), |_| {
+            let (maps, mut marks) = (process.read("maps"), [0; 4096]);
+            let (start, _) =
+                maps.lines().find(|line| line.contains("/memfd:regrow-marks"))?.split_once('-')?;
+            let memory = std::fs::File::open(format!("/proc/{}/mem", process.pid)).ok()?;
+            memory.read_exact_at(&mut marks, u64::from_str_radix(start, 16).ok()?).ok()?;
+            marks.into_iter().find(|&byte| byte != 0)
+        });
+        self
     }
 
     /// Waits until the rank may ask its loggers. It then has a timer, to wake its daemon with.

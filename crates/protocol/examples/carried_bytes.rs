@@ -16,8 +16,8 @@ const SIDE: u32 = 64;
 const RANKS: u32 = SIDE * SIDE;
 const RANKS_ON_A_MACHINE: u32 = 8;
 const LANE_HEADER: usize = 16;
-const WARM_STEPS: u32 = 12;
-const STEPS: u32 = 16;
+const WARM_STEPS: u32 = 40;
+const STEPS: u32 = 48;
 /// The receipts that each rank has made before, which is an hour's worth. Greater positions take more bytes.
 const EARLIER: u64 = 250 << 20;
 
@@ -31,10 +31,10 @@ fn carrier(rank: u32, racks: u32) -> Carrier {
     carrier
 }
 
-/// A rank's eight neighbours, by machine. Those on one share a write.
-fn writes(rank: u32) -> BTreeMap<u32, Vec<u32>> {
+/// A rank's four or eight neighbours, by machine. Those on one share a write.
+fn writes(rank: u32, neighbours: u32) -> BTreeMap<u32, Vec<u32>> {
     let mut writes = BTreeMap::<_, Vec<_>>::new();
-    for place in (0..9).filter(|&place| place != 4) {
+    for place in (0..9).filter(|&place| place != 4 && (neighbours == 8 || place % 2 == 1)) {
         let to = (rank / SIDE + SIDE - 1 + place / 3) % SIDE * SIDE + (rank + SIDE - 1 + place % 3) % SIDE;
         writes.entry(to / RANKS_ON_A_MACHINE).or_default().push(to);
     }
@@ -42,10 +42,11 @@ fn writes(rank: u32) -> BTreeMap<u32, Vec<u32>> {
 }
 
 /// For each message between machines: bytes, those of them that are receipts, entries, and bare marks.
-fn measure(racks: u32, readings: u32) -> [f64; 4] {
+fn measure(neighbours: u32, racks: u32, readings: u32) -> [f64; 4] {
     let mut carriers = Vec::from_iter((0..RANKS).map(|rank| carrier(rank, racks)));
     let (mut sums, mut messages, mut records) = ([0; 4], 0, (0..).map(|start| start..start + 1));
     let mut cursors = vec![0; RANKS as usize];
+    let mut marks = BTreeMap::new();
     for step in 0..STEPS {
         let mut sent = Vec::new();
         for (rank, carrier) in (0..).zip(&mut carriers) {
@@ -55,8 +56,14 @@ fn measure(racks: u32, readings: u32) -> [f64; 4] {
             carrier.note_append(Clearance::default());
             carrier.stage_own(Due::Cleared(Clearance::default()));
             carrier.keep_own(records.next().unwrap());
+            if carrier.is_flooded() {
+                carrier.share_marks(|origin, safe| {
+                    let known = marks.entry((rank / RANKS_ON_A_MACHINE, origin)).or_insert(0);
+                    std::mem::replace(known, safe.max(*known))
+                });
+            }
             let cursor = std::mem::replace(&mut cursors[rank as usize], carrier.cursor());
-            for (machine, receivers) in writes(rank) {
+            for (machine, receivers) in writes(rank, neighbours) {
                 let frame = carrier.frame(cursor).expect("it is within the bounds").to_vec();
                 if step >= WARM_STEPS && machine != rank / RANKS_ON_A_MACHINE {
                     messages += receivers.len();
@@ -83,11 +90,12 @@ fn measure(racks: u32, readings: u32) -> [f64; 4] {
 
 #[expect(clippy::disallowed_macros, reason = "this is a driver")]
 fn main() {
-    for (racks, readings) in [(16, 1), (16, 4), (16, 20), (8, 4), (512, 4)] {
-        let [bytes, receipts, entries, marks] = measure(racks, readings);
+    let shapes = [(16, 1), (16, 4), (16, 20), (8, 4), (512, 4)];
+    for (neighbours, (racks, readings)) in [8, 4].into_iter().flat_map(|it| shapes.map(|shape| (it, shape))) {
+        let [bytes, receipts, entries, marks] = measure(neighbours, racks, readings);
         println!(
-            "{racks:3} racks, {readings:2} readings a step: {bytes:5.0} bytes a message, with {receipts:.0} of receipts \
-             in {entries:.1} entries, and {marks:.1} marks"
+            "{neighbours} neighbours, {racks:3} racks, {readings:2} readings a step: {bytes:5.0} bytes a message, \
+             with {receipts:.0} of receipts in {entries:.1} entries, and {marks:.1} marks"
         );
     }
 }

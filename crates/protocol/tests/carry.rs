@@ -107,6 +107,21 @@ fn the_news_that_a_receipt_is_safe_goes_back_the_way_that_it_came_and_then_stops
 }
 
 #[test]
+fn a_receipt_goes_no_further_once_another_rank_of_the_machine_knows_that_it_is_safe() {
+    let mut origin = Member::new(0, 0, 0);
+    let frames = [origin.observe(1).send(), origin.observe(1).send()];
+    for (known, unsafe_part) in [(0, vec![(0, 0..4)]), (2, vec![(0, 2..4)]), (90, vec![(0, 4..4)])] {
+        let mut holder = Member::new(1, 1, 0);
+        holder.take(&frames[0]).take(&frames[1]).carrier.share_marks(|origin, safe| {
+            assert!(origin.rank == 0 && safe <= known);
+            known
+        });
+        assert_eq!(stretches(&holder.send()), unsafe_part);
+        assert_eq!(holder.has_unsafe(), known < 4);
+    }
+}
+
+#[test]
 fn a_stream_gets_each_receipt_once_and_nothing_without_an_observation() {
     let mut origin = Member::new(0, 0, 0);
     origin.carrier.note_report(&Report::Receipt(MISS));

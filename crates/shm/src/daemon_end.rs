@@ -13,7 +13,6 @@ use regrow_protocol::lateness::Awaited;
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Deliveries;
 use regrow_protocol::{Mark, Rank};
-use rustix::fs::{MemfdFlags, Mode, SealFlags};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fs::File;
 use std::io;
@@ -72,14 +71,7 @@ impl Pages {
 
 impl DaemonEnd {
     pub fn create(setup: &Setup) -> io::Result<(DaemonEnd, RankFiles)> {
-        let file = File::from(rustix::fs::memfd_create(
-            "regrow-link",
-            MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING,
-        )?);
-        rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
-        file.set_len(setup.file_size())?;
-        // A rank that shrank the file would make the daemon fault.
-        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        let file = File::from(crate::layout::shared_file("regrow-link", setup.file_size())?);
         let mut encoded = [0; 512];
         postcard::to_slice(setup, &mut encoded).map_err(io::Error::other)?;
         file.write_all_at(&VERSION.to_le_bytes(), std::mem::offset_of!(Header, version) as u64)?;

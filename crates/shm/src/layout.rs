@@ -19,10 +19,11 @@ use crate::tally::Counters;
 use regrow_protocol::carry::{Mode, Settings};
 use regrow_protocol::lateness::Awaited;
 use regrow_protocol::{Incarnation, Rank};
+use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap, mremap, munmap};
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 const HEADER: usize = 4 << 10;
@@ -167,6 +168,16 @@ pub struct Mapping {
 unsafe impl Send for Mapping {}
 // SAFETY: as above.
 unsafe impl Sync for Mapping {}
+
+/// A file in memory that a daemon shares with ranks.
+pub fn shared_file(name: &str, size: u64) -> io::Result<OwnedFd> {
+    let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    rustix::fs::fchmod(&file, rustix::fs::Mode::RUSR | rustix::fs::Mode::WUSR)?;
+    rustix::fs::ftruncate(&file, size)?;
+    // A rank that shrank the file would make the others fault.
+    rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
+    Ok(file)
+}
 
 impl Setup {
     /// Cuts `budget` bytes into pages, small enough that one begun for every rank takes a quarter at most.

@@ -44,6 +44,7 @@ pub use board::{
     Board, CODE_SERVER_AT, FENCE_KINDS, MOST_FORMER_IDS, PASSING_FENCE_KINDS, WRITES_MADE_AT, Want, host_of,
     start_of,
 };
+pub use carrying::marks::create as create_marks;
 pub use carrying::reader::RingReader;
 pub use carrying::ring::LARGEST as LARGEST_RING;
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};

@@ -84,6 +84,14 @@ fn observations_outlast_a_rack_of_more_than_k_machines() {
 }
 
 #[test]
+fn observations_outlast_a_rack_when_so_many_are_carried_that_ranks_share_safe_marks() {
+    let mut cluster = Cluster::run("-n 48 --machines 6 --racks 3", &program("halo"));
+    cluster.wait_for_shared_marks(12).wait_for_shared_marks(20).wait_for_shared_marks(36);
+    cluster.lose(&["m2", "m3"]);
+    cluster.end_orphans();
+}
+
+#[test]
 fn what_ranks_observe_together_while_they_are_cut_off_reaches_nobody() {
     let mut cluster = start(PAIRS, "halo");
     cluster.expect_to_lose(&["m1", "m2"]).cut_between(&["m1", "m2"], &["m0", "m3", "m4", "m5", "m6"]);

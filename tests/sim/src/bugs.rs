@@ -96,6 +96,8 @@ pub enum Bug {
     CountTooFewHolders,
     /// A receipt counts as safe on k machines of one rack.
     IgnoreRacks,
+    /// A safe mark that a machine's ranks share counts for any incarnation of its rank.
+    UsePredecessorsMark,
     /// A lane goes on after it has lost a frame of carried receipts.
     TakeAfterLostFrame,
     /// Loggers get a rank's receipts without the carried ones that those depend on.
@@ -160,6 +162,7 @@ impl Bug {
             | Bug::CarryNothingWithinMachine
             | Bug::CountTooFewHolders
             | Bug::IgnoreRacks
+            | Bug::UsePredecessorsMark
             | Bug::TakeAfterLostFrame
             | Bug::LogWithoutCarried
             | Bug::LeaveOwnOut

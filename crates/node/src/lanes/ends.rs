@@ -28,6 +28,7 @@ pub struct Ends {
     pub(super) holds: u32,
     /// Whether its loggers have answered on their lanes, since the last tick.
     pub was_answered: bool,
+    pub(super) has_marks: bool,
 }
 
 impl End {

@@ -69,6 +69,8 @@ pub struct Lanes {
     /// How many lanes may have sockets.
     most_sockets: usize,
     loggers: LoggerLanes,
+    /// The safe marks that the ranks here share.
+    marks: Option<OwnedFd>,
 }
 
 impl Lanes {
@@ -81,6 +83,7 @@ impl Lanes {
             period_began: Time::ZERO,
             most_sockets: 0,
             loggers: LoggerLanes::default(),
+            marks: None,
         }
     }
 
@@ -284,6 +287,7 @@ impl Lanes {
             granted = lane.open_inlets(&file, machine, now, io);
         }
         if has_sender {
+            self.grant_marks(from.rank, io);
             granted = granted.and_then(|()| lane.open_outlets(&file, machine, now, io));
         }
         match granted {
@@ -292,6 +296,18 @@ impl Lanes {
                 self.open.push(lane);
             }
             Err(_) => lane.retire(machine, now, io),
+        }
+    }
+
+    /// A rank that lacks them only carries more.
+    fn grant_marks(&mut self, rank: Rank, io: &mut DaemonIo) {
+        let ranks = io.state.job.description().ranks;
+        self.marks = self.marks.take().or_else(|| regrow_shm::create_marks(ranks).ok());
+        if let Some((process, file)) =
+            io.rank_process(rank).filter(|it| !it.lanes.has_marks).zip(self.marks.as_ref())
+        {
+            let grant = Grant { role: Role::Marks, doorbells: Vec::new() };
+            process.lanes.has_marks = process.link.grant(&grant, &[file.as_fd()]).is_ok();
         }
     }
 

@@ -12,6 +12,8 @@ use std::ops::Range;
 
 /// An entry that has become safe goes on as a bare mark, to streams that are no more than this many growths behind.
 const MARKS_REMEMBERED: u64 = 256;
+/// With fewer growths than this since the last frame, to share marks costs more than it saves.
+const FLOOD: u64 = 32;
 
 /// Which of its own receipts a rank has to send.
 #[derive(Clone, Copy, Debug)]
@@ -236,6 +238,25 @@ impl Carrier {
     #[inline]
     pub fn shared(&self) -> u64 {
         self.shared
+    }
+
+    /// Whether the next frame is worth a call of [`share_marks`](Self::share_marks).
+    #[inline]
+    pub fn is_flooded(&self) -> bool {
+        self.cursor() - self.framed >= FLOOD
+    }
+
+    /// Trades the safe marks of what is about to be sent with the other ranks of this machine. `exchange` gets this
+    /// rank's, and gives any that one of them has had.
+    ///
+    /// A receipt travels one rank in each step, and so does the news that it is safe. Without this shortcut that news may
+    /// never catch up, and the receipt goes all over its rack.
+    pub fn share_marks(&mut self, mut exchange: impl FnMut(IncarnationId, u64) -> u64) {
+        for growth in self.growths.range(self.framed.saturating_sub(self.forgotten) as usize..) {
+            let row = &mut self.table[growth.slot];
+            row.note_safe(exchange(row.origin, row.safe).min(row.end));
+        }
+        self.forget_safe();
     }
 
     /// What must go before any cleared bytes of a stream with this cursor, which may be nothing.

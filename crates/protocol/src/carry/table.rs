@@ -13,7 +13,7 @@ const NONE: Slot = Slot::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Row {
-    origin: IncarnationId,
+    pub origin: IncarnationId,
     pub safe: u64,
     /// How far it is to be carried. This is no less than `safe`.
     pub end: u64,

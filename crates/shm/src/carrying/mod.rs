@@ -1,9 +1,11 @@
 //! Moves the bytes of [carrying](regrow_protocol::carry) between a rank's table, its lanes and its ring.
 
+pub mod marks;
 pub mod reader;
 pub mod ring;
 
 use crate::layout::Setup;
+use marks::SharedMarks;
 use regrow_protocol::IncarnationId;
 use regrow_protocol::carry::{Carrier, Due};
 use regrow_protocol::lane::{Asks, Clearance, Gate};
@@ -24,6 +26,8 @@ pub struct Carrying {
     pub is_full: bool,
     /// Whether bytes have been left to the daemon for want of a frame, and it has yet to be woken for them.
     pub has_given_up: bool,
+    /// They come with the rank's first outgoing lane.
+    pub marks: Option<SharedMarks>,
     ring: KeptRing,
 }
 
@@ -34,13 +38,14 @@ impl Carrying {
             carrier: Carrier::new(own, setup.ranks, setup.carrying),
             is_full: false,
             has_given_up: false,
+            marks: None,
             ring: setup.map_ring(link, ASIDE)?,
         })
     }
 
-    /// Its mapping did not come back.
+    /// Its mappings did not come back.
     pub fn discard_after_restore(self) {
-        std::mem::forget(self.ring);
+        std::mem::forget((self.ring, self.marks));
     }
 
     /// Goes on from the receipts that any other process has made.
@@ -77,6 +82,9 @@ impl Carrying {
     #[inline]
     pub fn frame_or_give_up(&mut self, cursor: u64, due: Due) -> Option<(&[u8], u64)> {
         let next = self.share(due).map(|()| self.carrier.cursor());
+        if let Some(marks) = self.marks.as_ref().filter(|_| next.is_some() && self.carrier.is_flooded()) {
+            self.carrier.share_marks(|origin, safe| marks.exchange(origin, safe));
+        }
         let frame = next.and_then(|_| self.carrier.frame(cursor)).zip(next);
         self.has_given_up |= frame.is_none();
         frame

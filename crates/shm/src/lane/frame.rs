@@ -108,7 +108,7 @@ pub fn count_carried(carried: &mut u16) {
 }
 
 #[inline]
-pub(super) fn fold(position: u64, fields: u64) -> u32 {
+pub fn fold(position: u64, fields: u64) -> u32 {
     let mix = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mix(mix(mix(position)) ^ fields) >> 32) as u32
 }

@@ -32,6 +32,8 @@ pub enum Role {
     Asker,
     /// It is one of those that answer on a logger lane.
     Logger,
+    /// This is no lane, but the safe marks that the ranks of its machine share.
+    Marks,
 }
 
 const MOST_FILES: usize = 2 + super::MOST_ASKED;

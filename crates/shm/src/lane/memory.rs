@@ -14,7 +14,6 @@ use super::frame::{HEADER, LONGEST_PIECE};
 use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring, footprint};
 use crate::sync::{AtomicU32, AtomicU64};
-use rustix::fs::{MemfdFlags, Mode, SealFlags};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mprotect, munmap};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -108,11 +107,7 @@ impl Stream {
 impl LaneMemory {
     /// Also returns the file, for the [`Grant`](super::Grant)s.
     pub fn create(streams: usize) -> io::Result<(LaneMemory, OwnedFd)> {
-        let file = rustix::fs::memfd_create("regrow-lane", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
-        rustix::fs::ftruncate(&file, size_for(streams) as u64)?;
-        // A rank that shrank the file would make the daemon fault.
-        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        let file = crate::layout::shared_file("regrow-lane", size_for(streams) as u64)?;
         Ok((LaneMemory::map(file.as_fd(), 0)?, file))
     }
 

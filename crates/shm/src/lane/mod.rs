@@ -26,6 +26,7 @@ mod wire;
 #[cfg(all(test, loom))]
 pub(crate) use ends::Inlet;
 pub use ends::{FURTHEST, Outlet};
+pub(crate) use frame::fold;
 pub use grant::{Grant, Role};
 pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
 pub(crate) use loggers::{AnsweringLane, AskingLanes};

@@ -1,6 +1,7 @@
 //! Taking lanes from the daemon, and shipping on them.
 
 use super::RankEnd;
+use crate::carrying::marks::SharedMarks;
 use crate::lane::{self, AnsweringLane, AskingLanes, Cargo, Grant, LaneMemory, OutgoingLanes, Role, Socket};
 use crate::record::Record;
 use crate::sync;
@@ -86,6 +87,10 @@ impl RankEnd {
     }
 
     fn add_lane(&mut self, (Grant { role, doorbells }, memory, sockets): lane::Granted) -> Option<()> {
+        if let Role::Marks = role {
+            self.carrying.marks = SharedMarks::open(memory.as_fd(), self.setup.ranks).ok();
+            return Some(());
+        }
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
         let taken = self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors());
@@ -98,6 +103,7 @@ impl RankEnd {
             }
             Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets)?)),
             Role::Logger => self.loggers.answering.push(AnsweringLane::new(memory, sockets.next()?)),
+            Role::Marks => unreachable!("that is no lane"),
         }
         Some(())
     }

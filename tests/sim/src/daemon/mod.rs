@@ -81,6 +81,7 @@ pub struct DaemonState {
     answering: Answering,
     /// The parts that have come of each parcel of carried receipts, by its digest and length.
     parcels: BTreeMap<(u32, u64), BTreeMap<u64, Vec<u8>>>,
+    marks: lanes::carrying::SharedMarks,
     /// The answers to its own gathers, each with its era.
     gathered: Vec<(u64, Vec<u8>)>,
     /// What it first answered to a gather of each machine's, for [`Bug::KeepOldAnswers`] to repeat.
@@ -117,6 +118,7 @@ impl Daemon {
                 overheard: Vec::new(),
                 answering: Answering::default(),
                 parcels: BTreeMap::new(),
+                marks: Default::default(),
                 gathered: Vec::new(),
                 first_answers: BTreeMap::new(),
             },

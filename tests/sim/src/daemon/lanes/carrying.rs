@@ -14,7 +14,10 @@ use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{Assurance, RingState, Rings, Stretch};
 use regrow_protocol::message::Message;
 use regrow_protocol::roster::Roster;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 /// How the receipts of one run become safe.
 #[derive(Clone, Copy, Debug)]
@@ -52,9 +55,15 @@ impl Scenario {
     }
 }
 
+/// The safe marks that the ranks of one machine share.
+pub type SharedMarks = Rc<RefCell<BTreeMap<IncarnationId, u64>>>;
+
 pub struct Carrying {
     pub carrier: Carrier,
     pub ring: Ring,
+    marks: SharedMarks,
+    /// A small job is never flooded, so half of those share their marks regardless.
+    always_shares: bool,
     bug: Option<Bug>,
 }
 
@@ -91,7 +100,9 @@ impl Carrying {
         settings.replicas -= u32::from(bug == Some(Bug::CountTooFewHolders) && settings.replicas > 2);
         settings.spans_racks &= bug != Some(Bug::IgnoreRacks);
         let carrier = Carrier::new(own, scenario.workload.ranks(), settings);
-        Carrying { carrier, ring: Ring { capacity: ring, ..Ring::default() }, bug }
+        let always_shares = scenario.workload.ranks() < 32 && scenario.workload.ranks().is_multiple_of(2);
+        let ring = Ring { capacity: ring, ..Ring::default() };
+        Carrying { carrier, ring, marks: here.marks.clone(), always_shares, bug }
     }
 
     pub fn follow_daemon(&mut self) {
@@ -113,6 +124,16 @@ impl Carrying {
             let record = self.ring.push(own)?;
             self.carrier.keep_own(record);
             self.publish_shared();
+        }
+        if self.always_shares || self.carrier.is_flooded() {
+            let mut marks = self.marks.borrow_mut();
+            self.carrier.share_marks(|mut origin, safe| {
+                if self.bug == Some(Bug::UsePredecessorsMark) {
+                    origin.incarnation = 0;
+                }
+                let known = marks.entry(origin).or_default();
+                std::mem::replace(known, safe.max(*known))
+            });
         }
         let frame = self.carrier.frame(*cursor)?.to_vec();
         *cursor = self.carrier.cursor();
