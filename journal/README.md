@@ -57,6 +57,7 @@ The [bugs](#bugs) follow the decisions.
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
 | [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
 | [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
+| [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
 | [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all in the same step |
 | [Short receipts for clocks](short-receipts.md) | a reading takes about four bytes, which no daemon decodes |
 | [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |

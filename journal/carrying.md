@@ -39,8 +39,8 @@ So in the steady state it decodes almost nothing:
 
 ## Bytes
 
-`cargo run --release -p regrow-protocol --example carried_bytes` runs the ranks' code for a halo of eight neighbours and 4,096 ranks on 512 machines, with readings of four bytes.
-A payload has 940. These are bytes for each message between machines, with the entries and bare marks among them.
+`cargo run --release -p regrow-protocol --example carried_bytes` runs the ranks' code for a halo of 4,096 ranks on 512 machines, with readings of four bytes.
+A payload has 940. These are bytes for each message between machines, with the entries and bare marks among them, for eight neighbours.
 
 | Racks, as bands of rows | Readings a step | Marks go one hop | Marks go back to all holders |
 |--:|--:|---|---|
@@ -52,11 +52,27 @@ A payload has 940. These are bytes for each message between machines, with the e
 | 512 | 4 | 197 (5.2 and 7.3) | 212 (5.2 and 9.4) |
 
 **The goal of 300 bytes at four readings is missed.** Of the 440, receipts are 198, and headers and marks the rest. A receipt spreads through its rack until it has left it.
-**With four neighbours it is 3,185 bytes,** in 106 entries, and 1,393 with 512 racks. No messages share a frame then, and a receipt outruns the news that it is safe.
+**With four neighbours it is 1,023 bytes,** in 32 entries, since no messages share a frame.
 
 - Tighter headers would give about 380 (calculated), for a coding in which entries depend on each other. Not built.
 - One entry for each machine would let a receipt cross between two machines once, and not on each of eight ranks' lanes. That should meet the goal. But it needs a table that a machine's ranks
   write together, and a payload would depend on a frame in another rank's socket. [Lanes](lanes.md) were designed so that a frozen or wild rank cannot hurt its neighbours in that way. Not built.
+
+### Shared marks
+
+With four neighbours, the news that a receipt is safe follows it along a row two steps behind, and never caught up. So the ranks of a machine now share their safe marks, in a table with a check on each.
+That news then crosses a machine in one step. Nothing depends on the table, so a rank that is frozen or wild can only make receipts travel further.
+A rank uses it only when 32 rows have changed since its last frame. The halo benchmark, with a rack for each of five machines, has 20.
+
+| Bytes a message, at four readings | Before | After |
+|---|--:|--:|
+| four neighbours, 16 racks | 3,185 | 1,023 |
+| four neighbours, 512 racks | 1,393 | 561 |
+| eight neighbours, 16 racks | 440 | 439 |
+| [the simulator](simulating-carrying.md#what-it-costs-at-scale), four neighbours, 16 racks | 4,650 | 1,278, and 1,604 from the busiest machine |
+
+In lockstep, the first column is after 12 steps, and the second after 40. A rack's gathers now cost the busiest simulated machine 3.9 MB in place of 10.2.
+The simulator drives this code, and catches a mark that is used for another incarnation. The model check leaves it out.
 
 ## Time
 

@@ -94,7 +94,7 @@ So a receipt's second hop is covered by the simulator alone.
 | 1, so that any k machines will do | 993 | 801 |
 
 **The goal was 300 bytes, and it is missed by far.** The [count in lockstep](carrying.md#bytes) gives 440 with eight neighbours, which at first looked like a contradiction. With four neighbours it gives 3,185.
-With diagonals, three messages share a frame, and there are paths on which a safe mark overtakes a receipt. Without them a receipt floods its rack.
+With diagonals, three messages share a frame, and there are paths on which a safe mark overtakes a receipt. Without them a receipt floods its rack. [Shared marks](carrying.md#shared-marks) have since stopped that.
 The simulated ranks also carry the corrections of `Waitany`, and are not in lockstep.
 
 | Loss | Gathers, from the busiest machine | Sweeps, from the busiest machine | From all knowing to full redundancy |
