@@ -75,6 +75,12 @@ The changes were not timed apart. `5x4` is five machines of four ranks.
 | allreduce, `5x4` | 0.53 / 0.57 | 0.88 / 0.90 | 0.80 / 0.78 | 1.31 / 1.27 | 1.25 / 1.20 | 1.79 / 1.79 | 1.61 / 1.61 |
 
 The guess that fewer sums must help short messages was wrong. A message of 8 B lost about 0.1 us, to the trailer's three tiny sums and to values that were
-stored in parts and loaded whole. A rank that sends to itself broke even at 944 B, and gained a fifth at 4 KiB.
+stored in parts and loaded whole. These are the best nanoseconds for a rank that sends to itself, on the busy Zen 5, in three runs by turns.
+Compiling the loop for each wire and fetching the log ahead gained nothing there. Sparing a wait its fence when all has left, with more inlining, gained about 25.
+
+| | 8 B | 944 B, as in the halo benchmark | 4 KiB |
+|---|---|---|---|
+| before | 632, 575, 589 | 851, 778, 785 | 1355, 1210, 1304 |
+| after all of that | 631, 625, 625 | 723, 726, 728 | 968, 944, 972 |
 
 With protection off, allreduce on `5x4` took 1.20 at 1 MiB and 1.50 at 4 MiB. So an operand is now reduced in portions of about 1 MiB, whose scratch memory stays in the cache.

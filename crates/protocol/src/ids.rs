@@ -69,6 +69,7 @@ impl Mark {
 
     /// The mark that follows `bytes`.
     #[must_use]
+    #[inline]
     pub fn after(self, bytes: &[u8]) -> Mark {
         Mark { position: self.position + bytes.len() as u64, digest: crc(self.digest, bytes), line: 0 }
     }

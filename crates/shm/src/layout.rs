@@ -248,6 +248,7 @@ impl Mapping {
     }
 
     #[cfg(not(loom))]
+    #[inline]
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping starts with a header, for which any bytes are valid.
         unsafe { &*self.start.cast() }
@@ -283,6 +284,7 @@ impl Mapping {
     }
 
     /// The address of `len` bytes of the sender log.
+    #[inline]
     pub fn log(&self, offset: usize, len: usize) -> *mut u8 {
         assert!(LOG_START + offset + len <= self.len, "outside the sender log");
         self.start.wrapping_add(LOG_START + offset)

@@ -194,6 +194,7 @@ impl OutgoingLanes {
     }
 
     /// Takes note of bytes that are now in the log, no more than fit in a frame. `digest` is their stream's after them.
+    /// [`ship_latest`](Self::ship_latest) must follow, if they have a lane.
     #[inline]
     pub fn append(&mut self, to: Rank, log: Range<usize>, digest: u32, needs: Clearance) {
         let (offset, len) = (self.appended[to as usize], log.len() as u64);
@@ -222,7 +223,7 @@ impl OutgoingLanes {
             stream.leave_to_daemon(1, &lane.memory);
         }
         lane.batched += log.len();
-        (lane.is_busy, self.is_stirred) = (true, true);
+        lane.is_busy = true;
     }
 
     /// Ships what has just been appended for `to`, unless it should wait for more. Its message has `left` bytes to go.
@@ -231,6 +232,7 @@ impl OutgoingLanes {
         let Some((lane, _)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
         if let Some(batching) = &mut lane.batching {
+            self.is_stirred = true;
             let should_wait = if left == 0 {
                 batching.should_wait(to, crate::clock()) && lane.batched < FULL_BATCH
             } else {
@@ -242,6 +244,7 @@ impl OutgoingLanes {
             }
         }
         lane.ship(cargo);
+        self.is_stirred |= lane.is_busy;
         if let Some(batching) = &mut lane.batching {
             batching.note_written(crate::clock());
         }

@@ -180,6 +180,7 @@ impl RankEnd {
         if self.setup.protected { cost.max(FIRST_HOLD) } else { Duration::ZERO }
     }
 
+    #[inline]
     pub fn note_progress(&self, progress: u64) {
         self.header().from_rank.progress.store(progress, Relaxed);
     }
@@ -188,6 +189,7 @@ impl RankEnd {
         self.header().from_rank.left_to_replay.store(left, Relaxed);
     }
 
+    #[inline]
     fn header(&self) -> &Header {
         self.mapping.header()
     }
