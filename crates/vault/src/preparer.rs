@@ -28,6 +28,8 @@ pub struct Profile {
     tails_at: Option<u64>,
     length: u64,
     is_worthwhile: OnceLock<bool>,
+    /// Held while that is found out.
+    sampling: Mutex<()>,
     pub history: History,
     /// That of the rank's last checkpoint.
     earlier: History,
@@ -79,7 +81,14 @@ pub enum Body<'a> {
 impl Profile {
     pub fn new(length: u64, tails_at: Option<u64>, earlier: History) -> Profile {
         let history = (0..Shape::whole(length).blocks()).map(|_| OnceLock::new()).collect();
-        Profile { tails_at, length, is_worthwhile: OnceLock::new(), history, earlier }
+        Profile {
+            tails_at,
+            length,
+            is_worthwhile: OnceLock::new(),
+            sampling: Mutex::default(),
+            history,
+            earlier,
+        }
     }
 
     fn is_before_tails(&self, number: usize, size: usize) -> bool {
@@ -108,6 +117,7 @@ fn digest(bytes: &[u8], suffix: &[u8; 2]) -> Digest {
 impl<'a> Preparer<'a> {
     pub fn new(seat: &'a Seat, in_file: Range<u64>, read: Read) -> Result<Preparer<'a>, Failure> {
         let (profile, mut codec) = (&seat.profile, Codec::default());
+        let _sampling = profile.sampling.lock().unwrap();
         if profile.is_worthwhile.get().is_none() {
             let length = profile.tails_at.unwrap_or(profile.length);
             let _ = profile.is_worthwhile.set(codec.is_worthwhile(length, read)?);
