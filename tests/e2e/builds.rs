@@ -2,7 +2,9 @@
 
 use regrow_tests::{Job, Program, repository, staged_build, succeed};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use std::fs;
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -238,14 +240,14 @@ fn a_daemon_leaves_the_users_files_in_its_store_alone() {
 fn a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over() {
     let mut job = Job::run("-n 2", &Program::new("orphans.c", "0"));
     let daemon = job.status().machines[0].pid.unwrap();
+    // Each socket is asked, since /proc/net/unix skips and repeats rows while others come and go.
+    let process = pidfd_open(Pid::from_raw(daemon as _).unwrap(), PidfdFlags::empty()).unwrap();
     let links = fs::read_dir(format!("/proc/{daemon}/fd")).unwrap().flatten();
-    let links = Vec::from_iter(links.flat_map(|link| fs::read_link(link.path())));
-    let sockets = fs::read_to_string("/proc/net/unix").unwrap();
-    let rows = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-    let is_listening = |row: &Vec<&str>| row.len() > 7 && row[3] == "00010000";
-    let own = rows.filter(is_listening).filter(|row| links.contains(&format!("socket:[{}]", row[6]).into()));
-    let names = Vec::from_iter(own.map(|row| row[7]));
-    assert!(matches!(names[..], [name] if !name.starts_with('@') && !Path::new(name).exists()), "{names:?}");
+    let numbers = links.map(|link| link.file_name().to_str().unwrap().parse().unwrap());
+    let open = numbers.flat_map(|number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()));
+    let listening = open.filter(|it| rustix::net::sockopt::socket_acceptconn(it) == Ok(true));
+    let names = Vec::from_iter(listening.flat_map(|it| UnixListener::from(it).local_addr()));
+    assert!(matches!(&names[..], [name] if name.as_pathname().is_some_and(|it| !it.exists())), "{names:?}");
     job.tell("enough");
     regrow_tests::assert_no_orphans(&job.finish());
 }
