@@ -1,7 +1,7 @@
 //! A rank's part in its lanes: what each append waits for, what may be shipped, and what is taken.
 
 use regrow_protocol::forecast::Forecast;
-use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
+use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Passage, Piece};
 use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Mark, ORIGIN};
@@ -56,6 +56,28 @@ fn nothing_overtakes_a_restarted_ranks_first_bytes_for_a_receiver() {
 }
 
 #[test]
+fn in_replay_a_lane_waits_for_whatever_could_show_a_divergence() {
+    let mut gate = Gate::new(1);
+    let holds = |gate: &mut Gate, passage| {
+        gate.note_passage(passage);
+        gate.before_append(1).1.holds
+    };
+    let passages = [
+        Passage::Lane,
+        Passage::Lane,
+        Passage::Repeat,
+        Passage::Lane,
+        Passage::Daemon,
+        Passage::Lane,
+        Passage::Lane,
+    ];
+    assert_eq!(passages.map(|passage| holds(&mut gate, passage)), [1, 2, 2, 2, 2, 3, 3]);
+    assert_eq!(gate.askable(clearance(2, 0)), None);
+    gate.note_report(&Report::NewGround);
+    assert_eq!(passages.map(|passage| holds(&mut gate, passage)), [4; 7]);
+}
+
+#[test]
 fn a_backlog_offers_only_a_cleared_piece_that_leaves_no_gap() {
     let piece = |at, needs| Piece { at, len: 10, needs, place: () };
     let pieces = [piece(10, clearance(1, 0)), piece(20, clearance(2, 3)), piece(40, clearance(2, 3))];
@@ -97,6 +119,14 @@ fn the_inbox_gives_only_what_no_lane_has_brought() {
 #[test]
 fn a_verdict_passes_although_it_is_empty() {
     assert_eq!(trim(&mut Merger::new(2), 0, 0), Some(&[][..]));
+}
+
+#[test]
+fn a_verdict_passes_after_a_lanes_piece_unless_that_has_brought_more() {
+    let mut merger = Merger::new(2);
+    trim(&mut merger, 0, 2);
+    merger.advance(1, mark(6));
+    assert_eq!([trim(&mut merger, 4, 4), trim(&mut merger, 6, 6)], [None, Some(&[][..])]);
 }
 
 #[test]

@@ -142,6 +142,11 @@ impl DaemonEnd {
         forecasts.store(cleared.forecasts, Release);
     }
 
+    /// The rank need not wake the daemon for the first `len` bytes that it writes to `to`, but for the last of them.
+    pub fn set_repeats(&self, to: Rank, len: u64) {
+        self.pages.mapping.repeats().get(to as usize).into_iter().for_each(|it| it.store(len, Relaxed));
+    }
+
     /// Whether the rank has left what it could not ship on its lanes to the daemon.
     pub fn is_away(&self) -> bool {
         self.header().from_rank.is_away.load(Acquire) != 0

@@ -1,8 +1,8 @@
 //! The one memfd that a rank and its daemon share.
 //!
 //! ```text
-//! | header | empty pages     | inbox           | outbox          | receipts        | sender log              |
-//! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | ring, to daemon | pages, written by rank  |
+//! | header | empty pages     | inbox           | outbox          | receipts        | repeats | sender log              |
+//! | 4 KiB  | ring, to rank   | ring, to rank   | ring, to daemon | ring, to daemon | table   | pages, written by rank  |
 //! ```
 //!
 //! The daemon hands out empty pages. The rank fills them as `runs` says, and describes each
@@ -34,11 +34,13 @@ const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 pub const RECEIPT_RING: usize = 256 << 10;
 const RECEIPT_RING_START: usize = OUTBOX_START + OUTBOX;
+const REPEATS_START: usize = RECEIPT_RING_START + RECEIPT_RING;
+const REPEATS: usize = 1 << 20;
 /// The log is aligned to this, in the file and in memory, so that huge pages can back it.
 pub const HUGE_PAGE: usize = regrow_huge_pages::HUGE as usize;
 /// The least that the kernel takes back.
 pub const SMALL_PAGE: usize = 4 << 10;
-pub const LOG_START: usize = (RECEIPT_RING_START + RECEIPT_RING).next_multiple_of(HUGE_PAGE);
+pub const LOG_START: usize = (REPEATS_START + REPEATS).next_multiple_of(HUGE_PAGE);
 
 /// A rank maps its log this far beyond the pages that it has begun. That is more than it is ever given in advance.
 pub const MAPPED_AHEAD: usize = 32 << 20;
@@ -270,6 +272,13 @@ impl Mapping {
     pub fn receipt_ring(&self) -> &[AtomicU8; RECEIPT_RING] {
         // SAFETY: it lies before `LOG_START`, and any bytes are valid.
         unsafe { &*self.start.add(RECEIPT_RING_START).cast() }
+    }
+
+    /// For each receiver, how many of this incarnation's bytes it has from a predecessor. Only a restarted rank touches it.
+    #[inline]
+    pub fn repeats(&self) -> &[std::sync::atomic::AtomicU64; REPEATS / size_of::<u64>()] {
+        // SAFETY: it lies before `LOG_START`, and any bytes are valid.
+        unsafe { &*self.start.add(REPEATS_START).cast() }
     }
 
     pub fn log_len(&self) -> usize {

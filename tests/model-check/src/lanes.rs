@@ -7,7 +7,7 @@ use crate::engine::Inbox;
 use crate::process::{MOST_RANKS, Process, offset, peer_of};
 use crate::{Bug, Scenario};
 use regrow_protocol::carry::Mode;
-use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
+use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Passage, Piece};
 use regrow_protocol::machine::{OutletState, RankEvent};
 use regrow_protocol::message::Ack;
 use regrow_protocol::{Incarnation, IncarnationId, MachineId, Mark, ORIGIN, Rank};
@@ -124,6 +124,8 @@ impl Ends {
             (RankEvent::Captured { .. }, Some(gate)) => gate.note_capture(),
             (&RankEvent::Appended { to, len }, Some(gate)) => {
                 let to = peer_of(to);
+                let has_lane = self.backlogs.contains_key(&(to as Rank));
+                gate.note_passage(if has_lane { Passage::Lane } else { Passage::Daemon });
                 let (hold, needs) = gate.before_append(to as Rank);
                 self.carrying.iter_mut().for_each(|it| it.carrier.note_append(needs));
                 self.unread.extend(hold.map(RankEvent::Report));

@@ -437,6 +437,10 @@ impl machine::Lanes for DaemonIo<'_> {
         }
     }
 
+    fn note_repeated(&mut self, rank: Rank, to: Rank, end: u64) {
+        self.rank_process(rank).into_iter().for_each(|process| process.note_repeated(to, end));
+    }
+
     fn outlet(&mut self, rank: Rank, to: Rank) -> OutletState {
         let process = self.rank_process(rank).expect("a rank that has lanes has a process");
         let is_away = process.link.is_away();

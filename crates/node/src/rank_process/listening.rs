@@ -220,6 +220,7 @@ impl RankProcess {
                     self.unsaved.add(1);
                 }
                 self.offers.has_new_ground |= matches!(report, Report::NewGround);
+                self.replay.has_used_receipts |= matches!(report, Report::CaughtUp);
                 news.events.push(RankEvent::Report(report));
             }
             Record::Receipts(readings) => {
@@ -314,7 +315,7 @@ impl RankProcess {
     fn note_append(&mut self, to: Rank, span: Span, news: &mut News) -> Result<(), Corrupt> {
         self.log.appended(to, span)?;
         self.payload_bytes += u64::from(span.len);
-        if !self.lanes.outlets.contains_key(&to) {
+        if !self.lanes.outlets.contains_key(&to) && !self.replay.is_behind(to, || self.written_to(to)) {
             self.lanes.note_append(to);
             if self.held_time.has_unsaved_output() {
                 self.held_time.note_send_behind_output(self.link.moment());

@@ -11,6 +11,7 @@ mod listening;
 pub mod own_disks;
 mod pacing;
 mod passing_fence;
+mod replay_progress;
 mod slow_start;
 mod user_signals;
 
@@ -122,7 +123,7 @@ pub struct RankProcess {
     warming: Option<Warming>,
     /// Likewise: the receipts that it inherited. By then it has read them.
     inherited: Option<File>,
-    inherited_len: u64,
+    replay: replay_progress::ReplayProgress,
     input: Arc<input::Input>,
     /// Its pipes may hold something.
     has_unread: bool,
@@ -308,7 +309,7 @@ impl RankProcess {
             board,
             inherited: Some(receipts_file),
             input,
-            inherited_len: receipts.len() as u64,
+            replay: replay_progress::ReplayProgress::new(receipts.len() as u64),
             warming: job.protection.then(Warming::default),
             process: None,
             lingering: lingering::Lingering::new(job.wait_for_machines),
@@ -442,8 +443,19 @@ impl RankProcess {
     }
 
     pub fn replayed_percent(&self) -> u8 {
-        let replayed = self.link.left_to_replay().map_or(0, |left| self.inherited_len.saturating_sub(left));
-        (100 * replayed / self.inherited_len.max(1)) as u8
+        self.replay.percent(self.link.left_to_replay(), |to| self.written_to(to))
+    }
+
+    /// `to` has its stream up to `end` already.
+    pub fn note_repeated(&mut self, to: Rank, end: u64) {
+        let len = end.saturating_sub(self.log.origin(to));
+        self.link.set_repeats(to, len);
+        self.replay.expect(to, len);
+    }
+
+    /// By this incarnation.
+    fn written_to(&self, to: Rank) -> u64 {
+        self.log.stream(Destination::Rank(to)).map_or(0, |stream| stream.range().end - self.log.origin(to))
     }
 
     /// Ends the process, without that counting as a crash.

@@ -40,11 +40,18 @@ impl Merger {
         true
     }
 
+    #[inline]
+    pub fn is_throttled(&self, source: Rank) -> bool {
+        self.0[source as usize].is_throttled
+    }
+
     /// The part of a piece from the inbox that no lane has brought. It must be taken.
+    /// An empty piece is the daemon's verdict on a wait, and counts unless the lane has brought more since.
     #[inline]
     pub fn trim<'a>(&mut self, source: Rank, bytes: &'a [u8], end: Mark) -> Option<&'a [u8]> {
         let source = &mut self.0[source as usize];
-        let fresh = end.position.checked_sub(source.by_lane).filter(|&fresh| fresh > 0)?;
+        let fresh =
+            end.position.checked_sub(source.by_lane).filter(|&fresh| fresh > 0 || bytes.is_empty())?;
         source.taken = Some(end);
         Some(&bytes[bytes.len().saturating_sub(fresh as usize)..])
     }

@@ -44,6 +44,15 @@ impl Clearance {
     }
 }
 
+/// How an append reaches its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passage {
+    Lane,
+    Daemon,
+    /// The receiver has these bytes from a predecessor, and some that follow them.
+    Repeat,
+}
+
 /// Works out what each append has to wait for. There is one for each incarnation, and it must see all that the rank does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Gate {
@@ -56,6 +65,9 @@ pub struct Gate {
     daemons_hold: u64,
     /// What answers on logger lanes have cleared.
     by_loggers: Clearance,
+    is_in_replay: bool,
+    /// Whether the daemon may find that replay has diverged, by something since the last append to a lane.
+    is_unchecked: bool,
 }
 
 impl Gate {
@@ -66,6 +78,8 @@ impl Gate {
             written_to: (incarnation > 0).then(BTreeSet::new),
             daemons_hold: 1,
             by_loggers: Clearance::default(),
+            is_in_replay: incarnation > 0,
+            is_unchecked: false,
         }
     }
 
@@ -75,12 +89,28 @@ impl Gate {
         match *report {
             Report::Receipt(ref receipt) => self.must_hold |= receipt.holds_sends(),
             Report::Foreseen { forecasts, .. } => self.needed.forecasts = forecasts,
+            Report::NewGround => (self.is_in_replay, self.is_unchecked) = (false, true),
             _ => {}
         }
     }
 
     /// What follows a capture may be behind the cut of an archive, or be put aside for a drain.
     pub fn note_capture(&mut self) {
+        self.hold_for_daemon();
+    }
+
+    /// Call before [`before_append`](Self::before_append). Nothing on a lane may overtake the bytes that complete a
+    /// comparison with the first run, or the news that replay has ended.
+    #[inline]
+    pub fn note_passage(&mut self, passage: Passage) {
+        match passage {
+            Passage::Lane if std::mem::take(&mut self.is_unchecked) => self.hold_for_daemon(),
+            Passage::Daemon => self.is_unchecked |= self.is_in_replay,
+            Passage::Lane | Passage::Repeat => {}
+        }
+    }
+
+    fn hold_for_daemon(&mut self) {
         self.daemons_hold = self.needed.holds + 1;
         self.must_hold = true;
     }

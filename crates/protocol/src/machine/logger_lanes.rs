@@ -7,8 +7,8 @@ impl Machine {
     /// The machines of which a rank here may ask any k-1, in order of preference. With this one, those are k members of
     /// its replica set, and so no rack has them all.
     pub fn loggers_to_ask(&self, id: IncarnationId) -> impl Iterator<Item = MachineId> + Clone {
-        let is_fit =
-            self.hosted_rank(id.rank).is_some_and(|it| it.may_use_lanes()) && !self.roster.has_replaced(id);
+        let is_fit = self.hosted_rank(id.rank).is_some_and(|it| it.may_use_logger_lanes())
+            && !self.roster.has_replaced(id);
         let members = self.roster.placement(id.rank).and_then(|it| Some(&it.sets.last()?.members[..]));
         let members = members.filter(|it| is_fit && it.contains(&self.config.me)).unwrap_or_default();
         let is_live = |member: &MachineId| self.roster.machines.get(member).is_some_and(|it| !it.lost);

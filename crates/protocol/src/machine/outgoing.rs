@@ -281,6 +281,9 @@ impl Outgoing {
         if !self.is_behind() && received <= self.written {
             self.landmark = later(self.landmark, ack.received);
         }
+        if let (Some(expected), Destination::Rank(to)) = (self.expected, self.to) {
+            cx.world.note_repeated(self.from.rank, to, expected.position.min(self.confirmed));
+        }
         Ok(())
     }
 
@@ -323,7 +326,7 @@ impl Outgoing {
     /// Lets the rank ship to this incarnation of the receiver. Returns the position from which it may.
     pub fn open_outlet(&mut self, receiver: Incarnation) -> Option<u64> {
         let (sent, is_ready) = (self.sent, self.receiver.is_some() && self.receiver_incarnation == receiver);
-        (is_ready && self.outlet.is_none()).then(|| {
+        (is_ready && self.outlet.is_none() && !self.is_behind()).then(|| {
             self.outlet =
                 Some(Outlet { shipped: sent, limit: 0, overdue: sent, resend_to: 0, waiting_since: None });
             sent

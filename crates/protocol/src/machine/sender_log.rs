@@ -182,18 +182,16 @@ impl SenderLog {
         !self.put_off.is_empty()
     }
 
-    /// Whether a receiver has more than replay has produced so far.
-    pub fn is_behind(&self) -> bool {
-        self.totals.behind > 0
+    /// Whether another rank has more than replay has produced so far.
+    pub fn owes_ranks(&self) -> bool {
+        let output = self.streams.range(Destination::Stdout..).filter(|(_, stream)| stream.is_behind());
+        self.totals.behind > 0 && self.totals.behind > output.count() as u64
     }
 
     /// Whether every receiver has said what it has, and replay has produced all that, and all that was printed if `with_output`.
     pub fn is_level(&self, with_output: bool) -> bool {
-        let excused = self
-            .streams
-            .range(Destination::Stdout..)
-            .filter(|(_, stream)| !with_output && stream.is_behind());
-        self.totals.behind == excused.count() as u64 && self.totals.unanswered == 0
+        let is_behind = if with_output { self.totals.behind > 0 } else { self.owes_ranks() };
+        !is_behind && self.totals.unanswered == 0
     }
 
     /// What the first stream that has not been answered is waiting for.

@@ -47,6 +47,9 @@ pub trait Network {
 pub trait Lanes {
     fn clear(&mut self, _rank: Rank, _cleared: Clearance) {}
 
+    /// The receiver has what replay is yet to write before `end`, so nobody waits for the daemon to hear of that.
+    fn note_repeated(&mut self, _rank: Rank, _to: Rank, _end: u64) {}
+
     fn outlet(&mut self, _rank: Rank, _to: Rank) -> OutletState {
         unreachable!("no outlet was opened")
     }

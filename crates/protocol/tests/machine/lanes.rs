@@ -73,11 +73,22 @@ fn a_rank_that_a_cut_has_passed_has_no_lanes() {
 }
 
 #[test]
-fn a_restarted_rank_has_lanes_only_on_new_ground_and_while_no_receiver_is_ahead_of_it() {
+fn a_replaying_rank_gets_an_outlet_only_once_its_stream_has_been_compared() {
+    let mut lone = restarted(config(), &[]);
+    answer(&mut lone, 0, 10);
+    greet(&mut lone, 0);
+    assert_eq!(open(&mut lone, 0), [false, true]);
+    append(&mut lone, NEIGHBOUR, 9);
+    assert_eq!(open(&mut lone, 0), [false; 2]);
+    append(&mut lone, NEIGHBOUR, 1);
+    assert_eq!(open(&mut lone, 0), [true, false]);
+}
+
+#[test]
+fn a_rank_on_new_ground_has_no_lanes_while_a_receiver_is_ahead_of_it() {
     let mut lone = restarted(config(), &[]);
     answer(&mut lone, 0, 0);
     greet(&mut lone, 0);
-    assert_eq!(open(&mut lone, 0), [false; 2]);
     lone.rank(0, RankEvent::Report(Report::NewGround));
     assert_eq!(open(&mut lone, 0), [true; 2]);
     assert_eq!(closes(&answer(&mut lone, 0, 10)), [true; 2]);

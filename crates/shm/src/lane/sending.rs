@@ -179,6 +179,11 @@ impl OutgoingLanes {
     }
 
     #[inline]
+    pub fn appended_for(&self, to: Rank) -> u64 {
+        self.appended[to as usize]
+    }
+
+    #[inline]
     pub fn has_lane_to(&self, to: Rank) -> bool {
         self.routes[to as usize].is_some()
     }

@@ -7,7 +7,7 @@ use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
 use crate::tally::Counted;
-use regrow_protocol::lane::Clearance;
+use regrow_protocol::lane::{Clearance, Passage};
 use regrow_protocol::lateness::{Occasion, Reason};
 use regrow_protocol::rank::{Arrival, Port, Report};
 use regrow_protocol::receipt::{Receipt, is_glance};
@@ -66,6 +66,17 @@ impl RankEnd {
             // SAFETY: every x86-64 has this instruction, which never faults.
             unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()) };
         }
+    }
+
+    /// That of the next `len` bytes for `to`.
+    #[inline]
+    fn passage(&self, to: Rank, len: u32) -> Passage {
+        if self.sending.has_lane_to(to) {
+            return Passage::Lane;
+        }
+        let repeats = self.mapping.repeats().get(to as usize).filter(|_| self.setup.incarnation > 0);
+        let end = self.sending.appended_for(to) + u64::from(len);
+        if repeats.is_some_and(|it| end < it.load(Relaxed)) { Passage::Repeat } else { Passage::Daemon }
     }
 
     /// Wakes the daemon for a hold. If no receipt has done that, it is to time the saving from now.
@@ -178,6 +189,8 @@ impl Port for RankEnd {
                 self.reasons.end_observations(must_hold);
                 must_hold.then(|| self.gate.demand_hold());
             }
+            let passage = self.passage(to, span.len);
+            self.gate.note_passage(passage);
             let (hold, needs) = self.gate.before_append(to);
             self.carrying.carrier.note_append(needs);
             let is_new_hold = hold.is_some() && self.setup.protected;
@@ -190,7 +203,7 @@ impl Port for RankEnd {
                 held_for = Some(self.note_held(needs, cleared));
             }
             let is_minded = has_lane && !cleared.covers(needs) && self.mind(needs, cleared);
-            self.is_urgent |= !has_lane;
+            self.is_urgent |= passage == Passage::Daemon;
             if is_new_hold && !is_minded {
                 self.hand_over_hold();
             }
@@ -207,7 +220,7 @@ impl Port for RankEnd {
                     self.ship_from_log(|sending, cargo| sending.ship_latest(to, len - appended, cargo));
                 }
             }
-            if !(has_lane && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
+            if !(passage != Passage::Daemon && is_same_run && self.count(Counted::BytesFor(to), span.len)) {
                 self.mention(&Record::Appended { to, span });
             }
             if appended < len && self.is_urgent {
@@ -246,6 +259,10 @@ impl Port for RankEnd {
             Report::Receipt(Receipt::Decided { call, .. }) => is_glance(call),
             Report::Receipt(Receipt::Sent(_) | Receipt::Missed { .. }) => true,
             Report::Receipt(Receipt::Forecast(_)) => std::mem::take(&mut self.can_forecast_wait),
+            // The daemon asks about a wait only once it has lasted for a tick.
+            Report::Awaiting { .. } => true,
+            // This comes again with each message that is received, and only shows that there is no stalemate.
+            Report::Throttle(source) => self.receiving.merger.is_throttled(source),
             _ => false,
         };
         if matches!(&report, Report::Receipt(receipt) if receipt.holds_sends()) {

@@ -1,15 +1,17 @@
-//! When a rank may have [lanes](crate::lane). Replay never uses one, so all that it proves stays with the daemons.
+//! When a rank may have [lanes](crate::lane). Ranks that replay together may, but no stream that its daemon has to compare.
 
 use super::{HostedRank, Stage};
 use crate::machine::{Context, World};
 use crate::{IncarnationId, Rank};
 
 impl HostedRank {
-    pub fn may_use_lanes(&self) -> bool {
-        self.stage == Stage::Running
-            && (self.incarnation_id.incarnation == 0 || self.on_new_ground)
-            && !self.log.is_behind()
-            && !self.is_isolated()
+    /// A rank that is on new ground, and has sent less than the first time, has diverged.
+    fn may_use_lanes(&self) -> bool {
+        self.stage == Stage::Running && !(self.on_new_ground && self.log.owes_ranks()) && !self.is_isolated()
+    }
+
+    pub fn may_use_logger_lanes(&self) -> bool {
+        self.may_use_lanes() && (self.incarnation_id.incarnation == 0 || self.on_new_ground)
     }
 
     pub fn open_outlet(&mut self, to: IncarnationId, cx: &mut Context<impl World>) -> Option<u64> {

@@ -327,6 +327,7 @@ impl<B: Buffer> Engine<B> {
         self.report_matches(port);
         if self.mailbox.unexpected_bytes > self.unexpected_limit
             && !self.awaits(source, probe)
+            && (self.replay.is_none() || self.mailbox.is_far_ahead(source, self.unexpected_limit))
             && self.throttled.insert(source)
         {
             port.report(Report::Throttle(source));

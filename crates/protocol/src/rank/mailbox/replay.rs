@@ -5,7 +5,7 @@
 //! for, or by a later match that MPI's rules of order would otherwise forbid. Since a
 //! forecast may never have come true, every match is checked against those rules.
 
-use super::{Mailbox, accepts, peer};
+use super::{Mailbox, OVERHEAD, accepts, peer};
 use crate::Rank;
 use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
@@ -92,6 +92,14 @@ impl<B: Buffer> Mailbox<B> {
         };
         self.peers[source as usize].as_ref()?.unexpected.front().filter(|first| first.sequence < next)?;
         self.in_the_way(source, next - 1, u64::MAX)
+    }
+
+    /// Whether this source's unexpected messages take more than its share of `limit`. Survivors send their logs far ahead,
+    /// which is no reason to slow a rank that replays in step with this one.
+    pub fn is_far_ahead(&self, source: Rank, limit: usize) -> bool {
+        let mut waiting = self.peers[source as usize].iter().flat_map(|peer| &peer.unexpected);
+        let share = limit / self.peers.len();
+        waiting.try_fold(share, |left, message| left.checked_sub(OVERHEAD + message.payload.len())).is_none()
     }
 
     pub fn start_replay(&mut self) {

@@ -9,7 +9,7 @@ use crate::env::Env;
 use crate::rng::Rng;
 use crate::workload::Entry;
 use crate::{Bug, Moment};
-use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Piece};
+use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Passage, Piece};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Report;
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank};
@@ -91,6 +91,7 @@ impl RankLanes {
             self.noteworthy.push("observations that could not be carried");
             self.gate.demand_hold();
         }
+        self.gate.note_passage(if self.outlets.contains_key(&to) { Passage::Lane } else { Passage::Daemon });
         let (hold, needs) = self.gate.before_append(to);
         carrier.note_append(needs);
         if let Some((_, backlog)) = self.outlets.get_mut(&to) {
