@@ -41,6 +41,7 @@ mod handover;
 mod heap;
 mod held_time;
 mod lanes;
+mod late_close;
 mod left_output;
 mod leftovers;
 mod life;

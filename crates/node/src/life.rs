@@ -5,6 +5,7 @@ use crate::blocking::Blocking;
 use crate::counters::{costs, reports};
 use crate::event_loop::EventLoop;
 use crate::heap::Holes;
+use crate::late_close::LateClose;
 use crate::lookout::Lookout;
 use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
@@ -108,8 +109,9 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     };
     event_loop.state.member.stop();
     crate::code::clear_store(&event_loop.state.store);
+    let late_close = LateClose::of_store(&event_loop.state.store, &blocking);
     event_loop.state.vault.close();
-    drop((event_loop, serving));
+    drop((event_loop, serving, late_close));
     Ok(code)
 }
 
