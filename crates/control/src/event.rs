@@ -64,6 +64,11 @@ pub enum What {
         rank: Rank,
         incarnation: Incarnation,
     },
+    /// It has caught up, and until now it has waited for its predecessor's lease to end.
+    RankAwaitedLease {
+        rank: Rank,
+        waited_ms: u64,
+    },
     /// Its machine lives, and has long kept it from running. Regrow leaves it so.
     RankStopped {
         rank: Rank,
@@ -210,6 +215,9 @@ impl fmt::Display for What {
                 write!(f, "rank {rank} replays from its checkpoint {checkpoint}")
             }
             What::RankCaughtUp { rank, .. } => write!(f, "rank {rank} has caught up"),
+            What::RankAwaitedLease { rank, waited_ms } => {
+                write!(f, "rank {rank} has waited {waited_ms} ms for its predecessor's lease on files to end")
+            }
             What::RankStopped { rank, machine, pid, by } => {
                 let (cause, remedy) = explain_stop(*by, pid);
                 write!(

@@ -133,7 +133,10 @@ impl EventFormatter {
                 Some(story::line(&event.what))
             }
             // The end is told last of all, after the program's output.
-            What::Started { .. } | What::RankRestored { .. } | What::Ended(_) => None,
+            What::Started { .. }
+            | What::RankRestored { .. }
+            | What::RankAwaitedLease { .. }
+            | What::Ended(_) => None,
             _ => Some(story::line(&event.what)),
         }
     }

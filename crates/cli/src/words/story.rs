@@ -103,6 +103,9 @@ fn summary(alike: &[&Event]) -> String {
         }
         What::RankRestored { .. } => format!("{ranks} are restored, and replay"),
         What::RankCaughtUp { .. } => format!("{ranks} have caught up"),
+        What::RankAwaitedLease { .. } => {
+            format!("{ranks} have waited for their predecessors' leases on files to end")
+        }
         What::RankStopped { by, .. } => {
             let (cause, remedy) = explain_stop(*by, "PID");
             format!(
@@ -196,6 +199,7 @@ fn rank_of(what: &What) -> Option<Rank> {
         | What::RankRestored { rank, .. }
         | What::RankStopped { rank, .. }
         | What::RankContinued { rank }
+        | What::RankAwaitedLease { rank, .. }
         | What::RankCaughtUp { rank, .. } => Some(rank),
         _ => None,
     }

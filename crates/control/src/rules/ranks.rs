@@ -24,6 +24,8 @@ pub(super) struct RankNotes {
     /// Where it could not start, since it last could.
     unfit: Vec<MachineId>,
     restored: Option<Incarnation>,
+    /// The latest incarnation that has told of its wait for a lease.
+    awaited_lease: Incarnation,
     /// The incarnation and number of the latest [`Proposal::Stopped`].
     last_stop: (Incarnation, u64),
     /// It had exited, has been restarted, and has not exited again.
@@ -98,6 +100,11 @@ impl Ledger {
                 self.notes.get(&incarnation_id.rank).is_none_or(|notes| !notes.is_terminated)
             }),
             Proposal::CaughtUp { incarnation_id } => holds(incarnation_id, &|rank| rank.recovering),
+            Proposal::AwaitedLease { incarnation_id, .. } => holds(incarnation_id, &|_| {
+                self.notes
+                    .get(&incarnation_id.rank)
+                    .is_none_or(|notes| notes.awaited_lease < incarnation_id.incarnation)
+            }),
             Proposal::Exited { incarnation_id, .. } => holds(incarnation_id, &|rank| {
                 rank.exit.is_none()
                     || self.notes.get(&incarnation_id.rank).is_some_and(|notes| notes.is_encore)
@@ -131,6 +138,10 @@ impl Ledger {
                 // Only now is the restore known to have worked.
                 self.notes.entry(incarnation_id.rank).or_default().unfit.clear();
                 self.caught_up(incarnation_id);
+            }
+            Proposal::AwaitedLease { incarnation_id: IncarnationId { rank, incarnation }, waited_ms } => {
+                self.notes.entry(rank).or_default().awaited_lease = incarnation;
+                self.record(What::RankAwaitedLease { rank, waited_ms });
             }
             Proposal::Stopped { incarnation_id: IncarnationId { rank, incarnation }, number, stop } => {
                 self.notes.entry(rank).or_default().last_stop = (incarnation, number);

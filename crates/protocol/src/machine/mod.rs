@@ -220,6 +220,7 @@ impl Machine {
                 None if cx.roster.end.is_some() => {}
                 None if incarnation_id.incarnation == 0 => {
                     let nothing = Inheritance {
+                        sealed: Time::ZERO,
                         checkpoint: None,
                         durable: 0,
                         base: ORIGIN,

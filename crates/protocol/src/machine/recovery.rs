@@ -38,6 +38,8 @@ pub struct Inheritance {
     pub receipts: Vec<u8>,
     /// A list of the stretches that those may depend on, and that may be unsafe.
     pub legacy: Vec<u8>,
+    /// No predecessor has been granted a lease that began later.
+    pub sealed: Time,
 }
 
 pub enum Progress {
@@ -70,6 +72,8 @@ pub struct Recovery {
     /// When the members were first asked, and when last.
     began: Option<Time>,
     asked: Option<Time>,
+    /// When enough members of every set had answered.
+    sealed: Option<Time>,
     /// Members that did not deliver, when, and why.
     failed: BTreeMap<MachineId, (Time, String)>,
     /// When a member first did not deliver, since the last progress.
@@ -98,6 +102,7 @@ impl Recovery {
             answers: BTreeMap::new(),
             began: None,
             asked: None,
+            sealed: None,
             failed: BTreeMap::new(),
             troubled: None,
             fetching: Vec::new(),
@@ -154,6 +159,10 @@ impl Recovery {
         if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {
             (self.began, self.asked) = (self.began.or(Some(cx.now)), Some(cx.now));
             self.seal(cx);
+        }
+        let has_answered = |member| self.answers.contains_key(&member);
+        if self.sets.iter().all(|set| set.is_readable(cx.config.replicas, has_answered)) {
+            self.sealed.get_or_insert(cx.now);
         }
         if self.checkpoint.is_none() && !self.is_loading {
             self.fetch(cx);
@@ -326,7 +335,8 @@ impl Recovery {
             .filter_map(|answer| answer.durable)
             .map(|id| id.number)
             .fold(before, u64::max);
-        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy })
+        let sealed = self.sealed.unwrap_or(cx.now);
+        Progress::Done(Inheritance { checkpoint, durable, base, receipts, legacy, sealed })
     }
 
     /// `None` while a longer log might have been acknowledged than any that can be had.

@@ -201,6 +201,8 @@ pub enum Proposal {
     Restored { incarnation_id: IncarnationId, checkpoint: u64 },
     /// The rank has replayed all of its receipts, and has sent and printed again all that is known to have left it.
     CaughtUp { incarnation_id: IncarnationId },
+    /// Until just now the rank could not change a file, since a predecessor might have had a lease.
+    AwaitedLease { incarnation_id: IncarnationId, waited_ms: u64 },
     /// All that the rank needs is on k members of the set with this version. Forget older sets.
     Settled { incarnation_id: IncarnationId, set: u64 },
     /// Vaults have lost copies of the rank's checkpoints, or those have been made again. Each incarnation numbers its

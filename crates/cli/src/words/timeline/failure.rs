@@ -19,6 +19,8 @@ pub struct Failure {
     pub restored_ms: Option<u64>,
     /// When the last had caught up. If none has to, when it was noticed. If some never did, the leg's end.
     pub ended_ms: u64,
+    /// The longest that one of them then waited for its predecessor's lease. It counts as replaying.
+    pub lease_ms: u64,
     /// When there were k copies of everything again.
     pub repaired_ms: Option<u64>,
     pub outcome: Outcome,
@@ -81,12 +83,13 @@ impl Failure {
         let ended = self.ended_ms.max(self.began_ms);
         let noticed = self.noticed_ms.unwrap_or(ended).clamp(self.began_ms, ended);
         let restored = self.restored_ms.unwrap_or(ended).clamp(noticed, ended);
-        [noticed - self.began_ms, restored - noticed, ended - restored]
+        [noticed - self.began_ms, restored - noticed, ended - restored + self.lease_ms]
     }
 
     /// Takes in one that came later.
     pub(super) fn absorb(&mut self, later: Failure) {
         (self.restored_ms, self.ended_ms) = (later.restored_ms, later.ended_ms);
+        self.lease_ms = later.lease_ms;
         self.is_accident |= later.is_accident;
         self.machines.extend(later.machines);
         self.losses += later.losses;

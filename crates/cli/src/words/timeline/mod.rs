@@ -226,6 +226,12 @@ impl Timeline {
                 self.extend_failure(at).restored_ms = Some(at);
             }
             What::RankCaughtUp { rank, .. } if self.replaying.remove(rank) => _ = self.extend_failure(at),
+            What::RankAwaitedLease { waited_ms, .. } => {
+                if let Some(failure) = self.failures.last_mut().filter(|_| self.replaying.is_empty()) {
+                    failure.lease_ms =
+                        failure.lease_ms.max(at.saturating_sub(failure.ended_ms).min(*waited_ms));
+                }
+            }
             What::WaitOver if std::mem::take(&mut self.is_waiting) => _ = self.extend_failure(at),
             What::RankRestored { .. } | What::RankCaughtUp { .. } | What::WaitOver => {}
             What::RedundancyRestored { .. } => {
@@ -454,5 +460,16 @@ mod tests {
             assert_eq!(timeline.missing, 20);
             assert!(timeline.failures.windows(2).all(|pair| pair[0].ended_ms <= pair[1].began_ms));
         }
+    }
+
+    #[test]
+    fn a_wait_for_a_lease_is_time_lost_where_it_outlasts_replay() {
+        let lost_ms = |waited_ms| {
+            let mut story = Story::start(5);
+            story.wait(9000).crash(1).wait(500).catch_up(1..2).wait(2000);
+            story.tell(What::RankAwaitedLease { rank: 1, waited_ms });
+            Timeline::of(&story.events, Present::Unknown).lost_ms()
+        };
+        assert_eq!([300, 2400].map(lost_ms), [800, 2500]);
     }
 }

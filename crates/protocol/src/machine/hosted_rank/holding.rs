@@ -4,6 +4,7 @@
 
 use super::{HostedRank, Stage};
 use crate::machine::{Context, LEASE, World};
+use crate::roster::Proposal;
 use crate::{Destination, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,8 +104,19 @@ impl HostedRank {
         true
     }
 
+    /// That wait is part of the time lost to a failure, and may come after the rank has caught up.
+    fn time_wait_for_predecessor(&mut self, cx: &mut Context<impl World>) {
+        if cx.now < self.sole_from {
+            self.awaits_predecessor = self.awaits_predecessor.or(self.effect.and(Some(cx.now)));
+        } else if let Some(since) = self.awaits_predecessor.take().filter(|_| !self.recovering) {
+            let waited_ms = (cx.now - since).as_millis() as u64;
+            cx.world.propose(Proposal::AwaitedLease { incarnation_id: self.incarnation_id, waited_ms });
+        }
+    }
+
     /// Lets the rank affect the world outside, once its loggers have shown that it has no successor.
     pub(super) fn permit_effect(&mut self, cx: &mut Context<impl World>) {
+        self.time_wait_for_predecessor(cx);
         let pinged = self.effect.into_iter().chain(self.helpers_effect).min();
         let Some(pinged) = pinged.filter(|_| cx.now >= self.sole_from) else { return };
         let unsealed = if cx.config.protected {

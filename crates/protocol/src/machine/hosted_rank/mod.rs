@@ -83,6 +83,8 @@ pub struct HostedRank {
     helpers_effect: Option<Time>,
     /// When every lease of an earlier incarnation has run out, with slack for clocks that drift.
     sole_from: Time,
+    /// Since when the rank has been waiting for that.
+    awaits_predecessor: Option<Time>,
 }
 
 impl HostedRank {
@@ -92,7 +94,7 @@ impl HostedRank {
         pool: &mut Pool,
         cx: &mut Context<impl World>,
     ) -> Option<HostedRank> {
-        let Inheritance { checkpoint, durable, base, receipts, legacy } = inheritance;
+        let Inheritance { checkpoint, durable, base, receipts, legacy, sealed } = inheritance;
         let number = checkpoint.as_ref().map_or(0, |(id, _)| id.number);
         // What recovery found may be on fewer than k machines, so it is stored again before it counts.
         let adopted = checkpoint.map(|(id, manifest)| {
@@ -156,11 +158,12 @@ impl HostedRank {
             unrepeated: manifest.map(|manifest| (*manifest.unrepeated).clone()).unwrap_or_default(),
             effect: None,
             helpers_effect: None,
+            awaits_predecessor: None,
             // A resume has waited out the leases of the last leg.
             sole_from: if incarnation_id.incarnation <= cx.roster.first_incarnation() {
                 Time::ZERO
             } else {
-                cx.now + super::LEASE * 5 / 4
+                cx.now.max(sealed + super::LEASE * 5 / 4)
             },
         };
         if printed != Mark::START {
