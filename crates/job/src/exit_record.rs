@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 const NOTES: &str = "farewells";
@@ -32,6 +33,8 @@ pub struct ExitRecord {
     /// Whether the consensus group decided `end`. If not, this daemon gave up by itself, and the
     /// job may be going on without it.
     pub committed: bool,
+    /// For how long a lease that this daemon gave could still run. For the whole job, it is known only if every machine has said.
+    pub leases_left: Option<Duration>,
 }
 
 impl ExitRecord {
@@ -53,6 +56,7 @@ struct Note {
     costs: BTreeMap<String, Costs>,
     end: End,
     committed: bool,
+    leases_left: Option<Duration>,
     version: u64,
 }
 
@@ -70,7 +74,7 @@ impl Note {
 impl JobDir {
     /// Writes the exit record atomically. It is synced when this returns.
     pub fn write_exit_record(&self, exit_record: &ExitRecord) -> io::Result<()> {
-        let ExitRecord { machine, view, ranks, costs, end, committed } = exit_record;
+        let ExitRecord { machine, view, ranks, costs, end, committed, leases_left } = exit_record;
         let note = Note {
             job: self.description().id,
             machine: machine.clone(),
@@ -78,6 +82,7 @@ impl JobDir {
             costs: costs.clone(),
             end: end.clone(),
             committed: *committed,
+            leases_left: *leases_left,
             version: view.roster.version,
         };
         let views = self.leg_path().join(VIEWS);
@@ -117,9 +122,17 @@ impl JobDir {
         // Of two that knew the same roster, a daemon's says why the job ended, and a console's guess does not.
         notes.sort_by_key(|note| (note.authority(), note.machine != ExitRecord::UNANSWERED));
         let views = self.leg_path().join(VIEWS);
-        let (best, view) =
+        let (best, view): (_, View) =
             notes.iter().rev().find_map(|note| Some((note, read(&views.join(note.view_name()))?)))?;
+        // A name that two lives of a machine have had is there once.
+        let committed = notes.iter().filter(|note| note.committed);
+        let leases =
+            BTreeMap::from_iter(committed.filter_map(|note| Some((&note.machine, note.leases_left?))));
+        let machines = &view.roster.machines;
+        let have_all_said =
+            leases.len() == machines.len() && machines.values().all(|it| leases.contains_key(&it.name));
         Some(ExitRecord {
+            leases_left: leases.into_values().max().filter(|_| have_all_said),
             machine: best.machine.clone(),
             view,
             ranks: notes.iter().flat_map(|note| note.ranks.iter().cloned()).collect(),

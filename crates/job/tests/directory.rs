@@ -63,6 +63,7 @@ fn job() -> (TempDir, JobDir) {
 
 fn exit_record(machine: &str, rank: u32, version: u64, code: i32, committed: bool) -> ExitRecord {
     ExitRecord {
+        leases_left: None,
         machine: machine.into(),
         view: View { roster: Arc::new(Roster { version, ..Roster::default() }), ..View::default() },
         ranks: vec![RankReport { rank, ..RankReport::default() }],

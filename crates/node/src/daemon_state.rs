@@ -58,6 +58,8 @@ pub struct DaemonState {
     pub archivist: Archivist,
     /// Set once the job could be resumed.
     pub fence: Option<Fence>,
+    /// That of the latest lease which it has given.
+    pub leases_end: Time,
     pub roster: Arc<Roster>,
     pub cores: Cores,
     pub binder: Option<crate::binding::Binder>,
@@ -92,8 +94,15 @@ pub struct DaemonIo<'a> {
 }
 
 impl DaemonState {
+    /// `None` while a rank could still be given another.
+    pub fn leases_left(&self) -> Option<std::time::Duration> {
+        let is_over = !self.rank_processes.values().any(RankProcess::is_running);
+        is_over.then(|| self.leases_end.saturating_sub(self.clock.now()))
+    }
+
     /// By the machine's clock.
-    fn end_of_lease(&self, rank: Rank, until: Time) -> std::time::Duration {
+    fn end_of_lease(&mut self, rank: Rank, until: Time) -> std::time::Duration {
+        self.leases_end = self.leases_end.max(until);
         if let Some(rank_process) = self.rank_processes.get(&rank)
             && self.fence.as_ref().is_some_and(|fence| fence.has_begun_to_hold_ranks())
         {

@@ -274,6 +274,7 @@ fn write_exit_record(
         costs,
         end,
         committed,
+        leases_left: state.leases_left(),
     };
     let job = state.job.clone();
     let writing = state

@@ -200,6 +200,7 @@ pub fn start(
             vault,
             archivist,
             fence: None,
+            leases_end: Default::default(),
             roster: Arc::default(),
             cores: Cores::Shared,
             binder: crate::binding::Binder::of(description, blocking)?,

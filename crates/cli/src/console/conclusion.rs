@@ -64,8 +64,15 @@ impl Console {
         if last.is_none_or(|last| committed && !last.committed) {
             let machine = if ending.is_from_silence { ExitRecord::UNANSWERED } else { "console" };
             let (machine, view) = (machine.to_owned(), self.view().clone());
-            let exit_record =
-                ExitRecord { machine, view, ranks: Vec::new(), costs: [].into(), end, committed };
+            let exit_record = ExitRecord {
+                machine,
+                view,
+                ranks: Vec::new(),
+                costs: [].into(),
+                end,
+                committed,
+                leases_left: None,
+            };
             // Without it, `regrow status` and `regrow resume` take the job for halted.
             self.despite_outage(&mut is_patient, signals, |console| {
                 console.job.write_exit_record(&exit_record)

@@ -202,6 +202,7 @@ mod tests {
     fn exit_record(version: u64, code: i32, committed: bool) -> ExitRecord {
         let end = End { code, halted: !committed, report: String::new() };
         ExitRecord {
+            leases_left: None,
             machine: "m1".into(),
             view: view(version, false),
             ranks: vec![],

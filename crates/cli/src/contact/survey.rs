@@ -33,6 +33,8 @@ pub struct Survey {
     pub answered: HashMap<MachineId, Costs>,
     /// The same for those that have left, by name.
     pub left: BTreeMap<String, Costs>,
+    /// See [`ExitRecord::leases_left`](regrow_job::ExitRecord::leases_left).
+    pub leases_left: Option<Duration>,
     /// Addresses that could not be reached, and whether that is because nothing listens there.
     pub failed: HashMap<SocketAddr, bool>,
     /// The daemons that would not talk to this command, and why.
@@ -69,7 +71,7 @@ impl Survey {
         if let Some(exit_record) = exit_record.take_if(|exit_record| exit_record.committed || !has_quorum) {
             let is_newest = exit_record.view.roster.version >= survey.view.roster.version;
             survey.add_reports(exit_record.ranks);
-            survey.left = exit_record.costs;
+            (survey.left, survey.leases_left) = (exit_record.costs, exit_record.leases_left);
             if is_newest {
                 survey.view = exit_record.view;
             }

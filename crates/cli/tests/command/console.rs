@@ -69,6 +69,7 @@ fn write_exit_record_after(job: &JobDir, code: i32, stdout: &str) {
     let finish = Finish { printed: [stdout.len() as u64, 0], digest, ..Finish::default() };
     std::sync::Arc::make_mut(&mut view.roster).finishes = std::sync::Arc::new([(0, finish)].into());
     job.write_exit_record(&ExitRecord {
+        leases_left: None,
         machine: "m0".into(),
         view,
         ranks,

@@ -66,6 +66,7 @@ fn a_finished_job_whose_exit_record_is_damaged_or_unreadable_is_not_run_again() 
     let roster = Roster { version: 2, end: Some(end.clone()), ..Roster::default() }.into();
     let view = View { roster, state: JobState::Finished, ..View::default() };
     let exit_record = regrow_job::ExitRecord {
+        leases_left: None,
         machine: "m0".into(),
         view,
         ranks: vec![],

@@ -158,8 +158,15 @@ fn a_job_that_has_finished_and_whose_port_is_anothers() {
     let end = End { code: 0, halted: false, report: String::new() };
     let roster = Roster { version: 2, end: Some(end.clone()), ..Roster::default() }.into();
     let view = View { roster, state: JobState::Finished, ..View::default() };
-    let exit_record =
-        ExitRecord { machine: "m0".into(), view, ranks: vec![], costs: [].into(), end, committed: true };
+    let exit_record = ExitRecord {
+        machine: "m0".into(),
+        view,
+        ranks: vec![],
+        costs: [].into(),
+        end,
+        committed: true,
+        leases_left: None,
+    };
     job.write_exit_record(&exit_record).unwrap();
     let listener = Listener::bind(job.description().hosts[0].address).unwrap();
     let _serving = listener.serve(Credentials::fresh(Key::generate(), false), drop).unwrap();

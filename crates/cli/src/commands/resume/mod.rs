@@ -55,6 +55,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     // Another may have begun a leg before the lock was had.
     let last = JobDir::open_own(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
+    let surveyed = Instant::now();
     let mut choice = judge(&last, &survey, options.archive)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
     refuse_copy_beside_original(&last)?;
     let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
@@ -71,7 +72,12 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 
     let job = begin_leg(&last, &survey, &choice, description)?;
     // Some ranks may live, and hold a lease. So they may if a job that seems stopped has been put back from a backup.
-    thread::sleep(LEASE * 5 / 4);
+    thread::sleep(
+        match survey.leases_left.filter(|_| is_from_stop(&survey, &choice) && !files.are_copies()) {
+            Some(left) => (left * 5 / 4).saturating_sub(surveyed.elapsed()),
+            None => LEASE * 5 / 4,
+        },
+    );
     // A late call that has landed by now is taken back like any other.
     let _ = std::fs::remove_dir_all(job.path().join("late"));
     files.put_back()?;
