@@ -21,6 +21,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 const CHUNK: u64 = 128 << 10;
 /// How much is read or written at a time.
 const BUFFER: u64 = 1 << 20;
+/// How much the disk is given at a time.
+const STRIDE: u64 = 16 << 20;
 /// The room that an archive leaves on its disk, for the job's output and the program's own files.
 /// Every machine may be about to write a buffer, so it grows with them. It is a twentieth of the disk at most.
 const RESERVE: u64 = 256 << 20;
@@ -51,7 +53,7 @@ pub struct Label {
 }
 
 impl Archive {
-    /// Copies a checkpoint, for as long as it `is_wanted`. It is synced when this returns.
+    /// Copies a checkpoint, for as long as it `is_wanted`. Returns its file, which is synced.
     pub fn write_part(
         &self,
         rank: Rank,
@@ -59,7 +61,7 @@ impl Archive {
         original_len: u64,
         read_at: impl Fn(&mut [u8], u64) -> io::Result<()>,
         is_wanted: impl Fn() -> bool,
-    ) -> io::Result<()> {
+    ) -> io::Result<File> {
         self.job.require_own()?;
         let directory = self.path();
         [directory.parent().expect("it is in the job's"), &directory]
@@ -72,7 +74,18 @@ impl Archive {
         let (mut codec, mut digest, mut len) = (Codec::default(), Xxh3Default::new(), 0);
         let (mut writer, mut buffer) =
             (BufWriter::with_capacity(BUFFER as usize, &file), vec![0; BUFFER as usize]);
+        let mut flushed = 0;
         for at in (0..original_len).step_by(CHUNK as usize) {
+            if len >= flushed + STRIDE + BUFFER {
+                // Pages that are dirty stay, and set out for the disk while the rest is copied.
+                let _ = rustix::fs::fadvise(
+                    &file,
+                    flushed,
+                    NonZeroU64::new(STRIDE),
+                    rustix::fs::Advice::DontNeed,
+                );
+                flushed += STRIDE;
+            }
             if !is_wanted() {
                 return Err(io::Error::other("it was given up"));
             }
@@ -97,9 +110,7 @@ impl Archive {
         label.extend((label.len() as u32).to_le_bytes());
         file.write_all(&label)?;
         file.sync_all()?;
-        // It may never be read, and would push the program's files out of memory.
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-        files::sync_directory(&directory)
+        files::sync_directory(&directory).map(|()| file)
     }
 
     /// Hands a rank's checkpoint to `sink`. Only success says that what it got was right.

@@ -22,9 +22,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-/// They are done in order, so nothing is written after it has been discarded.
+/// How many ranks' parts a machine writes at once. One core compresses less than a disk takes.
+const WRITERS: usize = 4;
+
+/// Only writes overlap, so nothing is written after it has been discarded.
 pub enum ArchiveTask {
     Write { part: Part, id: CheckpointId, checkpoint: Fetched },
     SyncOwnDisk { archive: u64 },
@@ -44,15 +48,33 @@ pub struct Desk {
 
 impl Desk {
     pub fn work(&self, tasks: Receiver<ArchiveTask>, _: &Blocking) {
+        thread::scope(|scope| self.work_in(scope, tasks));
+    }
+
+    fn work_in<'a>(&'a self, scope: &'a Scope<'a, '_>, tasks: Receiver<ArchiveTask>) {
+        let mut writers: Vec<ScopedJoinHandle<()>> = Vec::new();
         // This machine's parts of the latest archive.
         let mut parts: Vec<(u64, Rank)> = Vec::new();
         for task in tasks {
+            // A job that goes on is in no hurry, and needs its cores.
+            let beside = if matches!(&task, ArchiveTask::Write { part, .. } if part.is_last) {
+                WRITERS - 1
+            } else {
+                0
+            };
+            for writer in writers.drain(..writers.len().saturating_sub(beside)) {
+                writer.join().expect("a panic ends the process");
+            }
             let cleared = match task {
                 ArchiveTask::Write { part, id, checkpoint } => {
                     let archive = part.archive;
                     parts.retain(|&(of, _)| of == archive);
                     parts.push((archive, id.rank));
-                    self.write(part, id, checkpoint);
+                    match thread::Builder::new().spawn_scoped(scope, move || self.write(part, id, checkpoint))
+                    {
+                        Ok(writer) => writers.push(writer),
+                        Err(cause) => self.fail(archive, format!("cannot start a thread: {cause}")),
+                    }
                     continue;
                 }
                 ArchiveTask::SyncOwnDisk { archive } => {
@@ -132,7 +154,12 @@ impl Desk {
         let write = |_| {
             let open_files = Undo::in_job(self.job.path()).look_at(&open_files, is_last)?;
             let state = RankState { number: id.number, printed, open_files };
-            directory.write_part(id.rank, state, source.len(), read, is_wanted)
+            let file = directory.write_part(id.rank, state, source.len(), read, is_wanted)?;
+            if !is_last {
+                // It may never be read, and would push the program's files out of memory.
+                let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+            }
+            Ok(())
         };
         match wait_out(|cause| may_pass(cause) && source.failure.get().is_none() && is_wanted(), write) {
             Ok(()) => (self.notify)(Done::Written { archive, rank: id.rank }),
@@ -203,8 +230,13 @@ fn copy(
 ) -> io::Result<(u64, Fetched)> {
     let work = move |progress: &Progress| {
         let load_into = |file: File| {
-            let landing =
-                Landing { file: LargeFile::new(file), checksums: Checksums::default(), patience, progress };
+            let landing = Landing {
+                file: LargeFile::new(file),
+                checksums: Checksums::default(),
+                buffer: Vec::new(),
+                patience,
+                progress,
+            };
             let mut sink = BufWriter::with_capacity(1 << 20, landing);
             let number = read(&mut sink).and_then(|number| sink.flush().map(|()| number));
             // Dropping the buffer would wait for the store once more.
@@ -226,6 +258,8 @@ type Sink<'a> = BufWriter<Landing<'a>>;
 struct Landing<'a> {
     file: Arc<LargeFile>,
     checksums: Checksums,
+    /// It is lent to the thread that makes each write, and lost if that hangs.
+    buffer: Vec<u8>,
     patience: Duration,
     progress: &'a Progress,
 }
@@ -233,8 +267,11 @@ struct Landing<'a> {
 impl Write for Landing<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.progress.note()?;
-        let (file, copy, at) = (self.file.clone(), bytes.to_vec(), self.checksums.covered());
-        with_patience(self.patience, move |_| file.file().write_all_at(&copy, at))??;
+        let (file, mut copy, at) =
+            (self.file.clone(), std::mem::take(&mut self.buffer), self.checksums.covered());
+        bytes.clone_into(&mut copy);
+        self.buffer =
+            with_patience(self.patience, move |_| file.file().write_all_at(&copy, at).map(|()| copy))??;
         self.checksums.update(bytes);
         Ok(bytes.len())
     }
