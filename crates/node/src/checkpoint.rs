@@ -8,12 +8,14 @@ use crate::blocking::Blocking;
 use crate::log::{Block, Extents, LargeFile, Log, Page, Place};
 use crate::memfd::private_memory;
 use crate::staging::Image;
+use regrow_huge_pages::{BATCH, Mapped};
 use regrow_protocol::Destination;
 use regrow_protocol::machine::{Manifest, Tail};
 use regrow_vault::{Checksums, Source, Stretch, with_patience};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -224,13 +226,18 @@ impl Fetched {
         let copied = with_patience(self.patience, move |progress| {
             let (image, mut buffer) = (private_memory("regrow-checkpoint")?, vec![0; CHUNK as usize]);
             image.set_len(len)?;
+            let mut mapped = Mapped::new(image.as_fd(), len).ok();
             for at in (0..len).step_by(CHUNK as usize) {
+                if let Some(mapped) = mapped.as_mut().filter(|_| at.is_multiple_of(BATCH)) {
+                    mapped.make_huge(at..at + BATCH);
+                }
                 let chunk = &mut buffer[..CHUNK.min(len - at) as usize];
                 bytes.read_by_pages(offset + at, chunk, || progress.note(), &Blocking::outside_the_loop())?;
                 if chunk.iter().any(|&byte| byte != 0) {
                     image.write_all_at(chunk, at)?;
                 }
             }
+            drop(mapped);
             Ok(image)
         });
         copied

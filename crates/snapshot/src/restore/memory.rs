@@ -20,6 +20,7 @@ use crate::sys::USER_TOP;
 
 /// Memory is filled in pieces, so that pages which the kernel has just zeroed are still in the cache.
 const PIECE: u64 = 2 << 20;
+const PUNCH_HOLE: u64 = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE) as u64;
 
 pub struct AddressSpace<'a> {
     image: &'a Image<'a>,
@@ -95,13 +96,17 @@ impl<'a> AddressSpace<'a> {
         script.call(libc::SYS_munmap, &[own.end, USER_TOP - own.end]);
         self.vdso.put_in_place(script);
 
+        let mut places = self.image.regions.iter().flat_map(|it| &it.pages).map(|it| offset + it.contents.at);
+        let first = places.clone().is_sorted().then(|| places.next()).flatten();
+        let mut freed = first.map_or(u64::MAX, |first| first.next_multiple_of(PIECE));
         for region in &self.image.regions {
-            self.map(script, region, file, offset);
+            self.map(script, region, file, offset, &mut freed);
         }
         self.set_bounds(script);
     }
 
-    fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64) {
+    /// What has been read of the image is freed, from `freed` on, so that the process is never in memory twice.
+    fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64, freed: &mut u64) {
         let Mapping { start, end, protection, settings, backing } = region.mapping;
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
@@ -145,6 +150,11 @@ impl<'a> AddressSpace<'a> {
                 let at = image_offset + pages.contents.at + done;
                 script.attempt(libc::SYS_madvise, &[address, len, libc::MADV_POPULATE_WRITE as u64]);
                 script.call_expecting(libc::SYS_pread64, &[image as u64, address, len, at], len);
+                let used = ((at + len) / PIECE * PIECE).saturating_sub(*freed);
+                if used > 0 {
+                    script.attempt(libc::SYS_fallocate, &[image as u64, PUNCH_HOLE, *freed, used]);
+                    *freed += used;
+                }
             }
         }
         if while_filling != protection {

@@ -42,6 +42,7 @@ pub const RESTORE_FAILED: i32 = 113;
 pub type Locate<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 
 /// Becomes the process whose image starts at `offset` in `image`. Returns only if that is impossible.
+/// An image that is open for writing is used up.
 ///
 /// The caller must have a single thread. Its descriptors are closed, except those that the image
 /// inherits. A failure after its memory is gone writes one line to stderr and exits with [`RESTORE_FAILED`].
