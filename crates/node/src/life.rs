@@ -10,7 +10,7 @@ use crate::lookout::Lookout;
 use crate::rank_process::RankProcess;
 use crate::rehearsal::Rehearsal;
 use crate::start::{NodeOptions, StartError, start};
-use regrow_control::{Standing, What};
+use regrow_control::{JobState, Standing, What};
 use regrow_job::{ExitRecord, JobDir, Reply};
 use regrow_protocol::roster::{End, Proposal};
 use regrow_undo::outage::outlast;
@@ -130,7 +130,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
     let (mut lookout, mut holes) = (Lookout::new(), Holes::default());
     let mut rehearsal = Rehearsal::default();
     loop {
-        event_loop.run_for_a_tick()?;
+        event_loop.run_for_a_tick_or_until(|it| it.view.roster.end.is_some())?;
         holes.tend(&event_loop.view.roster, event_loop.state.clock.now());
         rehearsal.tick(&event_loop.state, &event_loop.view);
         match (&event_loop.view.standing, &event_loop.view.roster.end, signal.load(Ordering::Relaxed)) {
@@ -175,7 +175,12 @@ fn tell_of_signal(event_loop: &mut EventLoop, signal: i32) -> io::Result<()> {
 
 fn linger(event_loop: &mut EventLoop, end: &End) -> io::Result<()> {
     let since = Instant::now();
-    let least = if end.code == 0 { Duration::ZERO } else { LINGER_AS_LOGGER };
+    // All that was printed before a stop's captures has been released with them.
+    let least = if end.code == 0 || event_loop.view.state == JobState::Stopped {
+        Duration::ZERO
+    } else {
+        LINGER_AS_LOGGER
+    };
     loop {
         let has_output = event_loop.machine.has_output()
             || event_loop.state.rank_processes.values().any(RankProcess::is_running);
