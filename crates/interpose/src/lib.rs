@@ -68,7 +68,7 @@ pub use script::{
 };
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
-pub use threads::{Entrance, Patience, is_rank, note_recorded_thread, thread};
+pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread, thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 
 use std::os::fd::RawFd;

@@ -363,15 +363,26 @@ pub fn watch_termination(call: Syscall) -> Option<Returned> {
     None
 }
 
-/// The result of a sleep, if a signal that the user has sent to the whole job ends it before it has begun.
+/// The result of a sleep that ends before it has begun: for a signal that the user has sent to the whole job, or in replay.
 pub fn interrupt_sleep(call: Syscall) -> Option<Returned> {
+    /// A longer one may be meant to let a timer run out.
+    const LONGEST_NAP: std::time::Duration = std::time::Duration::from_millis(100);
     let length = match call.number {
         SYS_nanosleep => Some(0),
         SYS_clock_nanosleep => (call.int(1) & TIMER_ABSTIME == 0).then_some(2),
         _ => return None,
     };
-    if !threads::is_rank() || !threads::before_sleep() {
-        return None;
+    match threads::is_rank().then(threads::before_sleep)? {
+        threads::Sleep::Interrupted => {}
+        threads::Sleep::Needless
+            if call.number == SYS_clock_nanosleep
+                && matches!(call.int(0), CLOCK_REALTIME | CLOCK_MONOTONIC) =>
+        {
+            let nap = std::time::Duration::try_from(call.input::<Timespec>(length?)?).ok()?;
+            // The clocks count it all the same.
+            return (nap <= LONGEST_NAP).then(|| crate::time::wait(call).unwrap_or(0));
+        }
+        threads::Sleep::Needless | threads::Sleep::AsAsked => return None,
     }
     if let Some(at) = length {
         call.output(at + 1, call.input::<Timespec>(at)?);

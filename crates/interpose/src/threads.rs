@@ -21,8 +21,18 @@ pub struct Entrance {
     pub enter: fn(Patience, Action),
     /// Whether this thread is inside Regrow already, as it is when a signal handler has interrupted it there.
     pub is_inside: fn() -> bool,
-    /// Runs the handler of a signal from the user, if one is due, and says so.
-    pub before_sleep: fn() -> bool,
+    /// Runs the handler of a signal from the user, if one is due.
+    pub before_sleep: fn() -> Sleep,
+}
+
+/// What becomes of a sleep that the program is about to begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sleep {
+    AsAsked,
+    /// The program has been given a signal.
+    Interrupted,
+    /// It follows a poll that has missed in replay, where no answer comes sooner for waiting.
+    Needless,
 }
 
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
@@ -107,8 +117,8 @@ pub fn is_inside() -> bool {
     ENTRANCE.get().is_some_and(|entrance| (entrance.is_inside)())
 }
 
-pub fn before_sleep() -> bool {
-    ENTRANCE.get().is_some_and(|entrance| (entrance.before_sleep)())
+pub fn before_sleep() -> Sleep {
+    ENTRANCE.get().map_or(Sleep::AsAsked, |entrance| (entrance.before_sleep)())
 }
 
 /// From now on other threads get no turn, as if the process had ended already. One that is busy could take every turn.

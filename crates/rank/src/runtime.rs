@@ -52,6 +52,8 @@ pub struct Runtime {
     /// The program's sends and receives.
     progress: u64,
     misses_in_a_row: u32,
+    /// Whether receipts have made the latest poll miss, and the program has not slept since.
+    has_replayed_miss: bool,
     hold_out: HoldOut,
     signals: Deliveries,
     /// The process that is the rank. A child that it forks has the same memory, and must keep quiet.
@@ -202,6 +204,7 @@ impl Runtime {
             link,
             progress: 0,
             misses_in_a_row: 0,
+            has_replayed_miss: false,
             hold_out: HoldOut::default(),
             signals: Deliveries::default(),
             pid: own_pid(),
@@ -358,6 +361,7 @@ impl Runtime {
             self.hold_out.end_choice(if let Answer::Several(given) = &answer { given.len() } else { 1 });
         }
         let missed = answer == Answer::Missed && !self.engine.is_replaying_receipts();
+        self.has_replayed_miss = answer == Answer::Missed && !missed;
         self.misses_in_a_row = if missed { self.misses_in_a_row.saturating_add(1) } else { 0 };
         if self.link.daemon().is_some_and(|daemon| daemon.note_poll(missed)) {
             self.describe_wait(Some(&query));

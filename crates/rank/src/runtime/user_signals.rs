@@ -8,6 +8,7 @@ use crate::link::Link;
 use crate::owner_lock::has_had_threads;
 use crate::recorder::finish_recall;
 use regrow_interpose::Patience;
+use regrow_interpose::Sleep;
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::{Call, GLANCE_BITS, Outcome, Receipt};
 use regrow_shm::USER_SIGNALS;
@@ -81,13 +82,18 @@ pub fn through_signals<T>(mut call: impl FnMut(&mut Runtime) -> Result<T, Interr
     }
 }
 
-/// Says whether the program has been given a signal. With threads, timing may decide how often it sleeps.
-pub fn before_sleep() -> bool {
-    let mut due = None;
+/// With threads, timing may decide how often the program sleeps, and a sleep may be for another thread.
+pub fn before_sleep() -> Sleep {
+    let (mut due, mut sleep) = (None, Sleep::AsAsked);
     if !has_had_threads() {
-        try_with(Patience::Brief, |runtime| due = runtime.signal_before_sleep());
+        try_with(Patience::Brief, |runtime| {
+            due = runtime.signal_before_sleep();
+            if std::mem::take(&mut runtime.has_replayed_miss) {
+                sleep = Sleep::Needless;
+            }
+        });
     }
-    due.map(Interrupted::deliver).is_some()
+    due.map(Interrupted::deliver).map_or(sleep, |()| Sleep::Interrupted)
 }
 
 impl Interrupted {
