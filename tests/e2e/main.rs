@@ -58,6 +58,7 @@ mod random_files;
 mod rank_variables;
 mod rebalancing;
 mod recovery;
+mod replaying;
 mod scripts;
 mod semaphores;
 mod sender_log;

@@ -78,6 +78,8 @@ pub struct Rank {
     pub receipts_saved: u64,
     pub spilled_bytes: u64,
     pub restored_deliveries: u64,
+    #[serde(default)]
+    pub replayed_percent: u64,
     pub payload_bytes: u64,
     pub pauses: Pauses,
     pub lateness: Lateness,

@@ -2,8 +2,8 @@
 
 use regrow_control::{Founder, Past, View};
 use regrow_job::{Description, Error, ExitRecord, FORMAT, Index, JobDir, RankReport, Resumed};
-use regrow_protocol::Destination;
-use regrow_protocol::roster::{Archived, End, Roster};
+use regrow_protocol::roster::{Archived, End, Machine, Roster};
+use regrow_protocol::{Destination, MachineId};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -80,6 +80,39 @@ fn a_job_is_private_and_opens_as_it_was_written() {
     assert_eq!((mode("."), mode("key"), mode("job.json")), (0o700, 0o600, 0o600));
     let opened = JobDir::open(job.path()).unwrap();
     assert_eq!((opened.description(), opened.key().to_hex()), (job.description(), job.key().to_hex()));
+}
+
+#[test]
+fn what_is_left_of_a_jobs_leases_is_known_only_if_every_life_of_every_machine_has_said() {
+    let left = |listed: &[&str], said: &[(&str, Option<u64>)]| {
+        let (_scratch, job) = job();
+        let address = job.description().hosts[0].address;
+        let machine = |&name: &&str| Machine {
+            name: name.into(),
+            rack: "r".into(),
+            address,
+            pid: 1,
+            platform: 0,
+            lost: false,
+            size: Default::default(),
+        };
+        let machines = Arc::new((1..).map(MachineId).zip(listed.iter().map(machine)).collect());
+        let view = View { roster: Arc::new(Roster { machines, ..Roster::default() }), ..View::default() };
+        for &(name, ms) in said {
+            let leases_left = ms.map(Duration::from_millis);
+            job.write_exit_record(&ExitRecord {
+                view: view.clone(),
+                leases_left,
+                ..exit_record(name, 0, 0, 75, true)
+            })
+            .unwrap();
+        }
+        job.last_exit_record().unwrap().leases_left.map(|it| it.as_millis())
+    };
+    assert_eq!(left(&["a", "b"], &[("a", Some(700)), ("b", Some(0))]), Some(700));
+    assert_eq!(left(&["a", "b"], &[("a", Some(0)), ("b", None)]), None);
+    assert_eq!(left(&["a", "b"], &[("a", Some(0)), ("c", Some(0))]), None);
+    assert_eq!(left(&["a", "b", "b"], &[("a", Some(0)), ("b", Some(0))]), None);
 }
 
 #[test]
