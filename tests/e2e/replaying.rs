@@ -18,12 +18,12 @@ fn replay_in_stretches(mut at_gate: impl FnMut(&mut Job, u64)) {
     job.stop().assert_same_as(&Job::run(OPTIONS, &program).stop().stdout);
 }
 
-/// Returns the share that rank 2 shows, once that is within `stretch`.
+/// Returns the greater share of the two, once that of rank 3, which sends to a survivor, is within `stretch`.
 fn reach(job: &mut Job, stretch: u64) -> u64 {
-    let status = job.wait_until("replay to get further", |status| {
-        status.ranks[2].incarnation == 1 && status.ranks[2].replayed_percent > 10 * (stretch - 1)
+    let status = job.wait_to_see("replay to get further", |status| {
+        status.ranks[3].incarnation == 1 && status.ranks[3].replayed_percent > 10 * (stretch - 1)
     });
-    status.ranks[2].replayed_percent
+    status.ranks[3].replayed_percent.max(status.ranks[2].replayed_percent)
 }
 
 #[test]

@@ -220,7 +220,7 @@ impl RankProcess {
                     self.unsaved.add(1);
                 }
                 self.offers.has_new_ground |= matches!(report, Report::NewGround);
-                self.replay.has_used_receipts |= matches!(report, Report::CaughtUp);
+                self.replay.note(&report);
                 news.events.push(RankEvent::Report(report));
             }
             Record::Receipts(readings) => {

@@ -309,7 +309,7 @@ impl RankProcess {
             board,
             inherited: Some(receipts_file),
             input,
-            replay: replay_progress::ReplayProgress::new(receipts.len() as u64),
+            replay: replay_progress::ReplayProgress::new(receipts),
             warming: job.protection.then(Warming::default),
             process: None,
             lingering: lingering::Lingering::new(job.wait_for_machines),
