@@ -1,5 +1,7 @@
 //! Keeps a job's build as the job is made, and starts ranks from the copies (`regrow_code`).
 
+use crate::blocking::Blocking;
+use crate::late_close::LateClose;
 use crate::process::{Launcher, give_up};
 use regrow_code::{Client, Form, LIBRARY, Name, Resolver, Store, unwatched};
 use regrow_job::JobDir;
@@ -41,7 +43,11 @@ pub fn clear_store(store: &Path) {
 
 /// Does for a daemon that was killed what it would have done as it left. It may wait for the disk.
 pub fn clear_store_after_daemon(store: &Path) {
-    regrow_vault::Vault::clear(store, || clear_store(store));
+    let mut late_close = None;
+    regrow_vault::Vault::clear(store, || {
+        clear_store(store);
+        late_close = LateClose::of_store(store, &Blocking::outside_the_loop()).ok();
+    });
 }
 
 /// Keeps what can be known before anything runs: Regrow, the programs, and the libraries that they are linked with.
