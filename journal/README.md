@@ -70,7 +70,8 @@ The [bugs](#bugs) follow the decisions.
 | [A job that seemed never to start](daemon-killed-at-the-start.md) | its only voter had gone; stray signals do that, and founding was not at fault |
 | [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
 | [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
-| [Replay](replay.md) | a lost machine's ranks replay together on one spare; where a stall goes |
+| [Replay](replay.md) | a lost machine's ranks replay together on one spare, on lanes, and leave their daemon asleep; where a stall goes |
+| [Start and exit](start-and-exit.md) | the kernel frees a store's blocks after the job; a resume after a stop waits only for leases that were given |
 | [Dependencies](dependencies.md) | one version of each crate, under permissive licences; `protobuf` 2 stays, since only holders of the key reach it |
 | [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
 | [Packaging](packaging.md) | one layout for the tarball, the wheel and Spack; what stands in a wheel for links |
