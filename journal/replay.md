@@ -54,3 +54,57 @@ Why was replay slow in the first figures, when the survivors checkpointed? On a 
 checkpoints were made cheaper, a profile of the spare early in a replay had 82% of its samples in the vault's threads, which
 were storing the inherited checkpoints again and taking others' copies. Its ranks were still being loaded. In the profile
 above the vault has 19%.
+
+## Replay without the daemon
+
+**Problem.** Lanes made the first run faster and left replay as it was, which then took 1.1 times as long, with no neighbour to wait for.
+In `perf record` a replaying rank spent 15% of its time in one place: waking its daemon, in every step. Windows, digests and receipts were a few percent each.
+
+| What woke the daemon | Now |
+|---|---|
+| Each send, though its receiver had it already | The daemon publishes how much each receiver has. Sends before that only add to a counter |
+| Each message between ranks that replay together | They have lanes |
+| Each wait, for the wait-for probe | The daemon hears of it at its next tick, before which it never asked |
+| Each message that was received from a throttled source | Likewise. A source is also throttled only if it holds more than its share of the unexpected messages |
+
+The last was not foreseen. With only the first three, waking was still 10% of the profile, and with all four it was gone. They were not timed one by one on a quiet machine.
+
+Lanes had been kept from replay so that nothing could leave after a send that shows a divergence. That still holds: a stream gets no lane until it has been compared,
+and a send that may complete a comparison holds the next on any lane until the daemon has seen it. Survivors' logs still come through the daemons, in large pieces.
+
+Survivors that spin were a wrong guess: they sleep after 5 ms. A program that naps between its polls would replay no faster than it ran, so those naps are left out.
+Other sleeps stay, since they may be for a timer, a thread or a child.
+
+688bd76a against these changes, by turns on a quiet 32-core virtual machine:
+
+| Replay over the first run | Before | After |
+|---|---|---|
+| A halo with one rank and two cores on each machine, 45,000 messages/s | 1.08, 1.13, 1.11 | 0.66, 0.66, 0.68 |
+| The same with three readings of the clock in each step | 1.03 | 0.66 |
+| `halo -a -w 40000`, 20 ranks on 20 cores, four of them lost | 0.89 | 0.69 |
+| The same with named receives of 64 KiB | 0.91 | 0.88 |
+
+Long messages gain nothing. Their replay is copies and page faults in the new log, as their first run is.
+
+`replayed_percent` went 50, 63, 66, 69 in the first four half seconds, since it counted the bytes of receipts, and early forecasts are short. It now counts what receivers have too, and went 0, 11, 22, 36.
+
+### The whole stall
+
+A machine falls silent under `halo -w 40000 -m 256 -s 42000`, with 20 ranks on 20 cores, `--checkpoint-every 5s` and five stores on one disk. Three runs each:
+
+| Seconds | Before | After | Its limit |
+|---|---|---|---|
+| Silence and verdict | 3.43 to 3.50 | 3.39 to 3.47 | 3, the failure timeout |
+| Seal, gather and fetch | 0.56 to 0.63 | 0.55 to 0.63 | about 0.4, for 1 GiB from that disk |
+| Restore and replay, while the checkpoints are stored again | 4.95 to 5.27 | 3.78 to 4.27 | the program's arithmetic |
+| The gap in the program's output | 9.14 to 9.42 | 7.80 to 8.41 | |
+| The last tenth of the steps, which follows | 3.3 to 3.7 | 1.8 to 1.9 | 1.0 |
+
+The last row is most likely lanes that come back at once: attempts used to fail all through replay, and so were 2 s apart by its end.
+Detection was left alone. Only 0.4 s of it is not the timeout, and that is what keeps a machine that has paused from being lost.
+
+### The predecessor's lease
+
+A restarted rank changes no file for 2.5 s. That is now counted from the seal, so the fetch overlaps it as replay does, and the rest is counted as time lost.
+Loggers could instead say when they last heard the predecessor, which after a silence would leave no wait. That was not built: a replica set that has just been
+retired may have heard it later, and the gain is only for failures that leave under 2 s to replay.

@@ -25,11 +25,24 @@ and 0.3 s on a machine whose disk was busy. At that rate 40 GiB take 12 s. The 2
 | Send their descriptors into a socket that only its own queue refers to | 0.7 ms | chosen |
 
 The names are gone when the daemon exits, and the room came back within 0.3 s in that trial. Older kernels collect such sockets in `close`, which should cost what `unlink` did; none was tried.
-Stores on tmpfs and on file servers are deleted as before. The costs: a store's file system cannot be unmounted for that moment, and a job that starts at once sees less room at first.
+Stores on tmpfs and on file servers are deleted as before.
+
+On the quiet machine, with 36 GiB in the stores, the exit fell from 4.59, 4.18 and 4.27 s to 1.48, 1.54 and 1.07 s. One machine had been killed, and the launcher still deleted its store the old way.
+It no longer does, which was not timed. **The work is moved, and not saved:** a job that began at once on that disk took 1.8 s to start, in place of 0.1 s.
+It also sees less room at first, and the file system cannot be unmounted meanwhile.
 
 ## A stop and a resume
 
 **Problem.** For 2 ranks of 256 MiB they took 5.9 s. The limit is about 1 s: a capture, 512 MiB written and synced, and a restore.
+
+By turns on the quiet machine, from `regrow stop` until the resumed program's first line:
+
+| | Stop, s | Resume, s | Both, s |
+|---|---|---|---|
+| 688bd76a | 2.17, 2.11, 2.02 | 3.75, 3.67, 3.78 | 5.92, 5.78, 5.80 |
+| With these changes | 1.39, 1.41, 1.39 | 0.79, 0.76, 0.73 | 2.19, 2.17, 2.13 |
+
+That misses the target of 1.6 s.
 
 | Change | What it gains |
 |---|---|
@@ -41,4 +54,4 @@ Stores on tmpfs and on file servers are deleted as before. The costs: a store's 
 A resume still waits the whole 2.5 s if the job was not stopped, if its directory is a copy or a backup, or if any machine of the leg left no record, as a lost one does.
 
 What is left is that the bytes go to the store and then to the archive, and come back through the store and a file in memory. Writing a stop's archive straight from the captures
-would save one synced write. It was not built, since a loss during a stop would then need a path of its own.
+would save one synced write, and reading it back. It was not built, since a loss during a stop would then need a path of its own.
