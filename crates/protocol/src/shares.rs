@@ -12,12 +12,12 @@ const DATA_PER_PARITY: usize = 3;
 #[serde(rename_all = "kebab-case")]
 pub enum Copies {
     /// k whole copies. They take the most bytes, and no arithmetic.
-    #[default]
     Whole,
     /// Shares, and a whole copy in place of the rank's own machine's. That writes more than shares alone, but a rank that
     /// crashes, a repair and an archive then read nothing from the network.
     WholeAtHome,
     /// A share on each machine.
+    #[default]
     Coded,
 }
 
