@@ -106,11 +106,15 @@ A sweep is a frame of 3 bytes each way on each edge of the tree. A gather costs 
 
 ## Where the checks are looser than they need be
 
-Carrying made several checks wrong, and they were replaced. An independent review, by reading, found that these could be stricter. None of that is done yet.
+Carrying made several checks wrong, and they were replaced. An independent review, by reading, found that they could be stricter. Three now are.
+
+- A job that ends with 0 beyond the limits is again compared with the failure-free run.
+- `history` compares a delivery that is not safe yet with the bytes that its sender shipped.
+- `cleared` demands that a successor inherits each receipt that a send on a lane waited for, even if only logger lanes or holders had it.
+
+None of them found a fault. These are left.
 
 - The audit's `choices` excuses a receive that was undone if its sender was replaced too, but does not ask that both failed before one repair.
 - The check of the promises excuses such a message by any machine that ever had the sender, and not by the one that sent it.
-- Beyond the limits, the simulator no longer compares the answer with the failure-free one, even for exit code 0.
-- Its `history` never compares the bytes of a delivery that was unsafe when it was made.
-- Its `saved` hides deliveries on logger lanes from `inherited` and `redundancy`.
+- The simulator's `redundancy` does not see deliveries on logger lanes.
 - No test shows that digests halt a replay which reads a clock after other sends, as the engine once did. `SkipFence` has no story with carrying.
