@@ -29,7 +29,7 @@ The [bugs](#bugs) follow the decisions.
 | [Binding](binding.md) | daemons claim cores by locks that all jobs see, and bound threads follow their rank |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
-| [Checkpoint copies](checkpoint-copies.md) | whole copies, though an erasure code sends less |
+| [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
