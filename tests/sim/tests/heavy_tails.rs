@@ -37,6 +37,15 @@ fn a_loss_during_a_round_makes_no_survivor_store_heavy_tails() {
 }
 
 #[test]
+fn a_sender_stores_no_heavy_tail_that_its_receiver_has_yet_to_replay() {
+    let mut job = ring();
+    job.run_for(SECOND * 3 / 4).lose_messages(|_, _, message| matches!(message, Message::Payload { .. }));
+    job.crash(2).await_incarnation(2, 1).run_for(5 * SECOND);
+    assert_eq!([0, 1, 3].map(|rank| job.checkpoints_of(rank)), [0; 3]);
+    job.heal().finish().assert_same_as_failure_free();
+}
+
+#[test]
 fn a_late_commit_makes_no_rank_store_heavy_tails() {
     let mut job = stuck_ring();
     assert_eq!(job.run_for(15 * SECOND).count("checkpoints that fell back"), 0);

@@ -63,6 +63,8 @@ pub struct Outgoing {
     to: Destination,
     base: Mark,
     confirmed: u64,
+    /// The furthest that any incarnation of the receiver has confirmed.
+    ever_confirmed: u64,
     sent: u64,
     released: u64,
     written: u64,
@@ -107,6 +109,7 @@ impl Outgoing {
             to: tail.stream,
             base: tail.base,
             confirmed: base,
+            ever_confirmed: base,
             sent: base,
             released: tail.end,
             written: tail.end,
@@ -165,9 +168,9 @@ impl Outgoing {
         self.written - self.base.position
     }
 
-    /// The bytes in the log that the receiver has, and that only await its checkpoint.
+    /// The bytes in the log that the receiver has, or is replaying, and that only await its checkpoint.
     pub fn received_backlog(&self) -> u64 {
-        self.confirmed.min(self.written).saturating_sub(self.base.position)
+        self.ever_confirmed.min(self.written).saturating_sub(self.base.position)
     }
 
     pub fn released_range(&self) -> Range<u64> {
@@ -264,6 +267,7 @@ impl Outgoing {
             self.reminder = FIRST_REMINDER;
         }
         self.confirmed = self.confirmed.max(received);
+        self.ever_confirmed = self.ever_confirmed.max(self.confirmed);
         if let Some(outlet) = self.outlet.as_mut().filter(|_| ack.rewind) {
             outlet.resend_to = outlet.resend_to.max(self.sent).max(outlet.shipped);
             outlet.limit = 0;

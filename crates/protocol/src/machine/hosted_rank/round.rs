@@ -64,9 +64,16 @@ impl Part {
         self.notices.get(&receiver).filter(|(round, _)| *round == self.round).map(|&(_, mark)| mark)
     }
 
-    /// The bytes in the tails of receivers that have said that they are absent.
-    fn missed(&self, tails: &[Tail]) -> u64 {
-        tails.iter().filter(|tail| self.notice(tail.stream) == Some(Mark::START)).map(Tail::bytes).sum()
+    /// The bytes in the tails of receivers that have said that they are absent, and what those in a replay have yet to take.
+    fn missed(&self, tails: &[Tail], roster: &Roster) -> u64 {
+        let missed = |tail: &Tail| {
+            let (Destination::Rank(to), taken) = (tail.stream, self.notice(tail.stream)?) else {
+                return None;
+            };
+            (taken == Mark::START || roster.placement(to)?.recovering)
+                .then(|| tail.bytes().min(tail.end.saturating_sub(taken.position)))
+        };
+        tails.iter().filter_map(missed).sum()
     }
 
     /// The receivers whose notice may still shorten a tail, and the bytes in that tail.
@@ -265,7 +272,7 @@ impl HostedRank {
             return;
         }
         // The next round may find the receivers that this one has missed.
-        let missed = self.part.missed(&self.pinned().tails).min(self.log.received_backlog());
+        let missed = self.part.missed(&self.pinned().tails, cx.roster).min(self.log.received_backlog());
         if missed > cx.config.limits.longest_tails && self.discard_to_avoid(missed, cx) {
             self.part.stage = Stage::Absent;
             return cx.world.propose(Proposal::GiveUpRound { round: self.part.round });
