@@ -13,6 +13,8 @@ The [bugs](#bugs) follow the decisions.
 | [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
 | [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
+| [Large logs](large-logs.md) | logs take the free memory, and a capture whose round fails is discarded in place of storing them |
+| [Captures in little memory](little-memory.md) | the daemon moves what staging has no room for to the store, behind the rank |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |

@@ -3,6 +3,8 @@
 **Decision:** each daemon chooses both while the job runs, from what it measures. Options that are given stay exact.
 [The rules](../docs/scale.md#the-interval-and-the-logs-budget) are in `crates/job/src/tuning.rs`, and the measuring is in `crates/node/src/tuner`.
 
+The prior for losses, the first interval and the growth of logs [have since changed](large-logs.md).
+
 **No alternative here was raced.** The choices rest on calculation and on earlier measurements, and the gain in a whole job's time has not been measured.
 
 ## The problem

@@ -1,0 +1,33 @@
+# Captures in little memory
+
+**Decision:** staging keeps as much of an image as the machine has room for. The daemon moves the rest to the store while the rank writes it, and the rank is never more than 6 MiB ahead.
+
+## The problem
+
+Staging was as large as the rank, and never shrank. A model that used over 47% of its memory limit was killed at its first checkpoint, and again after each restart.
+
+## Options
+
+Only the last was built. The others were judged by reasoning.
+
+| Option | |
+|---|---|
+| The ranks of a machine capture by turns | One rank on a machine gains nothing. Pauses that do not overlap add up, and a provisional checkpoint keeps its staging until all have captured |
+| Staging is a file in the store | The rank would write to a disk that may hang, and nothing would have a checksum of what it wrote |
+| The rank sends straight to the vaults | A checkpoint may not leave before its receipts are saved, and a slow vault would lengthen the pause. A second attempt would need a second capture |
+| **The daemon follows the rank, and frees what it has moved** | Costs one more write of what does not fit. The blocks are checked like spilled log, and the rank learns only how far it may write |
+
+The first plan chose between all in memory and all on disk. Keeping the first part in memory turned out simpler: there is no threshold to flap about, the header stays where the rank
+writes it last, and a capture that starts again cannot meet a hole that is being punched.
+
+Where neither has room, a checkpoint without an image is taken, as for a rank that holds something which cannot be restored. Taking none would fill its senders' logs and stop the job.
+
+## What was seen
+
+Two ranks of 210 MiB, with three daemons and k = 2, ran in a control group of 700 MiB on an emulated computer, so the times mean nothing.
+Before, the kernel killed 9 processes in under three minutes. Now it killed none, and the job finished through the crash of a rank.
+The cost of the longer pause has not been measured on a quiet computer, and ranks of 1 GiB or more have not been tried.
+
+## Left open
+
+A fetched checkpoint is kept in memory if the machine's own store does not answer, and that is not counted. Daemons that share a computer do not know of each other's restores.
