@@ -84,3 +84,17 @@ Compiling the loop for each wire and fetching the log ahead gained nothing there
 | after all of that | 631, 625, 625 | 723, 726, 728 | 968, 944, 972 |
 
 With protection off, allreduce on `5x4` took 1.20 at 1 MiB and 1.50 at 4 MiB. So an operand is now reduced in portions of about 1 MiB, whose scratch memory stays in the cache.
+That was not timed again.
+
+These had protection off, in the same session. All-to-all is the worst. Like a halo it is nothing but transfers, so no other algorithm would mend it.
+Broadcast, Fortran and mpi4py gave the right answers, but ran only on a computer that was too busy to time them.
+
+| After | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| strided halo, `1x4` | 4.12 | 1.13 | 1.01 | 1.31 | 1.24 | 1.22 | 1.31 |
+| gather, `1x4` | 3.03 | 3.14 | 0.64 | 1.24 | 1.18 | 1.21 | 1.06 |
+| gather, `5x4` | 1.81 | 1.60 | 1.29 | 0.73 | 0.91 | 0.79 | 0.64 |
+| all-to-all, `1x4` | 3.54 | 1.98 | 0.95 | 2.10 | 2.33 | 3.17 | 2.77 |
+| all-to-all, `5x4` | 0.67 | 0.51 | 1.03 | 1.48 | 1.95 | 2.16 | 2.21 |
+
+One set of runs, of ping-pong and halo with protection off, was cut off and gave no output. The cause was not found.
