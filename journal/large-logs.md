@@ -25,6 +25,7 @@ its log again, perhaps on a crowded machine. A checkpoint of its neighbours woul
 
 **A mistake.** Tails were first judged by what the receiver had confirmed. A restart sets that back, so the lost rank's neighbours, whose tails matter most, took theirs for light.
 A real job showed it: a loss among 4 ranks with logs of about 90 MiB sent 475 MiB of tails, against 582 before the change. The stories had all begun with a round under way.
+Mended, a like job with logs of 210 to 305 MiB sent 1 MiB.
 
 ## Growth and the interval
 

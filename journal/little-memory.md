@@ -26,7 +26,7 @@ Where neither has room, a checkpoint without an image is taken, as for a rank th
 
 Two ranks of 210 MiB, with three daemons and k = 2, ran in a control group of 700 MiB on an emulated computer, so the times mean nothing.
 Before, the kernel killed 9 processes in under three minutes. Now it killed none, and the job finished through the crash of a rank.
-The cost of the longer pause has not been measured on a quiet computer, and ranks of 1 GiB or more have not been tried.
+Its answer was MPICH's. A rank of 1 GiB recovered likewise, under a false `/proc/meminfo`. The cost of the longer pause has not been measured on a quiet computer.
 
 ## Left open
 
