@@ -4,6 +4,7 @@ use regrow_tests::{Job, Program, repository, staged_build, succeed};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use std::fs;
+use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -247,7 +248,15 @@ fn a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over() {
     let open = numbers.flat_map(|number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()));
     let listening = open.filter(|it| rustix::net::sockopt::socket_acceptconn(it) == Ok(true));
     let names = Vec::from_iter(listening.flat_map(|it| UnixListener::from(it).local_addr()));
-    assert!(matches!(&names[..], [name] if name.as_pathname().is_some_and(|it| !it.exists())), "{names:?}");
+    assert!(
+        matches!(&names[..], [name] if name.as_pathname().is_some_and(|it| it.ends_with("code"))),
+        "{names:?}"
+    );
+    // That path led through a descriptor which is closed by now. The one that the daemon keeps shows what became of it.
+    let links = fs::read_dir(format!("/proc/{daemon}/fd")).unwrap().flatten().map(|link| link.path());
+    let sockets = links.filter(|link| link.metadata().is_ok_and(|it| it.file_type().is_socket()));
+    let files = Vec::from_iter(sockets.flat_map(fs::read_link).filter(|target| target.is_absolute()));
+    assert!(!files.is_empty() && files.iter().all(|file| file.ends_with("code (deleted)")), "{files:?}");
     job.tell("enough");
     regrow_tests::assert_no_orphans(&job.finish());
 }
