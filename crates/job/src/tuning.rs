@@ -147,11 +147,8 @@ impl Room {
         let fair = at_once.min(self.memory.saturating_sub(self.ranks * LEAST_LOG_BUDGET) / 2);
         if self.store.is_none_or(|free| images.saturating_sub(fair) <= free.saturating_sub(next)) {
             Some(fair)
-        } else if images <= at_once {
-            Some(images)
         } else {
-            // A rank that has a checkpoint keeps it, and is moved to another machine if the store does fill.
-            (self.checkpoints > 0 && self.growth < images / 2).then_some(at_once)
+            (images <= at_once).then_some(images)
         }
     }
 

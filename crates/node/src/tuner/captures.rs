@@ -25,7 +25,14 @@ impl Captures {
                 Some(spare) => size + spare / room.ranks,
                 None => (u128::from(size) * u128::from(pool) / u128::from(total)) as u64,
             });
-            let share = share.or((size <= LEAST_STAGING).then_some(size));
+            let share = share.or_else(|| {
+                without_room(
+                    size,
+                    rank_process.staging.resident(),
+                    rank_process.stored_lens,
+                    room.is_store_in_memory,
+                )
+            });
             rank_process.staging.follow(share, rank_process.pinned.is_some());
             let text = match share {
                 None => REFUSED,
@@ -39,5 +46,34 @@ impl Captures {
                 state.member.propose(Proposal::Warn { incarnation_id, text: text.into() });
             }
         }
+    }
+}
+
+/// The share of a rank whose machine seems to have no room. A checkpoint with no image would replace a good one.
+fn without_room(
+    size: u64,
+    resident: u64,
+    [older, latest]: [u64; 2],
+    is_store_in_memory: bool,
+) -> Option<u64> {
+    if size <= resident.min(older) + LEAST_STAGING {
+        // Its checkpoint takes only what earlier ones have taken already.
+        return Some(size);
+    }
+    // A disk that does fill gets nobody killed, and the rank is then moved.
+    (!is_store_in_memory && latest > LEAST_STAGING).then_some(resident)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_protected_rank_is_refused_an_image_only_if_that_needs_memory_which_is_not_there() {
+        let size = 1 << 30;
+        assert_eq!(without_room(size, 0, [0, size], false), Some(0));
+        assert_eq!(without_room(size, size, [size, size], true), Some(size));
+        assert_eq!(without_room(size, size, [0, size], true), None);
+        assert_eq!(without_room(size, 0, [0, 0], false), None);
     }
 }
