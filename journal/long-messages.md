@@ -22,7 +22,7 @@ These are microseconds for each MiB, from small programs that do nothing else. Z
 
 On Zen 3 Open MPI moves a MiB in 104 us within a machine, with one copy, and in 143 between two. A profile there gave about 80 us for each of Regrow's copies and
 40 for each sum. A sender must make one of each before it ships. So **the log alone costs as much as Open MPI's whole transfer, and twice as much while it grows.**
-The targets cannot be met over loopback unless shipping costs the sender nothing. A real link of 10 Gbit/s takes 840 us for a MiB, which would hide most of this. None was tried.
+There the targets cannot be met over loopback unless shipping costs the sender nothing. A real link of 10 Gbit/s takes 840 us for a MiB, which would hide most of this. None was tried.
 
 ## One sum at each end
 
@@ -87,7 +87,7 @@ With protection off, allreduce on `5x4` took 1.20 at 1 MiB and 1.50 at 4 MiB. So
 That was not timed again.
 
 These had protection off, in the same session. All-to-all is the worst. Like a halo it is nothing but transfers, so no other algorithm would mend it.
-Broadcast, Fortran and mpi4py gave the right answers, but ran only on a computer that was too busy to time them.
+Fortran and mpi4py gave the right answers, but ran only on a computer that was too busy to time them.
 
 | After | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -98,3 +98,13 @@ Broadcast, Fortran and mpi4py gave the right answers, but ran only on a computer
 | all-to-all, `5x4` | 0.67 | 0.51 | 1.03 | 1.48 | 1.95 | 2.16 | 2.21 |
 
 One set of runs, of ping-pong and halo with protection off, was cut off and gave no output. The cause was not found.
+On four cores of the busy Zen 5 such runs ended, with the final code. Here too each is one run, with protection off.
+
+| After | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| ping-pong, `1x2` | 2.17 | 1.41 | 0.54 | 0.67 | 0.54 | 0.52 | 0.49 |
+| ping-pong, `2x1` | 1.04 | 0.87 | 0.96 | 0.63 | 1.02 | 1.49 | 2.13 |
+| halo, `1x4` | 3.40 | 2.49 | 1.05 | 1.95 | 1.46 | 1.89 | 1.30 |
+| halo, `2x2` | 0.75 | 0.79 | 1.04 | 1.42 | 2.73 | 1.99 | 1.82 |
+| broadcast, `1x4` | 3.36 | 1.99 | 1.46 | 0.96 | 0.72 | 0.64 | 0.66 |
+| broadcast, `2x2` | 0.73 | 1.13 | 1.17 | 1.03 | 1.60 | 1.07 | 1.17 |
