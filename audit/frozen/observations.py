@@ -210,6 +210,20 @@ def observers_lose_racks(t: Trial) -> None:
     job.end("P13")
 
 
+@scenario(70, random=True)
+def many_observers_in_racks(t: Trial) -> None:
+    """48 ranks in three racks carry readings, and those of a machine tell each other which are safe. A rack dies, or two machines do."""
+    job = Observers(t, [(48, "--machines 12 --racks 3"), (48, "--machines 6 --spares 3 --racks 3")], {**TIMERS, "shapes": "hhro", "print": 200},
+                    t.random.choice(["", "--checkpoint-every 5s"]))
+
+    def fault() -> None:
+        rack = job.racks[job.neighbours(1)[0]]
+        names = [name for name in job.up() if job.racks[name] == rack]
+        lose(job, job.neighbours(2) if job.strikes and t.random.random() < 0.4 else names, DEATHS, "P2 P7 P13 P76")
+    rounds(job, 35, fault)
+    job.end("P13")
+
+
 @scenario(45, random=True)
 def observers_wake_late(t: Trial) -> None:
     """One or two machines, or only their daemons, are paused or cut off. Their ranks still have lanes when they come back, replaced."""
