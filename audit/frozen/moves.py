@@ -119,6 +119,21 @@ def moving_observers_are_struck(t: Trial) -> None:
     require_a_caught_move(t)
 
 
+@scenario(25, random=True)
+def moves_at_the_end(t: Trial) -> None:
+    """The program ends as ranks move, or just afterwards."""
+    for pause in 0, t.random.uniform(0, 0.3), 1:
+        job = Observers(t, NO_SPARES, settings=SOON)
+        crowd(job)
+        job.last_pids = [rank["pid"] for rank in job.latest["ranks"]]
+        await_move(job)
+        sleep(pause)
+        job.finish("P92")
+        job.close()
+    t.held.discard("P10")
+    require_a_caught_move(t)
+
+
 def stop_and_go_on(job: Job, *options: object) -> None:
     """As `regrow stop; regrow resume` would, without waiting for the console or for any other process."""
     answer, console = job.ask("stop", timeout=120), job.process
