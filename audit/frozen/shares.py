@@ -4,10 +4,12 @@ import contextlib
 import os
 import re
 import signal
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from time import sleep
 
+from edges import show_free_memory
 from harness import Job, Trial, Unfit, now, send
 from observations import Cure
 from scenarios import FAULTS, hunt, scenario, storm
@@ -127,6 +129,28 @@ def shares_in_a_storm(t: Trial) -> None:
     job.await_shares()
     storm(job, FAULTS, 30)
     job.end("P17")
+
+
+@scenario(45, random=True)
+def shares_in_little_memory(t: Trial) -> None:
+    """Stores are on a real disk, and so little memory is free that captures overflow to them. Two machines die at each stage."""
+    def stores_on_disk(job: Job) -> None:
+        (job.home / "stores").mkdir(mode=0o700)
+        subprocess.run(["mount", "--bind", job.home / "stores", job.store], check=True)
+    show_free_memory(t)(500)
+    job = Job(t, 5, "--machines 5 --spares 2 --wait-for-machines 40s --checkpoint-every 3s", {**LARGE_RANKS, "ballast": 48}, before=stores_on_disk)
+    job.settle(checkpoints=2)
+    for stage in t.random.sample(STAGES, len(STAGES)):
+        names = t.random.sample(job.up(busy=True), 2)
+        freeze_at(job, names, stage)
+        cure = job.kill(*names)
+        job.settle(promises="P2 P7 P88 P97")
+        cure()
+        job.all_return()
+        job.settle(promises="P2 P7 P88 P97")
+    job.finish("P88 P97")
+    if "pass through the store" not in job.stderr:
+        raise Unfit("no capture overflowed")
 
 
 def overwrite(path: Path) -> None:
