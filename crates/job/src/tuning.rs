@@ -218,7 +218,12 @@ impl Room {
     }
 
     fn generations(&self) -> u64 {
-        2u64.saturating_sub(self.checkpoints) * self.stored(self.ranks * self.state)
+        2u64.saturating_sub(self.checkpoints) * self.generation()
+    }
+
+    /// What the store is given in one round of checkpoints, if all machines are like this one.
+    pub fn generation(&self) -> u64 {
+        self.stored(self.ranks * self.state)
     }
 
     /// What all copies or shares of `bytes` of images add up to.
@@ -242,9 +247,9 @@ impl Room {
         left - (self.ranks.div_ceil(4) * 2 * self.state).min(left / 2)
     }
 
-    /// What each copy may take while it is written. Up to 4k arrive for each rank, and together they get half of the slack.
-    pub fn for_each_copy(&self) -> u64 {
-        self.in_memory() / 6 / (4 * self.k * self.ranks)
+    /// Arriving copies borrow half of the slack, while they wait for the disk.
+    pub fn for_buffers(&self) -> u64 {
+        self.in_memory() / 6
     }
 
     /// A quarter is slack, for a program that grows.

@@ -16,12 +16,6 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 /// A smaller file goes through the page cache, and then takes no memory that the kernel cannot have back.
 const LEAST_DIRECT: u64 = 4 * HUGE;
 
-pub fn race(letter: char) -> bool {
-    static LETTERS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("VAULT_RACE").unwrap_or_default());
-    LETTERS.contains(letter)
-}
-
 pub struct BlockWriter<'a> {
     file: &'a File,
     way: Way<'a>,
@@ -46,14 +40,14 @@ struct InMemory<'a> {
 }
 
 impl BlockWriter<'_> {
-    /// No more than `room` bytes will be written, through buffers of about `memory` at most.
+    /// No more than `room` bytes will be written, of which `memory` may wait for a disk.
     pub fn new(file: &File, room: u64, memory: u64) -> io::Result<BlockWriter<'_>> {
         let way = if is_in_memory(file)? {
             let backed = file.metadata()?.blocks() * 512;
             Mapped::new(file.as_fd(), room)
                 .map_or(Way::Cached, |mapped| Way::Mapped(InMemory { mapped, backed, next: 0 }))
         } else if room >= LEAST_DIRECT && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            Way::Direct(DirectWriter::new(file, if race('B') { room } else { memory.min(room / 4) })?)
+            Way::Direct(DirectWriter::new(file, memory)?)
         } else {
             Way::Cached
         };

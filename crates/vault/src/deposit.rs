@@ -15,7 +15,6 @@ use crate::unchanged::{self, Inheritance};
 use crate::{Failure, Holder, Place, Tail};
 use regrow_protocol::CopyId;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// What a deposit goes into, and what it can take over from earlier copies.
 struct Room<'a> {
@@ -201,7 +200,8 @@ impl Store {
         file: Partial<'_>,
         work: impl FnOnce(&mut BlockWriter) -> Result<(), Failure>,
     ) -> Result<Arc<StoredFile>, Failure> {
-        let index = file.writer(self.buffers.load(Relaxed)).and_then(|mut writer| {
+        let index = self.buffers.lend(file.room, |memory| {
+            let mut writer = file.writer(memory)?;
             work(&mut writer)?;
             writer.finish().map_err(Failure::Write)
         });

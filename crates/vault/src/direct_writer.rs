@@ -1,7 +1,7 @@
-//! Writes a large file past the page cache, from a few huge pages that are filled in bursts.
+//! Writes a large file past the page cache, from huge pages that are filled in as few bursts as memory allows.
 //!
 //! Filling a page takes the cores of ranks here and at the sender, and so stops the job. Writing it takes almost none. If pages were filled as
-//! the disk frees them, some rank would always be stopped. So a writer that has filled all its pages waits for a *beat* at which
+//! the disk frees them, some rank would always be stopped. So a writer that may have no more pages waits for a *beat* at which
 //! all others fill theirs, and which comes before the disk runs out of work. See journal/storing-checkpoints.md.
 
 use crate::stored_file::SECTOR;
@@ -16,9 +16,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 const PAGE: usize = HUGE as usize;
-
-/// More would cost more to clear than it saves.
-pub const MOST_BUFFERED: u64 = 8 * HUGE;
 
 /// The beats are [`BEAT`], halved up to so many times. Writers that choose different ones then still meet at the longer.
 const HALVINGS: u32 = 4;
@@ -103,9 +100,7 @@ impl DirectWriter {
                 let page = self.take_back(self.written.recv().expect("the thread is there")?);
                 let is_in_time = |&beat: &Duration| beat <= self.time_per_page * self.lent as u32;
                 let beat = (0..=HALVINGS).map(|halvings| BEAT / (1 << halvings)).find(is_in_time);
-                thread::sleep(
-                    beat.filter(|_| !crate::block_writer::race('n')).map_or(Duration::ZERO, until_next),
-                );
+                thread::sleep(beat.map_or(Duration::ZERO, until_next));
                 page
             }
         };

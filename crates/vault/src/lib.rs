@@ -6,6 +6,7 @@
 
 mod block;
 mod block_writer;
+mod buffers;
 mod caching_engine;
 mod calls;
 mod checksums;

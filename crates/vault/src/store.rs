@@ -1,6 +1,7 @@
 //! What the vault's threads share: the copies that it holds, and the way to other vaults.
 
 use crate::block::{Blocks, Digest};
+use crate::buffers::Buffers;
 use crate::calls::Calls;
 use crate::copy::{Reading, Synced};
 use crate::fullness::Fullness;
@@ -13,7 +14,6 @@ use regrow_protocol::{CopyId, MachineId, Rank};
 use regrow_transport::{Credentials, dial};
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -35,8 +35,7 @@ pub struct Store {
     pub calls: Calls,
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
-    /// The memory that each copy may take while it is written.
-    pub buffers: AtomicU64,
+    pub buffers: Buffers,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,

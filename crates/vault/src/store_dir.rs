@@ -61,8 +61,8 @@ impl StoreDir {
         if !self.closed.swap(true, SeqCst) {
             // What cannot be deleted now, the next vault will.
             if self.is_at_its_path(&self.directory()).unwrap_or(false) {
-                let _ = self.sweep();
-                let _ = fs::remove_dir(&self.path);
+                // A file escapes a sweep if it is renamed meanwhile, which can still happen to it three times.
+                let _ = (0..4).any(|_| self.sweep().is_err() || fs::remove_dir(&self.path).is_ok());
             }
             let _ = self.directory().unlock();
         }
@@ -268,7 +268,7 @@ pub struct Partial<'a> {
     store_dir: &'a StoreDir,
     file: File,
     name: Name,
-    room: u64,
+    pub room: u64,
     /// What its name will end in.
     extension: &'static str,
 }

@@ -1,7 +1,6 @@
 //! The vault as its daemon sees it: each request goes to a thread pool, and each outcome becomes an event.
 
 use crate::calls::Calls;
-use crate::direct_writer::MOST_BUFFERED;
 use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::preparer::History;
@@ -109,7 +108,7 @@ impl Vault {
                 calls: Calls::default(),
                 traffic: Mutex::default(),
                 throttles: Throttles::default(),
-                buffers: MOST_BUFFERED.into(),
+                buffers: Default::default(),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
@@ -180,9 +179,9 @@ impl Vault {
         self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
     }
 
-    /// Limits the memory that each copy takes while it is written to a disk.
-    pub fn allow_buffers(&self, bytes: u64) {
-        self.0.store.buffers.store(bytes.min(MOST_BUFFERED), std::sync::atomic::Ordering::Relaxed);
+    /// Lets so many `bytes` of arriving copies wait in memory for the disk, out of those that are `expected` together.
+    pub fn allow_buffers(&self, bytes: u64, expected: u64) {
+        self.0.store.buffers.allow(bytes, expected);
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -92,7 +92,7 @@ impl<T> Cursor<T> {
 impl<T: Default> Cursor<T> {
     /// For stripes of `width` blocks.
     pub fn first(width: usize) -> Cursor<T> {
-        let capacity = (if crate::block_writer::race('w') { 32 } else { WINDOW }).div_ceil(width);
+        let capacity = WINDOW.div_ceil(width);
         Arc::new(Window { capacity, state: Mutex::default(), has_room: Condvar::new() }).join()
     }
 

@@ -115,7 +115,7 @@ impl Tuner {
         let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
         let room = find_room(store, &sizes, machine, state);
         self.captures.choose(room, &sizes, state);
-        state.vault.allow_buffers(room.for_each_copy());
+        state.vault.allow_buffers(room.for_buffers(), room.generation());
         let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {
             // The job's age, since a daemon that has just joined would otherwise call rounds as if the job were new.

@@ -4,6 +4,9 @@ use std::os::unix::fs::PermissionsExt;
 #[test]
 fn checkpoints_of_any_size_come_back_from_anywhere() {
     let (a, b, c) = (Machine::new(), Machine::new(), Machine::new());
+    // The three write from buffers for all of a copy, for a part of it, and from the fewest.
+    a.vault.allow_buffers(64 << 20, 1);
+    b.vault.allow_buffers(8 << 20, 1);
     for size in [0, 1, MIB - 1, MIB, MIB + 1, 20 * MIB + 5] {
         let (id, blob) = (id(0, size as u64), blob(size));
         a.vault.deposit(id, blob.clone(), Place::Here);
