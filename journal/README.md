@@ -33,6 +33,7 @@ The [bugs](#bugs) follow the decisions.
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
+| [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
 | [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |

@@ -63,6 +63,8 @@ For k = 3, in images of one rank. These are calculated.
 A whole copy at home costs 40 to 60% more writing at every checkpoint. It saves one image of reading at an archive, a repair or a lone crash, which are far rarer, and
 nothing when the rank's own machine is lost. It is kept as `--copies whole-at-home`, beside `--copies whole`. The first version gave every member a share, and so took 4+2 on six machines.
 
+[The race in a job](storing-checkpoints.md#disks-and-shares) measured 1.34 images sent and 1.68 stored, against 2.01 and 3.02. On tmpfs a checkpoint cost 563 to 910 ms, against 658 to 1,444. A whole copy at home was not timed.
+
 ## What it costs
 
 - **Wider sets.** Eight shares and a stand-in take nine machines, though only five log receipts. Any k-1 machines and any rack may still go. But 16 random deaths at once among 512 machines

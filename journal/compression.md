@@ -30,7 +30,7 @@ a few points, so it was not built in. `lz4_flex` has no `unsafe` and no dependen
 of each block are tried both ways, and the block is left alone unless one saves an eighth. A block of zeroes becomes 64 bytes, and a fetch does not write it.
 
 **The whole checkpoint is sampled first,** at 64 pages. Even the halo benchmark has a few blocks that compress, and one is enough to make a fetch from the machine's own
-vault copy the file where it could have handed it over. A checkpoint that would not shrink by an eighth takes the path that it always took.
+vault copy the file where it could have handed it over. A checkpoint that would not shrink by an eighth takes the path that it always took, though its blocks of zeroes have since been [left out too](unchanged-blocks.md).
 
 ## Once for k copies
 

@@ -4,6 +4,7 @@ In [the first figures](first-figures.md) each generation of checkpoints all but 
 used 70 CPU seconds on it. Now five vaults alone store one in 12 to 18 CPU seconds, and it **costs the job 0.8 to 1.7 s. The aim was 0.3 s, and is not met.**
 Part of the gain is that checkpoints have lost their log tails, which were 40% of the bytes.
 With a rank on every core, [a later race](#full-cores) replaced the rules under "Cores", and a generation costs about 1.2 s.
+[With shares](#disks-and-shares) it costs 0.6 s on tmpfs and 0.85 s on a disk, once there are files to write over. The aim was then 0.4 s, and is not met either.
 
 ## Less work
 
@@ -126,6 +127,56 @@ senders 10 s. Of that, copies took 8 s, checksums 2.6 s, and zeroing new pages 2
 
 One wrong turn: the first race left the benchmark's `MPI_Wtime` in each step. Waiting for those receipts made steps three to four times as long, and hid most differences.
 
+## Disks and shares
+
+A user's store is on a disk, where a checkpoint cost several times what it does on tmpfs.
+
+**The roofline.** Twenty ranks of 256 MiB make 8.3 GiB of shares. One virtual disk took 2.3 to 3 GiB/s at best, so they need 3 s or more to be durable, but that need take no core.
+For each GiB of image a core must read it, sum it, code it, and send and receive 1.33 of it. By the rates of each step alone that is about 0.9 s, so with a pause of 0.1 s a checkpoint could cost 0.33 s (calculated).
+Writing and syncing a GiB costs the writers this, with four at once, in a new file and then over it:
+
+| | CPU ms |
+|---|---|
+| through the page cache, written back as it goes | 269, 135 |
+| direct, 128 KiB at a time | 438, 379 |
+| direct, 1 MiB of small pages | 94, 102 |
+| **direct, a huge page** | 58, 25 |
+
+**The races,** on a quiet 32-core EPYC virtual machine. Each line is one run of three checkpoints, 8 s apart in the first race and 7 or 11 s in the second. The pauses were about 200 ms at the first, and then 80 to 150.
+The two races had different computers, and the second had the changes to coding that follow. The sides are in commits 5207f519 and 85df87e0, where the letters in `VAULT_RACE` choose them.
+
+    bench/checkpoints build /tmp noise --log-memory 1G
+
+| Race | Store | Copies | Way | Letters | ms lost |
+|---|---|---|---|---|---|
+| 1 | tmpfs | whole | as before, at 6efbe015 | | 1228, 763, 723 |
+| 1 | tmpfs | coded | received into the mapping | | 1412, 1761, 606 |
+| 2 | tmpfs | whole | the same | | 1444, 969, 658 |
+| 2 | tmpfs | **coded** | **the same** | | **910, 849, 563** |
+| 2 | tmpfs | coded | with a quarter of the window | `w` | 681, 1237, 655 |
+| 1 | disk | whole | as before | | about 2,400 each* |
+| 1 | disk | coded | page cache, 16 MiB ahead of the disk | `c` | about 3,000 each* |
+| 1 | disk | coded | page cache, no limit | `cu` | 1174, 1077, and the second was not durable by the end |
+| 1 | disk | coded | direct, one huge page | | 1893, 4908 |
+| 1 | disk | coded | that, in waiting time: the core offered back after each block | `y` | about 2,700 each* |
+| 1 | disk | coded | direct, 8 MiB every 125 ms | `b` | about 2,300 each* |
+| 1 | disk | coded | direct, 16 MiB every 250 ms | `bx` | about 1,800 each* |
+| 2 | disk | coded | direct, eight pages and a thread | `n` | 732, 2842, 3232 |
+| 2 | disk | coded | that, filled on common beats | | about 2,000 each* |
+| 2 | disk | whole | the same | | 2227, 2083 |
+| 1 | disk | **coded** | **direct, with the whole share in memory** | `B` | **941, 886, 831** |
+| 2 | disk | **coded** | **the same** | `B` | **1435, 997, 854** |
+
+\* The job was still slow just before the next checkpoint, so these are worked out from the pace of other runs, and are rough.
+
+- **When the work is done matters more than how much there is.** The guess was that direct writes would win by their CPU time. But a disk that hands out work bit by bit keeps some rank stopped all the time,
+  and the job loses nearly all the time that the disk takes. So a vault takes in as much as it can at once, in up to half of the memory that the logs leave as slack.
+- **With less memory than that, a checkpoint still costs seconds.** Pages are then filled on common beats. Those work in a vault alone, but gained only a little in a job, and why was not found. Ranks of 1 GiB were not timed.
+- The page cache with no limit does almost as well. It takes more CPU time, and past the kernel's limit for dirty pages it would stall the ranks' own writes.
+- **Coding has to stay in the cache.** The senders' threads took 26 s for three checkpoints on tmpfs, and then 16 s, after three changes that were not timed apart. Stripes are read to an aligned place, and that copy
+  fell from 6.4 s to 1.9. The library gets 4 KiB of each block at a time. And the thread that has read a stripe packs it, where another used to read it again.
+- What is left is 1.8 CPU seconds for a GiB of image, twice the roofline. Over a third of it is copies, which are slower when all cores make them at once. The first two checkpoints also clear pages, and the first makes [digests](unchanged-blocks.md).
+
 ## Links
 
 Separate connections and a low class of service do not help at a switch that has one queue. `bench/slow-links` builds that: five
@@ -148,3 +199,7 @@ another vault was tried as well, which would only add to the traffic. It now get
 
 Fetches use the same bare blocks, at normal priority, and storing the adopted checkpoint again is background work. A spare fetches
 four checkpoints in [0.25 to 0.38 s](checkpoint-copies.md).
+
+Shares are read from three vaults at once. On a busy computer a GiB from disk took 0.27 s, against 0.55 s for a whole copy. Reading all of them would hide a slow one, but take a third more of the spare's link.
+So another is called on only when one fails or lags, from the stripe that has been reached. With a share to decode it took 2.4 s. Three quarters of the decoding was a polynomial that the library works out anew
+for each stripe, and which is now kept (`vault/src/caching_engine.rs`).
