@@ -105,6 +105,16 @@ fn a_lost_machines_share_is_rebuilt_without_a_new_checkpoint_or_made_up_for_by_w
     }
 }
 
+#[test]
+fn whole_copies_that_make_up_for_a_share_outlast_two_more_machines() {
+    let mut job = coded(3, 7, 1);
+    let partners = job.checkpoint(0).partners_of(0);
+    let two = Vec::from_iter(partners.into_iter().filter(|&it| it != job.machine_of(1)).take(2));
+    job.lose(two).run_until(|job| job.placement(0).sets[0].members.len() == 5 && job.can_lose() == 2);
+    assert!(job.count("whole copies rebuilt from shares") > 0 && job.checkpoints_of(0) == 1);
+    job.lose(home_and(&job, [0])).finish().assert_same_as_failure_free();
+}
+
 fn damage_two_shares(bug: Option<Bug>) {
     let mut job = coded_with(bug, 3, 5, 1);
     for partner in job.checkpoint(0).partners_of(0).into_iter().take(2) {
