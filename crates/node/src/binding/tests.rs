@@ -112,3 +112,15 @@ fn a_moved_rank_leaves_its_listed_cpus_to_the_rank_that_has_them() {
     assert_eq!(start(&mut daemon, &binding, 2), binding.listed);
     assert_eq!(daemon.claim(&binding, Place { has_moved: true, ..place(&binding, 0, 2) }, 7), [2, 3]);
 }
+
+#[test]
+fn two_jobs_see_each_others_claims_on_the_default_device() {
+    let [mut first, mut second] =
+        [(); 2].map(|()| Claims::new(std::fs::File::options().write(true).open(claims::DEVICE).unwrap()));
+    // No real job has this one.
+    let cpu = 100_000 + std::process::id();
+    assert!(first.add(cpu, 0, 0));
+    assert!(second.count(cpu) == 1 && !second.add(cpu, 0, 0));
+    first.release(0);
+    assert_eq!(second.count(cpu), 0);
+}
