@@ -53,8 +53,12 @@ impl Loan {
         Loan { source: Mutex::new(Some(source)), seat: Seat { shape, profile, cursor }, tails, unshared }
     }
 
-    pub fn take_back(&self) -> Option<Arc<dyn Source>> {
+    pub fn leave_window(&self) {
         self.seat.cursor.leave();
+    }
+
+    pub fn take_back(&self) -> Option<Arc<dyn Source>> {
+        self.leave_window();
         self.source.lock().unwrap().take()
     }
 

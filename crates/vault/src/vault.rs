@@ -174,7 +174,13 @@ impl Vault {
         let related = outgoing.iter().filter(|((other, _), _)| other.checkpoint == id.checkpoint);
         let mut histories = self.0.histories.lock().unwrap();
         let history = histories.entry(id.checkpoint.rank).or_default();
-        let loan = Loan::of(source, id.share, related.filter_map(|(_, other)| other.loan()), history);
+        let loan = Loan::of(source, id.share, related.clone().filter_map(|(_, other)| other.loan()), history);
+        // A share that this one makes up for has been given up on, so its siblings wait for it no longer.
+        related
+            .filter(|((other, _), _)| other.share.is_some() && id.share.is_none_or(|_| *other == id))
+            .filter(|_| !outgoing.contains_key(&(id, to.machine())))
+            .filter_map(|(_, other)| other.loan())
+            .for_each(Loan::leave_window);
         drop((outgoing, histories));
         self.send(&self.0.depositors, id, to, Outgoing::Lent(loan));
     }
