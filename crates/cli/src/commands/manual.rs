@@ -7,11 +7,31 @@ use clap::{Arg, Command};
 use std::fs;
 use std::path::Path;
 
+const COMPILERS: [&str; 5] = ["mpicc", "mpicxx", "mpifort", "mpif90", "mpif77"];
+/// Their `--help` is the compiler's own.
+const COMPILERS_USAGE: &str = "\
+Runs gcc, g++ or gfortran with these arguments, and with Regrow's headers and library.
+
+  -cc=, -cxx=, -fc=COMMAND  use another compiler. So do REGROW_CC, REGROW_CXX and REGROW_FC
+  -show                     print the command, and run nothing
+  --showme:compile          print only the flags for compiling
+  --showme:link             print only those for linking";
+
 pub fn manual(directory: &Path) -> Result<i32> {
     clap_mangen::generate_to(help::command(), directory)
+        .and_then(|()| write_plain(directory, &["mpiexec", "mpirun"], "run MPI programs", mpiexec::USAGE))
+        .and_then(|()| write_plain(directory, &COMPILERS, "compile MPI programs", COMPILERS_USAGE))
         .and_then(|()| fs::write(directory.join("options.md"), reference()))
         .map_err(|cause| refusal!("cannot write in {}: {cause}.", directory.display()))?;
     Ok(0)
+}
+
+fn write_plain(directory: &Path, names: &[&str], purpose: &str, text: &str) -> std::io::Result<()> {
+    names.iter().try_for_each(|name| {
+        let head = format!(".TH {name} 1 \"\" Regrow\n.SH NAME\n{name} \\- {purpose}\n");
+        let body = format!(".SH DESCRIPTION\n.nf\n{}\n.fi\n", text.replace('-', "\\-"));
+        fs::write(directory.join(name).with_extension("1"), head + &body + ".SH SEE ALSO\nregrow(1)\n")
+    })
 }
 
 fn reference() -> String {
@@ -22,8 +42,9 @@ fn reference() -> String {
     format!(
         "# Commands and options\n\n\
          `regrow COMMAND --help` and `man regrow-COMMAND` say the same. `make options` generates this page from the command.\n\n\
-         {overview}{sections}\n## mpiexec\n\n{}",
-        indented(mpiexec::USAGE)
+         {overview}{sections}\n## mpiexec\n\n{}\n## mpicc, mpicxx and mpifort\n\n{}",
+        indented(mpiexec::USAGE),
+        indented(COMPILERS_USAGE)
     )
 }
 
