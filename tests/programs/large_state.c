@@ -1,7 +1,12 @@
-/* Ranks with much memory, of which they check and rewrite a part in each step, until there is a file `stop`. */
+/* Ranks with much memory, of which they check and rewrite a part in each step, until there is a file `stop`.
+   While there is a file `flood`, they also fill their sender logs. */
 #include "testing.h"
 
 #define PART (1 << 20)
+#define GROWTH (32 * PART)
+
+/* Taken once there is a file `grow`. */
+unsigned char *growth;
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "MIB");
@@ -14,6 +19,9 @@ int main(int argc, char **argv) {
             if (last < 0 && is_told("stop")) last = step + parts;
             if (last < 0) usleep(5000);
             pass_round(step);
+            if (is_told("flood"))
+                MPI_Sendrecv_replace(part, PART, MPI_BYTE, along(1), 1, along(-1), 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            if (!growth && is_told("grow")) fill(growth = malloc(GROWTH), GROWTH, rank);
             if (rank == 0 && step % 10 == 0) printf("step %ld\n", step), fflush(stdout);
         }
         fill(part, PART, mix(rank, step));

@@ -376,6 +376,13 @@ impl RankProcesses for DaemonIo<'_> {
         }
     }
 
+    fn is_capture_put_off(&self, rank: Rank) -> bool {
+        self.state
+            .rank_processes
+            .get(&rank)
+            .is_some_and(|it| it.is_running() && it.staging.gate().is_put_off())
+    }
+
     fn note_durable(&mut self, rank: Rank, covered_receipts: u64) {
         if let Some(rank_process) = self.rank_process(rank) {
             rank_process.board.note_checkpoint();

@@ -3,7 +3,7 @@
 use regrow_interpose::{LONGEST_OUTAGE, Outside, is_outage};
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
-use regrow_snapshot::{CaptureError, Captured, Options, Staging};
+use regrow_snapshot::{CaptureError, Captured, Options, Staging, TOO_LARGE};
 use rustix::io::Errno;
 use std::time::Duration;
 
@@ -12,7 +12,6 @@ const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
 /// How long a program that has had `SIGTERM` gets to end the rank uncaptured.
 const TERMINATION: Duration = Duration::from_secs(10);
-const TOO_LARGE: &str = "more memory than its machine has room to copy";
 
 pub enum Returned {
     /// In the process that was captured, or that could not be yet.
@@ -49,6 +48,10 @@ impl Checkpointer {
         // An archive of a rank that is on its way out would end the job again at every resume.
         if regrow_interpose::take_termination() {
             self.not_before = clock() + TERMINATION;
+        }
+        if daemon.is_capture_put_off() && clock() >= self.not_before {
+            self.not_before = clock() + RETRY;
+            return false;
         }
         clock() >= self.not_before
     }
@@ -116,6 +119,7 @@ impl Checkpointer {
             }
             Ok(Captured::Restored) => {
                 (self.failures, self.outage_began, self.not_before) = (0, None, Duration::ZERO);
+                self.reported.clear();
                 Ok(Returned::Restored)
             }
             Err(error) => {

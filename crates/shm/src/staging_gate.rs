@@ -26,6 +26,7 @@ pub struct StagingGate {
     kept: AtomicU64,
     written: AtomicU64,
     extension: AtomicU64,
+    is_pressing: AtomicU64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +54,16 @@ impl StagingGate {
 
     pub fn set_kept(&self, kept: Option<u64>) {
         self.kept.store(kept.unwrap_or(REFUSED), SeqCst);
+    }
+
+    /// Whether a capture waits for room, while the rank runs on. One with no image would replace a good checkpoint.
+    pub fn is_put_off(&self) -> bool {
+        self.kept().is_none() && self.is_pressing.load(SeqCst) == 0
+    }
+
+    /// A capture that is pressing is taken even with no room for its image.
+    pub fn set_pressing(&self, is_pressing: bool) {
+        self.is_pressing.store(is_pressing.into(), SeqCst);
     }
 
     /// The rank will write nothing more between `kept` and this.

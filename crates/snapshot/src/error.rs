@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use rustix::io::Errno;
 
+/// What a capture that had no room for an image names as unrestorable.
+pub const TOO_LARGE: &str = "more memory than its machine has room to copy";
+
 /// After any of these the process runs on unharmed, and staging holds no image.
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
@@ -32,6 +35,11 @@ pub enum RestoreError {
         .0.join("; ")
     )]
     Unrestorable(Vec<String>),
+    #[error(
+        "the checkpoint holds no image, because memory was short when the job could not go on without a \
+         checkpoint. Name a larger disk with --store, or use more machines"
+    )]
+    NoImage,
     #[error(
         "this machine differs from the one that took the checkpoint: {0}. The program could crash or \
          compute different bits here. Use a machine of the same kind"

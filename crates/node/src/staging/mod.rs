@@ -11,7 +11,7 @@ use crate::log::{Extents, LargeFile, Page, Place};
 use crate::memfd::private_memory;
 use overflow::Overflow;
 use regrow_job::tuning::LEAST_STAGING;
-use regrow_shm::{HUGE_PAGE, Pages};
+use regrow_shm::{HUGE_PAGE, Pages, StagingGate};
 use rustix::fs::{FallocateFlags, fallocate, fstat};
 use std::io;
 use std::ops::Range;
@@ -34,6 +34,8 @@ pub struct Staging {
     freeing: Option<Pending<()>>,
     /// Why the store could not take an overflow.
     pub failure: Option<String>,
+    /// The largest image that has had no room, since a checkpoint was last taken again for that reason.
+    pub refused_size: Option<u64>,
 }
 
 /// A captured process.
@@ -73,6 +75,7 @@ impl Staging {
             overflow: None,
             freeing: None,
             failure: None,
+            refused_size: None,
         })
     }
 
@@ -85,6 +88,14 @@ impl Staging {
     /// The memory that it may take.
     pub fn allowed(&self) -> u64 {
         self.shared.staging_gate().kept().map_or(0, |_| self.kept)
+    }
+
+    pub fn gate(&self) -> &StagingGate {
+        self.shared.staging_gate()
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 
     pub fn await_capture(&mut self) {

@@ -1,13 +1,20 @@
 //! Divides the memory for captures among a machine's ranks, and tells the user when that is short.
+//!
+//! A capture that has no room is put off for as long as the job can go on without it. After that it is taken with no
+//! image, and again as soon as there is room.
 
 use crate::daemon_state::DaemonState;
+use crate::rank_process::RankProcess;
 use regrow_job::tuning::{LEAST_STAGING, Room};
+use regrow_protocol::machine::Machine;
 use regrow_protocol::roster::Proposal;
 
 const OVERFLOWS: &str = "has too little free memory on its machine for a copy of itself, so its checkpoints pass through \
      the store and pause it for longer. Ask the scheduler for more memory, or use more machines";
 const REFUSED: &str = "cannot be protected: neither the free memory of its machine nor its store has room for a \
      checkpoint. The job will halt if this rank fails. Name a larger disk with --store, or use more machines";
+const PUT_OFF: &str = "has its checkpoints put off: neither the free memory of its machine nor its store has room for \
+     one. It stays protected until the logs are full. If this lasts, name a larger disk with --store, or use more machines";
 const AT_RISK: &str = "may not stay protected: its machine's store is in memory, of which too little is free for two \
      checkpoints. Name a disk with --store, or use more machines";
 
@@ -18,7 +25,7 @@ pub struct Captures {
 
 impl Captures {
     /// `sizes` are those of the ranks' images.
-    pub fn choose(&mut self, room: Room, sizes: &[u64], state: &mut DaemonState) {
+    pub fn choose(&mut self, room: Room, sizes: &[u64], machine: &mut Machine, state: &mut DaemonState) {
         let (pool, total) = (room.for_staging(), sizes.iter().sum::<u64>());
         for (rank_process, &size) in state.rank_processes.values_mut().zip(sizes) {
             let share = pool.map(|pool| match pool.checked_sub(total) {
@@ -33,23 +40,46 @@ impl Captures {
                     room.is_store_in_memory,
                 )
             });
+            let incarnation_id = rank_process.incarnation_id;
+            // A rank whose checkpoint is flawed has nothing to lose by another.
+            let is_pressing = rank_process.was_flawed
+                || rank_process.board.awaits_checkpoint()
+                || machine.is_checkpoint_pressing(incarnation_id.rank);
+            rank_process.staging.gate().set_pressing(is_pressing);
             rank_process.staging.follow(share, rank_process.pinned.is_some());
+            if has_regained_room(rank_process, size, share) {
+                machine.bring_checkpoint_forward(incarnation_id);
+            }
             let text = match share {
-                None => REFUSED,
+                None if is_pressing => REFUSED,
+                None if rank_process.staging.is_awaited() => PUT_OFF,
+                None if room.is_store_in_memory => AT_RISK,
                 Some(share) if size > share.max(LEAST_STAGING) + size / 8 => OVERFLOWS,
                 Some(_) if size > LEAST_STAGING && room.may_be_outgrown_by_store() => AT_RISK,
-                Some(_) => continue,
+                _ => continue,
             };
             if !self.said.contains(&text) && !rank_process.is_restoring() {
                 self.said.push(text);
-                let incarnation_id = rank_process.incarnation_id;
                 state.member.propose(Proposal::Warn { incarnation_id, text: text.into() });
             }
         }
     }
 }
 
-/// The share of a rank whose machine seems to have no room. A checkpoint with no image would replace a good one.
+/// Whether a flawed checkpoint can now be taken again. It says so once for each shortage.
+fn has_regained_room(rank_process: &mut RankProcess, size: u64, share: Option<u64>) -> bool {
+    let is_settled = !rank_process.staging.is_awaited() && rank_process.captured_receipts.is_none();
+    let refused = &mut rank_process.staging.refused_size;
+    let Some(share) = share else {
+        *refused = Some(size).max(*refused);
+        return false;
+    };
+    // An image that proved larger than its estimate would only be refused again.
+    let fits = |refused: &mut u64| *refused <= share.max(size + size / 16);
+    rank_process.was_flawed && is_settled && refused.take_if(fits).is_some()
+}
+
+/// The share of a rank whose machine seems to have no room, if a checkpoint would do no harm all the same.
 fn without_room(
     size: u64,
     resident: u64,

@@ -114,7 +114,7 @@ impl Tuner {
         };
         let sizes = Vec::from_iter(state.rank_processes.values().map(RankProcess::size));
         let room = find_room(store, &sizes, machine, state);
-        self.captures.choose(room, &sizes, state);
+        self.captures.choose(room, &sizes, machine, state);
         state.vault.allow_buffers(room.for_buffers(), room.generation());
         let cost = self.cost.unwrap_or(estimated_cost(room.state));
         if chooses_interval {

@@ -8,6 +8,7 @@
 //! The consensus group counts the reports, so an archive costs a machine three proposals in a job of any
 //! size. The root of the tree of rounds also decides when one is due, and clears up afterwards.
 
+use super::hosted_rank::NO_ROOM;
 use super::{Context, RankSlot, World};
 use crate::roster::{Attempt, Phase, Proposal, Step};
 use crate::{CheckpointId, Holder, IncarnationId, Rank, Time};
@@ -110,6 +111,10 @@ impl Archiving {
         }
         let mut laggard = None;
         for (&rank, (_, slot)) in slots {
+            if phase <= Phase::Cutting && cx.world.is_capture_put_off(rank) {
+                self.has_given_up = true;
+                return give_up(number, format!("rank {rank} {NO_ROOM}"), true, cx);
+            }
             let excuse = match slot {
                 RankSlot::Hosted(hosted_rank) => {
                     let is_done = hosted_rank.advance_archive(phase, cx);

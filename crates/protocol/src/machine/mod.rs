@@ -157,6 +157,16 @@ impl Machine {
         self.hosted_rank(rank).is_some_and(|hosted_rank| hosted_rank.is_congested(&self.config.limits))
     }
 
+    /// Whether the job cannot go on without a checkpoint of the rank.
+    pub fn is_checkpoint_pressing(&self, rank: Rank) -> bool {
+        self.hosted_rank(rank).is_some_and(|it| it.is_checkpoint_pressing(&self.config.limits))
+    }
+
+    /// Makes a checkpoint of the rank due now. One that is under way counts as that.
+    pub fn bring_checkpoint_forward(&mut self, of: IncarnationId) {
+        running(&mut self.slots, of).into_iter().for_each(HostedRank::bring_checkpoint_forward);
+    }
+
     /// The bytes of a rank's sender log that have been received, and only await receivers' checkpoints.
     pub fn received_backlog(&self, rank: Rank) -> u64 {
         self.hosted_rank(rank).map_or(0, HostedRank::received_backlog)

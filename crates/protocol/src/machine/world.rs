@@ -199,6 +199,11 @@ pub trait RankProcesses {
     /// Asks a rank to capture itself. Answered by `RankEvent::Captured`.
     fn request_capture(&mut self, rank: Rank);
 
+    /// Whether the rank leaves such a request unanswered for now, since there is no room for its image.
+    fn is_capture_put_off(&self, _rank: Rank) -> bool {
+        false
+    }
+
     /// A checkpoint of the rank has become durable, so it will never start from nothing again.
     fn note_durable(&mut self, _rank: Rank, _covered_receipts: u64) {}
 

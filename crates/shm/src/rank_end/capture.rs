@@ -16,6 +16,10 @@ impl RankEnd {
         self.header().from_daemon.captures_wanted.load(Acquire) != self.captures
     }
 
+    pub fn is_capture_put_off(&self) -> bool {
+        self.header().from_daemon.staging_gate.is_put_off()
+    }
+
     /// The size to which the rank should grow its staging first.
     pub fn staging_wanted(&self) -> u64 {
         let from_daemon = &self.header().from_daemon;

@@ -100,6 +100,9 @@ impl<'a> Image<'a> {
                 }
             }
         }
+        if unrestorable == [crate::TOO_LARGE] {
+            return Err(RestoreError::NoImage);
+        }
         if !unrestorable.is_empty() {
             return Err(RestoreError::Unrestorable(unrestorable));
         }

@@ -4,7 +4,7 @@ use super::heavy_tails::{WaitForRound, has_new_sets, is_heavy};
 use super::{HostedRank, Stage};
 use crate::machine::checkpoint_replicator::DurableCheckpoint;
 use crate::machine::rounds::Opening;
-use crate::machine::{Context, Manifest, World};
+use crate::machine::{Context, Limits, Manifest, World};
 use crate::message::{Pressure, Writer};
 use crate::rank::Capture;
 use crate::{CopyId, MachineId, ORIGIN, Time};
@@ -18,6 +18,8 @@ const MOST_ROUNDS_JOINED: u32 = 4;
 pub const AWAY_AFTER: Duration = Duration::from_secs(2);
 /// Tails are long from this fraction of the image.
 const LONG_TAILS: u64 = 32;
+/// Why an archive or a move is given up. Either would hold other ranks for as long as the capture is put off.
+pub const NO_ROOM: &str = "cannot be captured while its machine is short of memory";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Schedule {
@@ -185,6 +187,19 @@ impl HostedRank {
             }
             Stage::Exiting(_) | Stage::Halted => false,
         }
+    }
+
+    /// Whether a sender is stopped for want of its checkpoint, or its loggers hold all the receipts that they may.
+    pub fn is_checkpoint_pressing(&self, limits: &Limits) -> bool {
+        self.schedule.need == Pressure::Full || self.has_filled_loggers(limits)
+    }
+
+    pub(super) fn has_filled_loggers(&self, limits: &Limits) -> bool {
+        self.receipt_replicator.uncovered() > 2 * limits.receipts_per_checkpoint
+    }
+
+    pub fn bring_checkpoint_forward(&mut self) {
+        self.schedule.need = self.schedule.need.max(Pressure::Filling);
     }
 
     pub fn is_away(&self, cx: &Context<impl World>) -> bool {

@@ -11,6 +11,8 @@ mod moving;
 mod output;
 mod round;
 
+pub use checkpoints::NO_ROOM;
+
 use super::checkpoint_replicator::CheckpointReplicator;
 use super::incoming::Incoming;
 use super::pool::Pool;
@@ -200,8 +202,7 @@ impl HostedRank {
         // Only a checkpoint that has been captured becomes durable with nothing more from the rank.
         self.receipt_replicator.unsaved() + (self.held.len() * size_of::<(Needed, Held)>()) as u64
             > limits.unsaved
-            || self.checkpoint_replicator.is_busy()
-                && self.receipt_replicator.uncovered() > 2 * limits.receipts_per_checkpoint
+            || self.checkpoint_replicator.is_busy() && self.has_filled_loggers(limits)
             || self.moving.is_held()
     }
 

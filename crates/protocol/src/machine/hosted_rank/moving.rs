@@ -5,7 +5,7 @@
 //! from it is released and no lease is granted, and the successor does it as if for the first time.
 //! If the move is called off, the rank goes on from there, and has only waited.
 
-use super::{HostedRank, Stage};
+use super::{HostedRank, NO_ROOM, Stage};
 use crate::Time;
 use crate::machine::{Context, RankEvent, World};
 use crate::message::Pressure;
@@ -147,6 +147,11 @@ impl HostedRank {
                     patience.as_secs()
                 );
                 self.refuse_to_move(reason, cx);
+            }
+            Step::Waiting | Step::Trimming { .. } | Step::Capturing
+                if cx.world.is_capture_put_off(self.incarnation_id.rank) =>
+            {
+                self.refuse_to_move(NO_ROOM.into(), cx)
             }
             Step::Held { .. } if self.checkpoint_replicator.needs_fresh() => {
                 self.take_step(Step::Capturing, cx)
