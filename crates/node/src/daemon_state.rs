@@ -388,7 +388,7 @@ impl RankProcesses for DaemonIo<'_> {
             rank_process.board.note_checkpoint();
             rank_process.stored_lens = [rank_process.stored_lens[1], rank_process.image_len];
             if rank_process.captured_receipts.take_if(|it| *it <= covered_receipts).is_some() {
-                rank_process.board.set_capture_durable(true);
+                rank_process.note_capture_durable();
             }
         }
     }

@@ -262,7 +262,8 @@ impl RankProcess {
             Record::Captured { unreplayed, deliveries, image_len } => {
                 let capture = Capture { taken: std::mem::take(&mut self.taken), unreplayed, deliveries };
                 (self.is_capturing, self.warming) = (false, None);
-                (self.rooted, self.was_flawed) = (self.rooting.take(), self.flaw.is_some());
+                self.rooted = self.rooting.clone().or(self.rooted.take());
+                self.was_flawed |= self.flaw.is_some();
                 if let Some(inherited) = self.inherited.take() {
                     // The rank keeps the file open.
                     let _ = inherited.set_len(0);

@@ -95,11 +95,11 @@ pub struct RankProcess {
     pub gauges: Gauges,
     pub unsaved: Unsaved,
     pub held_time: HeldTime,
-    /// Why its latest capture could not be restored on another machine.
+    /// Why its latest capture, or its durable checkpoint, could not be restored on another machine.
     pub rooted: Option<String>,
-    /// The same for the capture that is under way.
+    /// The same for the latest capture alone, which may be under way.
     rooting: Option<String>,
-    /// Whether its latest capture could not be restored even on this machine.
+    /// Whether one of those could not be restored even on this machine.
     pub was_flawed: bool,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
@@ -372,6 +372,13 @@ impl RankProcess {
         // An image may hold more than the process's own pages.
         let seen = self.staging.waiting_at().map_or(0, |at| at + at / 8).max(self.image_len);
         if self.is_running() { seen.max(private_bytes(self.pid).unwrap_or(0)) } else { 0 }
+    }
+
+    /// Until now, a failure would have gone back to the checkpoint before, with its flaws.
+    pub fn note_capture_durable(&mut self) {
+        self.board.set_capture_durable(true);
+        self.rooted.take_if(|_| self.rooting.is_none());
+        self.was_flawed &= self.flaw.is_some();
     }
 
     pub fn check_start(&mut self, now: Time) -> Option<Proposal> {
