@@ -20,7 +20,10 @@ Only the last was built. The others were judged by reasoning.
 The first plan chose between all in memory and all on disk. Keeping the first part in memory turned out simpler: there is no threshold to flap about, the header stays where the rank
 writes it last, and a capture that starts again cannot meet a hole that is being punched.
 
-Where neither has room, a checkpoint without an image is taken, as for a rank that holds something which cannot be restored. Taking none would fill its senders' logs and stop the job.
+Where neither has room, the capture is put off: the rank leaves the request unanswered, which the protocol knows from ranks that compute. Only when a sender is stopped, the loggers are full or
+a script waits for it is a checkpoint without an image taken, and that is taken again when there is room. An archive or a move would hold other ranks, so it is given up.
+
+At first such a checkpoint was taken whenever one was due. A dip of 9 s in free memory then cost a job its good checkpoints while its logs were nearly empty, and one failure halted it.
 
 ## What was seen
 
