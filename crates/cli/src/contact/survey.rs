@@ -56,7 +56,8 @@ impl Survey {
 
     fn fill(self, job: &JobDir) -> Result<Survey> {
         let (mut survey, started) = (self, Instant::now());
-        let addresses = job.addresses();
+        // Read first, or a daemon that starts just after it was called would seem to have died.
+        let (had_started, addresses) = (job.has_started(), job.addresses());
         if job.committed_end().is_none() {
             survey.ask(job, &addresses, started, PATIENCE)?;
         } else if addresses.len() <= TRUNK {
@@ -102,7 +103,7 @@ impl Survey {
             Some(end) if end.halted => JobState::Halted,
             Some(_) => JobState::Finished,
             None if !survey.answered.is_empty() => survey.view.state,
-            None if !job.has_started() => JobState::Starting,
+            None if !had_started => JobState::Starting,
             None if all_refuse => JobState::Halted,
             None => JobState::Recovering,
         };
