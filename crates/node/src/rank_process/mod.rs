@@ -13,6 +13,7 @@ mod pacing;
 mod passing_fence;
 mod replay_progress;
 mod slow_start;
+mod start_turns;
 mod user_signals;
 
 pub use computers::this_host;
@@ -248,6 +249,7 @@ impl RankProcess {
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 admission::wait_for_memory(&promise, image_len, blocking)?;
+                let _turn = start_turns::Turn::wait(blocking);
                 let image = checkpoint.map(|checkpoint| checkpoint.image(blocking)).transpose()?;
                 let input = if incarnation_id.rank == 0 { input.open(&job, &board, blocking)? } else { None };
                 let inherited = Inherited {
