@@ -93,3 +93,9 @@ Taking a fresh checkpoint would be a simpler repair, for about as many bytes. It
 - The patience for a share grew with the time that earlier ones had taken, lost attempts included. After a few of those, a rank stayed short of copies for minutes.
 
 The model check has nine small scenarios with shares. `LARGE_FIVE_SHARES` takes a partner and then the rank's own machine from a 3+2 code at every stage, in 1.7 million states.
+
+## What the check of the promises found
+
+A share on its way to a paused machine kept its place in the window that a checkpoint's deposits share. Its siblings and its stand-in waited 2 s for it, and so did ranks whose logs were full.
+`audit/frozen/check build bystanders-of-a-silent-rank` failed in 8 runs of 16, and in none of 6 with whole copies. A deposit now leaves the window once another makes up for it.
+With that it failed in none of 14 runs, and in 4 of 31 on a computer with six times as many threads as cores. The three of those that were examined stood still for 1.1 to 1.2 s, where the limit is 1, in checkpoints with whole tails.

@@ -27,3 +27,7 @@ The tarball and the wheel have 11 MB each.
 
 A build on Debian 12, with glibc 2.36, needs no symbol later than 2.34. So `make dist` checks that and refuses otherwise, and has no sysroot or second linker.
 `LIBRARIES=DIR tests/packaging clean_root` passed with the glibc 2.34 of conda-forge's `sysroot_linux-64`.
+
+## Spack
+
+Spack loads the recipe, and `spack spec regrow` solves it. `spack install` has not been tried to its end, since it could not download Spack's own compiler wrapper.
