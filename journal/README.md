@@ -21,6 +21,7 @@ The [bugs](#bugs) follow the decisions.
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
 | [Long messages](long-messages.md) | one sum at each end, wider rings, and a sender that stays to ship; why the log keeps them from the targets |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
+| [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
 | [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
 | [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
