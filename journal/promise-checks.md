@@ -479,3 +479,20 @@ The older scenarios are unchanged, and now and then report that against P1 and P
 | one answer on a logger lane is enough | by `withheld-on-lanes`, but in none of 6 runs with failures |
 
 The whole check was repeated at 69831725, after the last fixes, with seed 420000. Of its 104 runs the same three were bad: `lost-with-a-mapping`, `lost-after-the-program` and `sent-before-saved`.
+
+## 66ae782b, with shares and moves
+
+| Commit | Seed | Runs | Bad | Jobs | Faults | Messages | Broken |
+|---|---|--:|--:|--:|--:|--:|---|
+| aad87f6d, ea67a6d8 and dc02c87a: two whole passes, and more of the 17 new scenarios | 500000 to 504000 | 315 | 11 | 445 | 3,020 | 50,386,944 | P1, P2, P3, P6, P7, P10, P16 |
+| **66ae782b** | 510000 | 121 | 3 | 169 | 1,177 | 21,631,118 | P2, P7, P10 |
+
+The same three scenarios as before were bad in each whole pass. At 66ae782b, 69 promises held, 13 held in part, and 17 were not checked. P88 to P102 are new.
+No new scenario found a fault in Regrow. They were not tried against deliberate bugs in it, but one flipped bit in a rank's ballast is caught. The other five bad runs were these:
+
+- **A paused machine held up bystanders for its whole 2 s** (P3, P6, P16), in `bystanders-of-a-silent-rank`, twice. A share on its way there kept its siblings waiting.
+  At aad87f6d that scenario was bad in 8 of 16 runs. After the fix, bfdc759c, it was bad in none of 14 runs with six at once on eight cores.
+  With eight at once on a computer at a load of 250, it was still bad in 3 of 24, with 1.1 to 1.2 s against a limit of 1 s. Those stalls ended during the pause, once coded checkpoints with whole tails were stored.
+- `racks` (seed 502000) met an undone message between two ranks of the rack that was cut off. P76 allows that, and the older scenarios report it against P1 and P10.
+- `observers-wake-late` (seed 502000) saw no record for 6.7 s. A rank was replaying the 1,959,267 polls that it had missed during an earlier outage. The check is unchanged.
+- `user-signals` (seed 500000) was the checker's mistake. A rank moved just before the end, and the judge took its predecessor for the last. It now follows the move, and `moves-at-the-end` is bad without that.
