@@ -27,6 +27,8 @@ pub struct Store {
     pub store_dir: StoreDir,
     pub fullness: Fullness,
     pub held: Mutex<HashMap<CopyId, Arc<Synced>>>,
+    /// Each rank's last copy to prove damaged, and why. Whoever asks for it next is told that cause.
+    pub damaged: Mutex<HashMap<Rank, (CopyId, String)>>,
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
     pub scrubber: Waiting,
@@ -73,8 +75,17 @@ impl Store {
         id: CopyId,
         reader: impl FnOnce(Reading) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let copy = self.held.lock().unwrap().get(&id).cloned().ok_or(Failure::NotHeld)?;
-        self.read_copy(id, copy, reader)
+        let copy = self.held.lock().unwrap().get(&id).cloned();
+        self.read_copy(id, copy.ok_or_else(|| self.why_not_held(id))?, reader)
+    }
+
+    fn why_not_held(&self, id: CopyId) -> Failure {
+        match self.damaged.lock().unwrap().get(&id.checkpoint.rank) {
+            Some((damaged, reason)) if *damaged == id => {
+                Failure::Damaged(std::io::Error::other(reason.clone()))
+            }
+            _ => Failure::NotHeld,
+        }
     }
 
     /// The same for a copy that may have been removed since.
@@ -92,6 +103,7 @@ impl Store {
             // A good copy may have replaced it meanwhile, or another reader may have been first.
             if held.get(&id).is_some_and(|current| Arc::ptr_eq(current, &copy)) {
                 held.remove(&id);
+                self.damaged.lock().unwrap().insert(id.checkpoint.rank, (id, reason.to_string()));
                 drop((held, copy));
                 self.emit(Event::Damaged { id, reason: reason.to_string() });
             }

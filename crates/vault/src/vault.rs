@@ -102,6 +102,7 @@ impl Vault {
                 store_dir,
                 fullness: Default::default(),
                 held: Mutex::default(),
+                damaged: Mutex::default(),
                 superseded: Mutex::default(),
                 scrubber: Waiting::default(),
                 hung_fetch: Mutex::default(),
