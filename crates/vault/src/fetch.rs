@@ -23,7 +23,8 @@ impl Store {
         let attempt = |is_in_memory: bool, token: Arc<()>| {
             let (store, from) = (Arc::clone(self), from.to_vec());
             // It is longer than any wait for the other machine, so that only this one's disk can use it up.
-            with_patience(self.patience / 3, move |progress| {
+            let uses_disk = !is_in_memory || from.iter().any(|it| matches!(it.place, Place::Here));
+            with_patience(if uses_disk { self.patience / 3 } else { self.patience * 10 }, move |progress| {
                 let _token = token;
                 store.fetch_once(id, &from, is_in_memory, progress)
             })
