@@ -19,10 +19,12 @@ use std::time::{Duration, Instant};
 
 /// Answering a call needs no disk, so a machine that takes longer is gone, and not worth a thread.
 const ANSWER: Duration = Duration::from_secs(10);
+/// How long the readers of a superseded copy get before its file is given up.
+const LAST_READ: Duration = Duration::from_secs(2);
 /// Of so many unchanged blocks in a row the other vault is told together. It must not lose patience meanwhile.
 const UNCHANGED_AT_ONCE: usize = 64;
 
-/// No lock is held while waiting for a disk, a peer or `on_event`.
+/// No lock but `retiring` is held while waiting for a disk, a peer or `on_event`.
 pub struct Store {
     pub store_dir: StoreDir,
     pub fullness: Fullness,
@@ -31,6 +33,8 @@ pub struct Store {
     pub damaged: Mutex<HashMap<Rank, (CopyId, String)>>,
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
+    /// A rank's next deposit waits for a file that is being recycled, or it would take room for a third. Ranks share these.
+    pub retiring: [Mutex<()>; 32],
     pub scrubber: Waiting,
     /// Alive while a fetch that was left behind in a call to the store is still there, and when that began.
     pub hung_fetch: Mutex<Option<(Weak<()>, Instant)>>,
@@ -111,8 +115,18 @@ impl Store {
         outcome
     }
 
+    /// A file that is being read cannot be recycled, and most readers are about to finish.
+    pub fn await_readers_of_superseded(&self, rank: Rank) {
+        let deadline = Instant::now() + LAST_READ;
+        let is_read = |(of, copy): &(Rank, Arc<Synced>)| *of == rank && Arc::strong_count(copy) > 1;
+        while Instant::now() < deadline && self.superseded.lock().unwrap().iter().any(is_read) {
+            std::thread::sleep(LAST_READ / 200);
+        }
+    }
+
     /// Ends the rank's superseded copies. One file is kept if its checkpoints still come here.
     pub fn retire(&self, rank: Rank) {
+        let _turn = self.retiring[rank as usize % self.retiring.len()].lock().unwrap();
         let take = || {
             let mut superseded = self.superseded.lock().unwrap();
             superseded.iter().position(|&(of, _)| of == rank).map(|index| superseded.swap_remove(index).1)

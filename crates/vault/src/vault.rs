@@ -104,6 +104,7 @@ impl Vault {
                 held: Mutex::default(),
                 damaged: Mutex::default(),
                 superseded: Mutex::default(),
+                retiring: Default::default(),
                 scrubber: Waiting::default(),
                 hung_fetch: Mutex::default(),
                 calls: Calls::default(),
@@ -255,7 +256,12 @@ impl Vault {
             self.0.store.superseded.lock().unwrap().push((rank, copy));
             let inner = Arc::clone(&self.0);
             // With no thread, this would run on the caller's. The rank's next deposit does it instead.
-            self.0.deleters.submit(None, move |thread| thread.map_or((), |()| inner.store.retire(rank)));
+            self.0.deleters.submit(None, move |thread| {
+                if thread.is_ok() {
+                    inner.store.await_readers_of_superseded(rank);
+                    inner.store.retire(rank);
+                }
+            });
         }
     }
 
