@@ -274,3 +274,18 @@ With 24 ranks of 32 MiB and their 6 daemons on 3 cores, 6,000 steps of `named` t
 | 9ebaab8 | `waitany`, `waitsome`, `deep`, `confined` |
 | f5a0eb5 | `named`, `defaults`, `wildcard`, `coast`, `zipf`, `stall` |
 <!-- end -->
+
+## Before shares and large logs
+
+The halo benchmark with default settings, when checkpoints were whole copies.
+Here five machines share one computer's disk, and each checkpoint writes 15 GiB to it. With the stores in memory and no failure, it takes 0.97.
+The contenders ran by turns, on 20 of a virtual machine's 32 cores (AMD EPYC).
+
+| `bench/same-cores build --turns 1 --touch-memory` | Open MPI, s | Regrow, s | Ratio | Slowest 1% of steps | Messages/s a rank |
+|---|--:|--:|--:|--:|--:|
+| `losses --seconds 30` | 28.55, 29.35 | 63.59, 86.66 | 2.23, 2.95 | 3.32, 3.11 | 22,706, 14,931 |
+| `named --seconds 45 --regrow='--store tmpfs'` | 43.60, 44.40 | 42.28, 42.72 | 0.97, 0.96 | 1.80, 1.77 | 38,287, 37,918 |
+
+These runs are short, with two checkpoints each. A third of each was cut off at 175 s, while other tenants took the host's cores.
+The runs that replaced these were of 52e214b3 for `losses`, and of 66ae782b for the rows with no loss.
+They are longer, so a loss weighs less in them, and the two ratios are not a measure of the gain.

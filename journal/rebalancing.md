@@ -36,6 +36,16 @@ With three machines of one rank and one core, the halo made 2,425 steps/s while 
 
 `regrow-sim --rebalancing --drains` found one more bug, in 1 of 150 seeds. The drain of an idle machine can begin and end in one decision, so a move to that machine saw no drain, and went ahead.
 
+## Speed after a return
+
+A halo at 66ae782b: six machines with two ranks of 16 MiB and two cores each, no spare, stores on tmpfs, and `--log-memory 256M --checkpoint-every 10s`.
+One machine is killed, and then started again. Each figure is steps/s over 8 s, on a 32-core EPYC virtual machine.
+
+| Run | Whole | Packed | From 31 s after the return |
+|---|--:|--:|--:|
+| 1 | 3,655 | 1,906 | cut off by the limit on the whole set of runs |
+| 2 | 3,496 | 1,878 | 3,552 |
+
 ## Copies
 
 The greatest duty of a machine after 84 losses and returns, in percent of its share, from `cargo test -p regrow-control --test rules after_84 -- --nocapture`:
