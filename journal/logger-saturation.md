@@ -4,7 +4,7 @@
 before the next send leaves. What does that cost, how long does it take, and where is the limit?
 
 All figures here are from one computer of 32 cores that other work shared, at load averages of 100 to 400. Counts and CPU
-times bear that well. The tails of latencies do not. [docs/scale.md](../docs/scale.md) has the figures from real machines.
+times bear that well. The tails of latencies do not. [Another entry](scale.md#loggers) has the figures from real machines.
 
 ## How it is measured
 
