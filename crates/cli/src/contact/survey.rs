@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// Leaves time to print the answer within two seconds.
 const PATIENCE: Duration = Duration::from_millis(1400);
+/// So many times as long, once a daemon has a view to give. Without one, a running job would seem not to have started.
+const FOR_FIRST_VIEW: u32 = 5;
 /// How long the first few get to answer, and then the tree. A silent relay hides those behind it.
 const HEAD_START: Duration = Duration::from_millis(400);
 /// Once the end is on disk, daemons that are still leaving add only their counters. A large job's are not asked.
@@ -188,6 +190,8 @@ impl Survey {
             self.called = called.len();
             self.note_failures(&mut client);
             news.pursue(&mut client, &self.view, now);
+            let awaits_first_view = self.view.roster.ranks.is_empty() && news.is_pending(&self.view);
+            let patience = if awaits_first_view { patience * FOR_FIRST_VIEW } else { patience };
             if now >= patience || (self.is_complete(known.len()) && !news.is_pending(&self.view)) {
                 return Ok(());
             }
