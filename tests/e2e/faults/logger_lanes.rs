@@ -27,7 +27,8 @@ fn deal_without_the_daemon(cluster: &mut Cluster) {
             return;
         }
         daemon.signal(Signal::CONT);
-        cluster.wait_for_line(&line);
+        // Only a busy stream gets a lane, and none is busy while the daemon is stopped nearly all the time.
+        cluster.wait_for_line(&line).wait_for_deliveries(&[4]);
     }
     panic!("the master deals only while its daemon runs");
 }
