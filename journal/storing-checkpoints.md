@@ -203,3 +203,9 @@ four checkpoints in [0.25 to 0.38 s](checkpoint-copies.md).
 Shares are read from three vaults at once. On a busy computer a GiB from disk took 0.27 s, against 0.55 s for a whole copy. Reading all of them would hide a slow one, but take a third more of the spare's link.
 So another is called on only when one fails or lags, from the stripe that has been reached. With a share to decode it took 2.4 s. Three quarters of the decoding was a polynomial that the library works out anew
 for each stripe, and which is now kept (`vault/src/caching_engine.rs`).
+
+## Recycling under load
+
+The vault's tests failed in 4 of 60 runs on a busy computer. In three a superseded file was not recycled in time, so the deleter now gives readers 2 s, and a rank's deposit waits for
+a recycling that is under way. Those tests then passed 400 times of 400. An independent review names the costs, which have not been timed: that wait occupies the only deleter,
+and ranks share 32 locks, so a slow deletion can delay another rank's deposit.
