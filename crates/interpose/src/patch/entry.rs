@@ -190,6 +190,22 @@ pub unsafe extern "C" fn entry_keeping_flags() {
 
 /// If the call has been dealt with, its result replaces its number.
 extern "C" fn divert(call: &mut Syscall) -> u8 {
+    if !matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep) {
+        return deal_with(call);
+    }
+    let outcome = deal_with(call);
+    wipe_after_sleep();
+    outcome
+}
+
+/// A sleep's frames go deeper than [`FRAME_ROOM`]. Other calls may be on stacks that have no room for this.
+#[inline(never)]
+fn wipe_after_sleep() {
+    std::hint::black_box(&mut [0u8; 4000]);
+}
+
+#[inline(never)]
+fn deal_with(call: &mut Syscall) -> u8 {
     if call.number >> STARTED != 0 {
         call.number = (call.number as i32).into();
         if call.number == 0 {
