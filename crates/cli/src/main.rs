@@ -36,6 +36,7 @@ fn main() {
         Some(word) if word == "__restore" => regrow_node::restore(),
         Some(word) if word == "__start" => regrow_node::start_rank(),
         Some(word) if word == "__finish" => regrow_node::finish(),
+        Some(word) if word == regrow_fabric::COMMAND => std::process::exit(regrow_fabric::serve()),
         _ => {}
     }
     std::process::exit(dispatch().unwrap_or_else(|refusal| {

@@ -79,6 +79,8 @@ pub struct Description {
     pub copies: Copies,
     /// Whether connections are encrypted. They are always authenticated.
     pub encrypt: bool,
+    #[serde(default)]
+    pub fabric: Fabric,
     /// Names or absolute paths of programs that leave no doubt, though they cannot be watched.
     #[serde(default)]
     pub trusted: Vec<String>,
@@ -105,6 +107,18 @@ pub struct Program {
     /// What it has beyond [`Description::environment`], or in place of that.
     pub variables: BTreeMap<String, String>,
     pub binding: Option<Binding>,
+}
+
+/// What the lanes between machines run over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fabric {
+    #[default]
+    Tcp,
+    /// libfabric, without which a daemon does not start.
+    Ofi,
+    /// libfabric, between those machines that can open it.
+    Auto,
 }
 
 /// A shell command that the console runs for each event.

@@ -59,7 +59,8 @@ pub use client::{RankReport, Reply, Request, Wait};
 pub use costs::{Costs, Pauses, Sent};
 pub use delays::Delays;
 pub use description::{
-    Description, EventHook, FORMAT, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Program, is_machine_name,
+    Description, EventHook, FORMAT, Fabric, LONGEST_TIME, MOST_LOG_MEMORY, MOST_RANKS, Program,
+    is_machine_name,
 };
 pub use directory::JobDir;
 pub use error::Error;

@@ -51,6 +51,7 @@ fn description() -> Description {
         input: Default::default(),
         receipts: Default::default(),
         encrypt: false,
+        fabric: Default::default(),
         trusted: Vec::new(),
     }
 }

@@ -9,6 +9,7 @@
 //! | workers | whatever else the event loop needs that may wait: see `blocking` |
 //! | archivist, fence | everything that waits for the job directory on account of archives |
 //! | code | tells the processes of ranks where the kept copies of their programs and libraries are |
+//! | fabric | starts and replaces the proxy for libfabric, if the job has asked for that |
 //! | metrics | answers Prometheus, if the job has asked for that |
 //! | stops | finds ranks that are stopped |
 //! | pace | measures how fast this machine is, and looks at its mounts |

@@ -7,7 +7,7 @@ use crate::clock::Clock;
 use crate::cores::Cores;
 use crate::daemon_state::DaemonState;
 use crate::event_loop::EventLoop;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, Medium};
 use crate::links::Links;
 use crate::log::Spiller;
 use crate::member::Member;
@@ -57,6 +57,8 @@ pub enum StartError {
     Datagrams(SocketAddr, io::Error),
     #[error(transparent)]
     Store(io::Error),
+    #[error("libfabric cannot be opened ({0}). See `regrow doctor`, or use --fabric auto.")]
+    Fabric(io::Error),
     #[error("the system refused: {0}")]
     System(#[from] io::Error),
 }
@@ -89,6 +91,7 @@ pub fn start(
     let launcher = Arc::new(launcher);
     let listener = Listener::bind(address)?;
     let udp = UdpSocket::bind(address).map_err(|error| StartError::Datagrams(address, error))?;
+    let medium = Medium::open(description, address.ip(), blocking).map_err(StartError::Fabric)?;
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
     let (sender, notices) = mpsc::channel();
@@ -157,7 +160,7 @@ pub fn start(
             mesh(Channel::Data, PEERS)?
                 .closing(idleness(description.checkpoint_every.unwrap_or(LONGEST_INTERVAL))),
         ),
-        lanes: Lanes::new(credentials.clone()),
+        lanes: Lanes::new(credentials.clone(), medium),
         has_had_work: true,
         exits: Default::default(),
         signal: Default::default(),

@@ -127,7 +127,7 @@ impl DaemonEnd {
 
     /// `files` are the lane's memory, and its socket if it has one.
     pub fn grant(&mut self, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
-        crate::lane::send_grant(self.grants.as_fd(), grant, files).map(|()| self.announce_lanes())
+        crate::lane::send_packet(self.grants.as_fd(), grant, files).map(|()| self.announce_lanes())
     }
 
     /// Makes the rank look for lanes that have been granted or retired.

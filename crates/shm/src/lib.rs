@@ -56,7 +56,7 @@ pub use ring::Corrupt;
 pub use runs::{Cutter, Run};
 pub use staging_gate::{STAGING_POLL, StagingGate, StagingPosition};
 pub use user_signals::{USER_SIGNALS, UserSignals};
-pub use wake_socket::Address;
+pub use wake_socket::{Address, create as create_wake_socket};
 
 use std::os::fd::RawFd;
 

@@ -48,7 +48,7 @@ fn filter(secret: u64) -> [sock_filter; 6] {
 }
 
 impl Address {
-    pub(crate) fn of(socket: BorrowedFd) -> io::Result<Address> {
+    pub fn of(socket: BorrowedFd) -> io::Result<Address> {
         let mut filter = filter(0);
         let (option, mut len) = (filter.as_mut_ptr().cast(), filter.len() as _);
         // SAFETY: this option counts its length in instructions, and there is room for that many.
@@ -60,6 +60,15 @@ impl Address {
         let address = SocketAddrUnix::try_from(rustix::net::getsockname(socket)?)?;
         let name = address.abstract_name().unwrap_or_default().to_vec();
         Ok(Address { name, secret: u64::from(filter[1].k) << 32 | u64::from(filter[3].k) })
+    }
+
+    /// For shared memory. The kernel's names are five hexadecimal digits.
+    pub(crate) fn to_words(&self) -> [u64; 2] {
+        [self.name.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)), self.secret]
+    }
+
+    pub(crate) fn from_words([name, secret]: [u64; 2]) -> Address {
+        Address { name: name.to_be_bytes().into_iter().skip_while(|&byte| byte == 0).collect(), secret }
     }
 
     /// `through` is any socket for datagrams. A full queue wakes its rank as well as another datagram would.

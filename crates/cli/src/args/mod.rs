@@ -10,6 +10,7 @@ mod values;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{ArgAction, ArgGroup, Args, Parser, value_parser};
 use regrow_control::LEAST_ARCHIVES_KEPT;
+use regrow_job::Fabric;
 use regrow_protocol::Copies;
 use regrow_protocol::carry::Mode;
 use std::path::{Path, PathBuf};
@@ -254,6 +255,9 @@ pub struct ResumeOptions {
     /// How long all must be calm before ranks leave crowded or slow machines, or `never` [default: as before]
     #[arg(long, value_name = "TIME", value_parser = values::time_or_never)]
     pub rebalance_after: Option<values::TimeOrNever>,
+    /// What busy streams between machines use [default: as before]
+    #[arg(long, value_parser = values::fabric())]
+    pub fabric: Option<Fabric>,
     /// The number of ranks, which cannot change
     #[arg(short = 'n', long, value_name = "N", hide = true)]
     pub ranks: Option<u32>,
@@ -343,6 +347,12 @@ pub struct JobOptions {
     /// Encrypt connections. They are always authenticated
     #[arg(long)]
     pub encrypt: bool,
+    // Lets lanes use InfiniBand and the like. With shared memory standing in for that, the halo benchmark gains 7% over TCP if
+    // there are spare cores, and takes 1.6 times as long if not. Off for that, and since no real adapter has been tried.
+    // Turn it on to try one, with two free cores on each machine. See journal/libfabric.md.
+    /// What busy streams between machines use: `ofi` is libfabric, and `auto` is that where it can be opened
+    #[arg(long, env = "REGROW_FABRIC", default_value = "tcp", value_parser = values::fabric())]
+    pub fabric: Fabric,
     // Off by default, since the port is read without the job's key.
     /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]

@@ -1,5 +1,7 @@
 //! How times, sizes and variables are written on the command line.
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use regrow_job::Fabric;
 use std::time::Duration;
 
 const TIMES: &str = "write a time such as 500ms, 30s, 5m or 2h";
@@ -51,6 +53,11 @@ pub fn variable(text: &str) -> Result<(String, String), &'static str> {
         Some((name, value)) if !name.is_empty() => Ok((name.to_owned(), value.to_owned())),
         _ => Err("write NAME=VALUE"),
     }
+}
+
+pub fn fabric() -> impl TypedValueParser<Value = Fabric> {
+    PossibleValuesParser::new(["tcp", "ofi", "auto"])
+        .try_map(|word| serde_json::from_value::<Fabric>(word.into()))
 }
 
 #[cfg(test)]

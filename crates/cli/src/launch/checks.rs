@@ -1,10 +1,12 @@
 //! What can be found wrong on this machine before any daemon has started.
 
 use crate::contact::address;
-use crate::words::{Result, refusal};
+use crate::launch::fabric::{self, Verdict};
+use crate::words::{Result, refusal, say};
 use regrow_job::Description;
 use std::fs::DirBuilder;
 use std::io::ErrorKind;
+use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -21,13 +23,18 @@ pub fn system(description: &Description) -> Result<()> {
     }
 }
 
-/// The same on one that starts the job.
+/// The same on one that starts the job, which also tries the fabric.
 pub fn system_if_used(description: &Description) -> Result<()> {
-    if is_used_here(description) { system(description) } else { Ok(()) }
+    let Some(address) = address_here(description) else { return Ok(()) };
+    system(description)?;
+    if let Some(Verdict::FallsBack(text)) = fabric::check(description, address)? {
+        say(text);
+    }
+    Ok(())
 }
 
-fn is_used_here(description: &Description) -> bool {
-    description.hosts.iter().any(|host| address::is_local(host.address.ip()))
+fn address_here(description: &Description) -> Option<IpAddr> {
+    description.hosts.iter().map(|host| host.address.ip()).find(|&ip| address::is_local(ip))
 }
 
 /// The daemons would find this out too, but only after some of them had started.
@@ -47,7 +54,7 @@ pub fn ports(description: &Description) -> Result<()> {
 }
 
 pub fn store(description: &Description) -> Result<()> {
-    if is_used_here(description) { writable(&description.store) } else { Ok(()) }
+    if address_here(description).is_some() { writable(&description.store) } else { Ok(()) }
 }
 
 /// Makes `store` if need be, and checks that this user can write in it.

@@ -113,6 +113,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         receipts: options.receipts.unwrap_or_default(),
         copies: options.copies.unwrap_or_default(),
         encrypt: options.encrypt,
+        fabric: super::fabric::choose(options.fabric, options.encrypt)?,
         trusted: trusted(&options.trusted)?,
         resumed: None,
         metrics_port: options.metrics_port,

@@ -6,6 +6,7 @@ pub mod build;
 pub mod checks;
 pub mod daemons;
 pub mod describe;
+pub mod fabric;
 pub mod hosts;
 pub mod input;
 pub mod installation;

@@ -1,12 +1,12 @@
 //! The logger lanes on which ranks here answer for others, and the asks that they have answered.
 
+use super::connection::LaneConnection;
 use super::handshake::{hang_up, reply};
 use super::watch::{self, ReadWatch};
 use super::{Processes, announce};
 use regrow_protocol::IncarnationId;
 use regrow_protocol::carry::Entry;
 use regrow_shm::lane::{CopiedAsks, Grant, KeptAsks, LaneMemory, Role};
-use regrow_transport::Connection;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -18,7 +18,7 @@ const MOST_HELD: usize = 64 << 20;
 struct Lane {
     from: IncarnationId,
     by: Vec<IncarnationId>,
-    socket: Connection,
+    socket: LaneConnection,
     kept: KeptAsks,
     reading: ReadWatch,
 }
@@ -46,15 +46,16 @@ impl Answering {
         &mut self,
         from: IncarnationId,
         by: Vec<IncarnationId>,
-        mut socket: Connection,
+        mut socket: LaneConnection,
         processes: &mut Processes,
     ) -> io::Result<()> {
         let (memory, file) = LaneMemory::create(1)?;
         let kept = KeptAsks::new(memory);
         reply(&mut socket, &from)?;
         for process in processes.values_mut().filter(|it| by.contains(&it.incarnation_id)) {
-            let grant = Grant { role: Role::Logger, doorbells: Vec::new() };
-            if process.link.grant(&grant, &[file.as_fd(), socket.as_fd()]).is_err() {
+            let grant =
+                Grant { role: Role::Logger, doorbells: Vec::new(), tunnels: vec![socket.is_tunnel()] };
+            if process.link.grant(&grant, &[file.as_fd(), socket.file()]).is_err() {
                 kept.memory().note_broken();
             }
         }

@@ -1,5 +1,6 @@
 //! The one frame each way with which two daemons agree on a lane. After that the socket is the ranks'.
 
+use super::connection::{LaneConnection, Medium};
 use regrow_protocol::{IncarnationId, MachineId};
 use regrow_transport::{Channel, Connection, Credentials};
 use serde::de::DeserializeOwned;
@@ -22,29 +23,37 @@ pub fn dial<Reply: DeserializeOwned>(
     there: MachineId,
     address: SocketAddr,
     credentials: &Credentials,
+    medium: &Medium,
     request: &Request,
-) -> io::Result<(Connection, Reply)> {
-    let mut connection = regrow_transport::dial(address, credentials, Channel::Lane, Some(there), HANDSHAKE)
+) -> io::Result<(LaneConnection, Reply)> {
+    let tcp = regrow_transport::dial(address, credentials, Channel::Lane, Some(there), HANDSHAKE)
         .map_err(io::Error::other)?;
-    connection.set_timeout(Some(HANDSHAKE));
-    connection.send(&encode(request)).map_err(io::Error::other)?;
-    let reply = decode(connection.recv())?;
+    let mut connection = medium.agree(tcp)?;
+    let reply = exchange(&mut connection.tcp, request)?;
     Ok((connection, reply))
 }
 
-pub fn hear(mut connection: Connection) -> io::Result<(Connection, Request)> {
-    let request = decode(connection.recv_timeout(HANDSHAKE))?;
+/// Sends a frame, and waits for one.
+pub fn exchange<T: DeserializeOwned>(tcp: &mut Connection, own: &impl Serialize) -> io::Result<T> {
+    tcp.set_timeout(Some(HANDSHAKE));
+    tcp.send(&encode(own)).map_err(io::Error::other)?;
+    decode(tcp.recv())
+}
+
+pub fn hear(tcp: Connection, medium: &Medium) -> io::Result<(LaneConnection, Request)> {
+    let mut connection = medium.agree(tcp)?;
+    let request = decode(connection.tcp.recv_timeout(HANDSHAKE))?;
     Ok((connection, request))
 }
 
-pub fn reply(socket: &mut Connection, reply: &impl Serialize) -> io::Result<()> {
-    socket.queue(|frame| frame.extend(encode(reply)));
-    socket.flush().is_ok_and(|is_all| is_all).then_some(()).ok_or(io::ErrorKind::WriteZero.into())
+pub fn reply(socket: &mut LaneConnection, reply: &impl Serialize) -> io::Result<()> {
+    socket.tcp.queue(|frame| frame.extend(encode(reply)));
+    socket.tcp.flush().is_ok_and(|is_all| is_all).then_some(()).ok_or(io::ErrorKind::WriteZero.into())
 }
 
 /// The ranks may keep their descriptors for as long as they compute.
-pub fn hang_up(socket: &Connection) {
-    let _ = rustix::net::shutdown(socket, rustix::net::Shutdown::Both);
+pub fn hang_up(socket: &LaneConnection) {
+    let _ = rustix::net::shutdown(&socket.tcp, rustix::net::Shutdown::Both);
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

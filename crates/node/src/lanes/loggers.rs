@@ -3,6 +3,7 @@
 //! A rank gets them once its sends on lanes are often held. Its daemon dials k-1 of its loggers that have ranks, and each
 //! daemon there gives the socket to a few of those. They use only descriptors that the lanes for payloads leave free.
 
+use super::connection::LaneConnection;
 use super::handshake::{Request, dial, hang_up};
 use super::watch;
 use super::{IDLE, Lanes, MOST_HANDSHAKES, RETRY};
@@ -15,7 +16,6 @@ use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::Machine;
 use regrow_protocol::{IncarnationId, MachineId, Time};
 use regrow_shm::lane::{Grant, LaneMemory, MOST_ASKED, MOST_SOCKETS, Role, create_alarm};
-use regrow_transport::Connection;
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -30,7 +30,7 @@ const MOST_DUTY: usize = 12;
 /// A rank's lanes to its loggers.
 struct Asking {
     from: IncarnationId,
-    sockets: Vec<(MachineId, Connection)>,
+    sockets: Vec<(MachineId, LaneConnection)>,
     alarm: OwnedFd,
     memory: LaneMemory,
     /// When the rank last had an answer.
@@ -42,7 +42,7 @@ struct Attempt {
     pause: Duration,
     /// How many have been made. Each begins with the next logger, in case one is why the last came to nothing.
     count: usize,
-    dialling: Option<Pending<Vec<(MachineId, Connection)>>>,
+    dialling: Option<Pending<Vec<(MachineId, LaneConnection)>>>,
 }
 
 #[derive(Default)]
@@ -145,10 +145,13 @@ impl Lanes {
         let first = attempt.count % loggers.len();
         loggers.rotate_left(first);
         attempt.count += 1;
-        let credentials = self.credentials.clone();
+        let (credentials, medium) = (self.credentials.clone(), self.medium.clone());
         attempt.dialling = Some(io.state.workers.run("lane", move |_| {
             let call = |&(there, address): &(MachineId, _)| {
-                Ok((there, dial::<IncarnationId>(there, address, &credentials, &Request::Receipts(from))?.0))
+                Ok((
+                    there,
+                    dial::<IncarnationId>(there, address, &credentials, &medium, &Request::Receipts(from))?.0,
+                ))
             };
             loggers[..needed].iter().map(call).collect()
         }));
@@ -174,7 +177,7 @@ impl Lanes {
     pub(super) fn answer_for(
         &mut self,
         from: IncarnationId,
-        socket: Connection,
+        socket: LaneConnection,
         machine: &Machine,
         io: &mut DaemonIo,
     ) {
@@ -194,23 +197,26 @@ impl Lanes {
     }
 }
 
-fn are_loggers(of: IncarnationId, sockets: &[(MachineId, Connection)], machine: &Machine) -> bool {
+fn are_loggers(of: IncarnationId, sockets: &[(MachineId, LaneConnection)], machine: &Machine) -> bool {
     sockets.iter().all(|(there, _)| machine.loggers_to_ask(of).any(|logger| logger == *there))
 }
 
 impl Asking {
     fn grant(
         from: IncarnationId,
-        sockets: Vec<(MachineId, Connection)>,
+        sockets: Vec<(MachineId, LaneConnection)>,
         now: Time,
         io: &mut DaemonIo,
     ) -> io::Result<Asking> {
         let ((memory, file), alarm) = (LaneMemory::create(1)?, create_alarm()?);
         let token = crate::tokens::of_rank(from.rank);
         io.state.registry.register(&mut SourceFd(&alarm.as_raw_fd()), token, Interest::READABLE)?;
-        let files = [file.as_fd(), alarm.as_fd()].into_iter().chain(sockets.iter().map(|(_, it)| it.as_fd()));
+        let files = [file.as_fd(), alarm.as_fd()].into_iter().chain(sockets.iter().map(|(_, it)| it.file()));
+        let tunnels = [false].into_iter().chain(sockets.iter().map(|(_, it)| it.is_tunnel())).collect();
         let process = io.rank_process(from.rank).ok_or(io::ErrorKind::NotFound)?;
-        process.link.grant(&Grant { role: Role::Asker, doorbells: Vec::new() }, &Vec::from_iter(files))?;
+        process
+            .link
+            .grant(&Grant { role: Role::Asker, doorbells: Vec::new(), tunnels }, &Vec::from_iter(files))?;
         tracing::debug!("opens the logger lanes of {from:?}");
         Ok(Asking { from, sockets, alarm, memory, used: now })
     }

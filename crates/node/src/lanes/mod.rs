@@ -5,20 +5,25 @@
 //! The protocol may close any end at any time. That, or anything else that is wrong, retires the whole lane.
 
 pub mod answering;
+mod connection;
 pub mod ends;
 mod handshake;
 mod loggers;
 mod watch;
 
+pub use connection::Medium;
+
 use crate::blocking::Pending;
 use crate::daemon_state::{DaemonIo, DaemonState};
 use crate::rank_process::RankProcess;
+use connection::LaneConnection;
 use ends::{BUSY, End, Ends};
 use handshake::{Request, reply};
 use loggers::LoggerLanes;
 use regrow_protocol::lane::Clearance;
 use regrow_protocol::machine::{self, Machine, OutletState};
 use regrow_protocol::{IncarnationId, MachineId, Mark, Rank, Time};
+use regrow_shm::Address;
 use regrow_shm::lane::{
     Grant, LaneMemory, MOST_INLETS, MOST_SOCKETS_IN, MOST_SOCKETS_OUT, MOST_STREAMS, Role,
 };
@@ -47,7 +52,7 @@ struct Lane {
     /// The machine of the receivers.
     machine: MachineId,
     memory: Arc<LaneMemory>,
-    socket: Option<Connection>,
+    socket: Option<LaneConnection>,
     /// How many bytes the sender has shipped on it, and when that last changed.
     used: (u64, Time),
     reading: ReadWatch,
@@ -56,15 +61,16 @@ struct Lane {
 struct Attempt {
     not_before: Time,
     pause: Duration,
-    dialling: Option<Pending<(Connection, Vec<IncarnationId>)>>,
+    dialling: Option<Pending<(LaneConnection, Vec<IncarnationId>)>>,
 }
 
 pub struct Lanes {
     credentials: Credentials,
+    medium: Medium,
     open: Vec<Lane>,
     attempts: BTreeMap<(IncarnationId, MachineId), Attempt>,
     /// Calls from other machines, until their requests have been read.
-    calls: Vec<Pending<(Connection, Request)>>,
+    calls: Vec<Pending<(LaneConnection, Request)>>,
     period_began: Time,
     /// How many lanes may have sockets.
     most_sockets: usize,
@@ -74,9 +80,10 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(credentials: Credentials) -> Lanes {
+    pub fn new(credentials: Credentials, medium: Medium) -> Lanes {
         Lanes {
             credentials,
+            medium,
             open: Vec::new(),
             attempts: BTreeMap::new(),
             calls: Vec::new(),
@@ -89,7 +96,8 @@ impl Lanes {
 
     pub fn adopt(&mut self, connection: Connection, state: &DaemonState) {
         if self.calls.len() < MOST_HANDSHAKES {
-            self.calls.push(state.workers.run("lane", move |_| handshake::hear(connection)));
+            let medium = self.medium.clone();
+            self.calls.push(state.workers.run("lane", move |_| handshake::hear(connection, &medium)));
         }
     }
 
@@ -129,7 +137,9 @@ impl Lanes {
     }
 
     pub fn tick(&mut self, machine: &mut Machine, now: Time, io: &mut DaemonIo) {
-        self.most_sockets = spare_descriptors(io.state).saturating_sub(2 * MOST_HANDSHAKES);
+        self.most_sockets = spare_descriptors(io.state)
+            .div_euclid(self.medium.descriptors())
+            .saturating_sub(2 * MOST_HANDSHAKES);
         self.look_over(now, io);
         self.retire(|lane| lane.memory.is_broken(), machine, now, io);
         self.tick_logger_lanes(machine, now, io);
@@ -245,9 +255,9 @@ impl Lanes {
         let Some(address) = roster.machines.get(&there).filter(|it| !it.lost).map(|it| it.address) else {
             return;
         };
-        let credentials = self.credentials.clone();
+        let (credentials, medium) = (self.credentials.clone(), self.medium.clone());
         attempt.dialling = Some(io.state.workers.run("lane", move |_| {
-            handshake::dial(there, address, &credentials, &Request::Payloads(from, to))
+            handshake::dial(there, address, &credentials, &medium, &Request::Payloads(from, to))
         }));
     }
 
@@ -258,7 +268,7 @@ impl Lanes {
         from: IncarnationId,
         to: &[IncarnationId],
         there: MachineId,
-        socket: Option<Connection>,
+        socket: Option<LaneConnection>,
         machine: &mut Machine,
         now: Time,
         io: &mut DaemonIo,
@@ -306,7 +316,7 @@ impl Lanes {
         if let Some((process, file)) =
             io.rank_process(rank).filter(|it| !it.lanes.has_marks).zip(self.marks.as_ref())
         {
-            let grant = Grant { role: Role::Marks, doorbells: Vec::new() };
+            let grant = Grant { role: Role::Marks, doorbells: Vec::new(), tunnels: Vec::new() };
             process.lanes.has_marks = process.link.grant(&grant, &[file.as_fd()]).is_ok();
         }
     }
@@ -350,12 +360,7 @@ impl Lane {
             reply(socket, &self.to)?;
         }
         self.to.iter().enumerate().try_for_each(|(stream, to)| {
-            self.grant(
-                to.rank,
-                Grant { role: Role::Receiver { source: from.rank, stream }, doorbells: doorbells.clone() },
-                file,
-                io,
-            )
+            self.grant(to.rank, Role::Receiver { source: from.rank, stream }, doorbells.clone(), file, io)
         })
     }
 
@@ -380,11 +385,21 @@ impl Lane {
         let address =
             |to: &IncarnationId| Some(io.state.rank_processes.get(&to.rank)?.link.address().clone());
         let doorbells = self.to.iter().filter(|_| self.socket.is_none()).filter_map(address).collect();
-        self.grant(self.from.rank, Grant { role: Role::Sender(streams), doorbells }, file, io)
+        self.grant(self.from.rank, Role::Sender(streams), doorbells, file, io)
     }
 
-    fn grant(&self, rank: Rank, grant: Grant, file: &OwnedFd, io: &mut DaemonIo) -> io::Result<()> {
-        let files = Vec::from_iter([file.as_fd()].into_iter().chain(self.socket.as_ref().map(AsFd::as_fd)));
+    fn grant(
+        &self,
+        rank: Rank,
+        role: Role,
+        doorbells: Vec<Address>,
+        file: &OwnedFd,
+        io: &mut DaemonIo,
+    ) -> io::Result<()> {
+        let grant =
+            Grant { role, doorbells, tunnels: self.socket.iter().map(LaneConnection::is_tunnel).collect() };
+        let files =
+            Vec::from_iter([file.as_fd()].into_iter().chain(self.socket.as_ref().map(LaneConnection::file)));
         io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link.grant(&grant, &files)
     }
 

@@ -1,7 +1,7 @@
 //! Finds the lanes that no longer work.
 
+use super::connection::LaneConnection;
 use regrow_shm::lane::LaneMemory;
-use regrow_transport::Connection;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 /// A read that has been under way for this many ticks is that of a frozen rank.
@@ -21,8 +21,10 @@ impl ReadWatch {
 }
 
 /// Marks the lanes whose sockets have been closed at the other end.
-pub fn break_ended<'a>(lanes: impl Iterator<Item = (&'a LaneMemory, &'a Connection)> + Clone) {
-    let mut polled = Vec::from_iter(lanes.clone().map(|(_, socket)| PollFd::new(socket, PollFlags::RDHUP)));
+pub fn break_ended<'a>(lanes: impl Iterator<Item = (&'a LaneMemory, &'a LaneConnection)> + Clone) {
+    lanes.clone().filter(|(_, socket)| socket.is_over()).for_each(|(memory, _)| memory.note_broken());
+    let mut polled =
+        Vec::from_iter(lanes.clone().map(|(_, socket)| PollFd::new(&socket.tcp, PollFlags::RDHUP)));
     if !polled.is_empty() && rustix::event::poll(&mut polled, Some(&Timespec::default())) != Ok(0) {
         let ended = lanes.zip(&polled).filter(|(_, polled)| !polled.revents().is_empty());
         ended.for_each(|((memory, _), _)| memory.note_broken());

@@ -1,9 +1,11 @@
 //! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and any sockets.
 
+use super::tunnel::Entrance;
 use crate::Address;
 use crate::fd;
 use regrow_protocol::Rank;
-use rustix::io::DupFlags;
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::{DupFlags, Errno};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags,
@@ -12,12 +14,15 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
     pub role: Role,
     /// For each stream, how to wake its receiver. Empty for a sender to another machine.
     pub doorbells: Vec<Address>,
+    /// For each socket, whether it is really the file of a [`Tunnel`](super::Tunnel).
+    pub tunnels: Vec<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,18 +41,64 @@ pub enum Role {
     Marks,
 }
 
+const QUIETLY: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
 const MOST_FILES: usize = 2 + super::MOST_ASKED;
 
 /// A lane's socket in a rank. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
-pub struct Socket(RawFd);
+/// Over a fabric, a tunnel stands in for it.
+pub struct Socket(RawFd, Option<Arc<Entrance>>);
 
 impl Socket {
-    pub fn install(sockets: Vec<OwnedFd>, taken: impl Iterator<Item = RawFd> + Clone) -> Option<Vec<Socket>> {
+    pub fn install(
+        sockets: Vec<OwnedFd>,
+        tunnels: &[bool],
+        taken: impl Iterator<Item = RawFd> + Clone,
+    ) -> Option<Vec<Socket>> {
         let mut free = fd::LANES.filter(|&number| taken.clone().all(|taken| taken != number));
-        sockets
-            .into_iter()
-            .map(|it| free.next().filter(|&number| replace(number, it.as_fd())).map(Socket))
-            .collect()
+        let install = |(file, &is_tunnel): (OwnedFd, &bool)| {
+            let mut socket = Socket(free.next().filter(|&number| replace(number, file.as_fd()))?, None);
+            if is_tunnel {
+                socket.1 = Some(Arc::new(Entrance::open(socket.0).ok()?));
+            }
+            Some(socket)
+        };
+        sockets.into_iter().zip(tunnels).map(install).collect()
+    }
+
+    pub(super) fn entrance(&self) -> Option<&Arc<Entrance>> {
+        self.1.as_ref()
+    }
+
+    /// `select` would always find a tunnel's file ready, so another keeps its place.
+    pub(super) fn to_poll(&self) -> PollFd<'static> {
+        let (number, events) =
+            if self.1.is_some() { (fd::WAKE, PollFlags::empty()) } else { (self.0, PollFlags::IN) };
+        PollFd::from_borrowed_fd(fd::inherited(number), events)
+    }
+
+    /// None of these three waits.
+    #[inline]
+    pub(super) fn read(&self, into: &mut [u8]) -> Result<usize, Errno> {
+        match &self.1 {
+            None => rustix::net::recv(self, into, RecvFlags::DONTWAIT).map(|(len, _)| len),
+            Some(tunnel) => tunnel.read(into),
+        }
+    }
+
+    #[inline]
+    pub(super) fn write(&self, bytes: &[u8]) -> Result<usize, Errno> {
+        match &self.1 {
+            None => rustix::net::send(self, bytes, QUIETLY),
+            Some(tunnel) => tunnel.write(&[IoSlice::new(bytes)]),
+        }
+    }
+
+    #[inline]
+    pub(super) fn write_vectored(&self, slices: &[IoSlice]) -> Result<usize, Errno> {
+        match &self.1 {
+            None => rustix::net::sendmsg(self, slices, &mut Default::default(), QUIETLY),
+            Some(tunnel) => tunnel.write(slices),
+        }
     }
 
     pub fn number(&self) -> RawFd {
@@ -74,17 +125,12 @@ fn replace(number: RawFd, with: BorrowedFd) -> bool {
 }
 
 /// Never waits. A rank that has left many grants unread gets no more.
-pub fn send(to: BorrowedFd, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(grant).map_err(io::Error::other)?;
+pub fn send(to: BorrowedFd, packet: &impl Serialize, files: &[BorrowedFd]) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(packet).map_err(io::Error::other)?;
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
     let mut rights = SendAncillaryBuffer::new(&mut space);
     rights.push(SendAncillaryMessage::ScmRights(files));
-    rustix::net::sendmsg(
-        to,
-        &[IoSlice::new(&bytes)],
-        &mut rights,
-        SendFlags::DONTWAIT | SendFlags::NOSIGNAL,
-    )?;
+    rustix::net::sendmsg(to, &[IoSlice::new(&bytes)], &mut rights, QUIETLY)?;
     Ok(())
 }
 

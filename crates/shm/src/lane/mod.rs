@@ -21,19 +21,21 @@ mod loggers;
 mod memory;
 mod receiving;
 mod sending;
+mod tunnel;
 mod wire;
 
 #[cfg(all(test, loom))]
 pub(crate) use ends::Inlet;
 pub use ends::{FURTHEST, Outlet};
 pub(crate) use frame::fold;
-pub use grant::{Grant, Role};
-pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
+pub use grant::{Grant, Role, send as send_packet};
+pub(crate) use grant::{Granted, Socket, receive as receive_grant};
 pub(crate) use loggers::{AnsweringLane, AskingLanes};
 pub use loggers::{CopiedAsks, KeptAsks, MOST_ASKED, create_alarm};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::IncomingLanes;
 pub(crate) use sending::{Cargo, LONG_MESSAGE, OutgoingLanes};
+pub use tunnel::{TUNNEL_CAPACITY, TUNNEL_STEP, Tunnel};
 
 /// The most streams that reach one rank by lanes, which bounds its rings.
 pub const MOST_INLETS: usize = 32;

@@ -3,18 +3,17 @@
 use super::frame::{CARRIED, Frame, HEADER, count_carried};
 use super::grant::Socket;
 use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, WIDE_RING, cost};
+use super::tunnel::PolledTunnels;
 use super::wire::ring::Rings;
+use crate::Address;
 use crate::carrying::Carrying;
 use crate::ring::{Corrupt, Reader};
-use crate::{Address, fd};
 use regrow_protocol::lane::{Fit, Merger};
 use regrow_protocol::rank::{Arrival, Report};
 use regrow_protocol::{Mark, Rank};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::event::PollFd;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::ops::Range;
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const LONGEST_READ: usize = 192 << 10;
@@ -59,6 +58,7 @@ pub struct IncomingLanes {
     /// Sockets of other kinds, which are polled after those.
     others: Vec<PollFd<'static>>,
     is_poll_refused: bool,
+    pub tunnels: PolledTunnels,
 }
 
 impl IncomingLanes {
@@ -72,6 +72,7 @@ impl IncomingLanes {
             polled_lanes: Vec::new(),
             others: Vec::new(),
             is_poll_refused: false,
+            tunnels: PolledTunnels::default(),
         }
     }
 
@@ -134,25 +135,26 @@ impl IncomingLanes {
 
     fn list_sockets(&mut self) {
         let open = self.lanes.iter().enumerate().filter_map(|(index, lane)| {
-            let socket = lane.connection.as_ref().filter(|connection| !connection.has_ended)?.socket.number();
-            Some((PollFd::from_borrowed_fd(fd::inherited(socket), PollFlags::IN), index))
+            Some((&lane.connection.as_ref().filter(|connection| !connection.has_ended)?.socket, index))
         });
-        (self.polled, self.polled_lanes) = open.unzip();
+        self.tunnels.list(false, open.clone().map(|(socket, _)| socket));
+        (self.polled, self.polled_lanes) = open.map(|(socket, index)| (socket.to_poll(), index)).unzip();
         self.polled.extend_from_slice(&self.others);
     }
 
     /// Has these polled too, in place of any before, so that a look stays one system call.
-    pub fn poll_too<'a>(&mut self, sockets: impl Iterator<Item = &'a Socket>) {
-        self.others =
-            sockets.map(|it| PollFd::from_borrowed_fd(fd::inherited(it.number()), PollFlags::IN)).collect();
+    pub fn poll_too<'a>(&mut self, sockets: impl Iterator<Item = &'a Socket> + Clone) {
+        self.tunnels.list(true, sockets.clone());
+        self.others = sockets.map(Socket::to_poll).collect();
         self.list_sockets();
     }
 
     /// Which of those may have had something at the last [`read_sockets`](Self::read_sockets).
     #[inline]
     pub fn others_ready(&self) -> impl Iterator<Item = usize> {
-        let others = self.polled[self.polled_lanes.len()..].iter().enumerate();
-        others.filter(|(_, it)| self.is_poll_refused || !it.revents().is_empty()).map(|(index, _)| index)
+        (0..self.others.len()).filter(|index| {
+            self.is_poll_refused || self.tunnels.was_ready(&self.polled, self.polled_lanes.len() + index)
+        })
     }
 
     #[inline]
@@ -207,7 +209,7 @@ impl IncomingLanes {
             return;
         }
         // It fails if the program has lowered its limit on descriptors below their number, and then all are tried.
-        let ready = rustix::event::poll(&mut self.polled, Some(&Timespec::default()));
+        let ready = self.tunnels.poll(&mut self.polled);
         self.is_poll_refused = ready.is_err();
         if !matches!(ready, Ok(1..)) {
             let mut lanes = self.polled_lanes.iter().map(|&index| &self.lanes[index]);
@@ -217,13 +219,10 @@ impl IncomingLanes {
             return;
         }
         let mut has_ended = false;
-        for (_, &index) in self
-            .polled
-            .iter()
-            .zip(&self.polled_lanes)
-            .filter(|(it, _)| ready.is_err() || !it.revents().is_empty())
-        {
-            has_ended |= self.lanes[index].read_socket(&mut self.buffer).is_err();
+        for (place, &index) in self.polled_lanes.iter().enumerate() {
+            if ready.is_err() || self.tunnels.was_ready(&self.polled, place) {
+                has_ended |= self.lanes[index].read_socket(&mut self.buffer).is_err();
+            }
         }
         if has_ended {
             self.list_sockets();
@@ -233,10 +232,12 @@ impl IncomingLanes {
     /// Asks to be woken by whoever writes to a ring. Look once more after this.
     pub fn doze(&self) {
         self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.doze());
+        self.tunnels.doze();
     }
 
     pub fn rise(&self) {
         self.lanes.iter().for_each(|lane| lane.memory.stream(lane.index).receiver.rise());
+        self.tunnels.rise();
     }
 
     pub fn polled(&self) -> &[PollFd<'static>] {
@@ -394,9 +395,7 @@ impl Lane {
                 *frame = Frame::new(index, credit, &[]).header();
             }
             let frames = frames[..rings.streams()].as_flattened();
-            if rustix::net::send(socket, frames, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-                != Ok(frames.len())
-            {
+            if socket.write(frames) != Ok(frames.len()) {
                 self.memory.note_broken();
             }
         });
@@ -413,9 +412,8 @@ impl Connection {
         buffer: &mut [u8],
         unfinished: usize,
     ) -> Result<Range<usize>, Corrupt> {
-        let end = match rustix::net::recv(self.socket.as_fd(), &mut buffer[unfinished..], RecvFlags::DONTWAIT)
-        {
-            Ok((len @ 1.., _)) => unfinished + len,
+        let end = match self.socket.read(&mut buffer[unfinished..]) {
+            Ok(len @ 1..) => unfinished + len,
             Err(Errno::AGAIN | Errno::INTR) => unfinished,
             Ok(_) | Err(_) => return Err(Corrupt),
         };

@@ -86,7 +86,8 @@ impl RankEnd {
         }
     }
 
-    fn add_lane(&mut self, (Grant { role, doorbells }, memory, sockets): lane::Granted) -> Option<()> {
+    fn add_lane(&mut self, (grant, memory, sockets): lane::Granted) -> Option<()> {
+        let Grant { role, doorbells, tunnels } = grant;
         if let Role::Marks = role {
             self.carrying.marks = SharedMarks::open(memory.as_fd(), self.setup.ranks).ok();
             return Some(());
@@ -94,7 +95,7 @@ impl RankEnd {
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
         let taken = self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors());
-        let mut sockets = Socket::install(sockets, taken.map(Socket::number))?.into_iter();
+        let mut sockets = Socket::install(sockets, &tunnels, taken.map(Socket::number))?.into_iter();
         match role {
             Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), doorbells),
             Role::Receiver { source, stream } => {

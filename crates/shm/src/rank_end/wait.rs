@@ -149,8 +149,9 @@ impl RankEnd {
                 return false;
             }
             match self.spin.pause(began, now, spin) {
-                Pause::Spin => std::hint::spin_loop(),
-                Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Spin if self.receiving.tunnels.is_empty() => std::hint::spin_loop(),
+                // The proxy that fills the tunnels may need this core.
+                Pause::Spin | Pause::Yield => rustix::thread::sched_yield(),
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
         }
@@ -164,7 +165,10 @@ impl RankEnd {
         self.receiving.doze();
         let lane_changes = self.lane_changes;
         // A lane that is new since then would not wake it.
-        if !is_ready(self) && self.lane_changes == lane_changes {
+        if !is_ready(self)
+            && self.lane_changes == lane_changes
+            && !(serves_lanes && self.receiving.tunnels.has_unread())
+        {
             let sockets = if serves_lanes { self.receiving.polled() } else { &[] };
             sync::sleep_while(&self.header().rank_doorbell.0, ASLEEP, most, sockets);
         }

@@ -5,6 +5,7 @@ use super::findings::{Findings, Topic};
 use super::{binary, disks, limits, ports, trial};
 use crate::contact::address;
 use crate::launch::checks;
+use crate::launch::fabric::{self, Verdict};
 use crate::words::{Result, answer, refusal};
 use regrow_job::{Description, Program};
 use std::time::SystemTime;
@@ -49,6 +50,14 @@ pub fn examine(name: Option<String>) -> Result<i32> {
         Err(refusal) => findings.fatal(Topic::System, refusal.to_string()),
         Ok(()) if job.protection && is_within_limits && is_first_here => trial::check(&job.store, findings),
         Ok(()) => {}
+    }
+    match fabric::check(job, job.hosts[me].address.ip()) {
+        Ok(None) => {}
+        Ok(Some(Verdict::Opens(provider))) => {
+            findings.note(Topic::Fabric, format!("libfabric opens with {provider}"))
+        }
+        Ok(Some(Verdict::FallsBack(text))) => findings.warn(Topic::Fabric, format!("{text}.")),
+        Err(refusal) => findings.fatal(Topic::Fabric, refusal.to_string()),
     }
     tell(Answer::Facts(facts));
     conclude(findings);

@@ -234,6 +234,7 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
         rebalance_after: options.rebalance_after.unwrap_or(old.rebalance_after),
         on_event: options.on_event.as_deref().map_or(Ok(old.on_event.clone()), describe::event_hook)?,
         rehearses: false,
+        fabric: crate::launch::fabric::choose(options.fabric.unwrap_or(old.fabric), old.encrypt)?,
         checkpoint_every: options.checkpoint_every.or(old.checkpoint_every),
         wait_for_machines: options.wait_for_machines.unwrap_or(old.wait_for_machines),
         home: describe::home_of(last.path()),

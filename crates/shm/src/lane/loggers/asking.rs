@@ -9,7 +9,6 @@ use crate::lane::memory::LaneMemory;
 use crate::ring::Corrupt;
 use regrow_protocol::lane::Asks;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::time::Duration;
 
 struct Logger {
@@ -49,10 +48,7 @@ impl AskingLanes {
         self.scratch.extend_from_slice(&numbered(position, bytes).header());
         self.scratch.extend_from_slice(bytes);
         // A socket that is full has not been read for very long.
-        let is_written = |socket: &Socket| {
-            rustix::net::send(socket, &self.scratch, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-                == Ok(self.scratch.len())
-        };
+        let is_written = |socket: &Socket| socket.write(&self.scratch) == Ok(self.scratch.len());
         if bytes.len() > LONGEST_PIECE || !self.sockets().all(is_written) {
             self.end();
         }
@@ -62,8 +58,8 @@ impl AskingLanes {
     /// Call when that logger's socket has something.
     pub fn read(&mut self, logger: usize) {
         let (Logger { socket, unfinished }, mut bytes) = (&mut self.loggers[logger], [0; 16 * HEADER]);
-        match rustix::net::recv(&*socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((len @ 1.., _)) => unfinished.extend_from_slice(&bytes[..len]),
+        match socket.read(&mut bytes) {
+            Ok(len @ 1..) => unfinished.extend_from_slice(&bytes[..len]),
             Err(Errno::AGAIN | Errno::INTR) => return,
             Ok(_) | Err(_) => return self.end(),
         }

@@ -5,7 +5,6 @@ use crate::lane::frame::{Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::{LaneMemory, MOST_STREAMS};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::io::IoSlice;
 
 const MOST_FRAMES_IN_A_WRITE: usize = 32;
@@ -62,8 +61,8 @@ impl Wire for Connection {
 
     fn credit(&mut self, stream: usize, _: &LaneMemory) -> Result<u64, Broken> {
         let mut bytes = [0; 64 * HEADER];
-        match rustix::net::recv(&self.socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((len @ 1.., _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
+        match self.socket.read(&mut bytes) {
+            Ok(len @ 1..) => self.unread_credit.extend_from_slice(&bytes[..len]),
             Err(Errno::AGAIN | Errno::INTR) => {}
             Ok(_) | Err(_) => return Err(Broken),
         }
@@ -85,8 +84,7 @@ impl Wire for Connection {
 }
 
 fn write(socket: &Socket, slices: &[IoSlice]) -> Result<usize, Broken> {
-    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-    match rustix::net::sendmsg(socket, slices, &mut Default::default(), flags) {
+    match socket.write_vectored(slices) {
         Err(Errno::AGAIN | Errno::INTR) => Ok(0),
         result => result.map_err(|_| Broken),
     }
