@@ -22,11 +22,15 @@ pub enum InLane {
 impl Process {
     /// The resident bytes of each lane that it has mapped, by inode.
     pub fn lanes(self) -> BTreeMap<u64, u64> {
-        let maps = self.read("smaps");
+        self.mapped("lane")
+    }
+
+    fn mapped(self, kind: &str) -> BTreeMap<u64, u64> {
+        let (maps, name) = (self.read("smaps"), format!("/memfd:regrow-{kind}"));
         let mut lines = maps.lines();
         let word = |line: &str, index| line.split_whitespace().nth(index)?.parse::<u64>().ok();
         let next = || {
-            let inode = word(lines.find(|line| line.contains("/memfd:regrow-lane"))?, 4)?;
+            let inode = word(lines.find(|line| line.contains(&name))?, 4)?;
             Some((inode, word(lines.find(|line| line.starts_with("Rss:"))?, 1)? << 10))
         };
         std::iter::from_fn(next).collect()
@@ -41,9 +45,24 @@ impl Job {
     /// Waits until `count` lanes that are not among `old` have brought messages to the rank's machine, or from the rank
     /// to its neighbours. Gives all the lanes that it has then.
     pub fn wait_for_lanes(&mut self, rank: usize, count: usize, old: &BTreeSet<u64>) -> BTreeSet<u64> {
+        self.wait_for_use_of("lane", rank, count, old)
+    }
+
+    /// The same for the tunnels that its lanes have over a fabric, in either direction.
+    pub fn wait_for_tunnels(&mut self, rank: usize, count: usize, old: &BTreeSet<u64>) -> BTreeSet<u64> {
+        self.wait_for_use_of("tunnel", rank, count, old)
+    }
+
+    fn wait_for_use_of(
+        &mut self,
+        kind: &str,
+        rank: usize,
+        count: usize,
+        old: &BTreeSet<u64>,
+    ) -> BTreeSet<u64> {
         let process = self.process_of(rank);
-        self.wait(&format!("rank {rank} to use {count} new lanes"), |_| {
-            let lanes = process.lanes();
+        self.wait(&format!("rank {rank} to use {count} new {kind}s"), |_| {
+            let lanes = process.mapped(kind);
             let used = lanes.iter().filter(|&(inode, &bytes)| bytes >= USED && !old.contains(inode));
             (used.count() >= count).then(|| lanes.into_keys().collect())
         })
@@ -111,7 +130,9 @@ impl Job {
     }
 
     fn lane_fault(&mut self, rank: usize) -> Command {
-        let mut command = Command::new(Program::new("lane_faults.c", "").path);
+        let has_tunnels = std::env::var("REGROW_FABRIC").is_ok_and(|fabric| fabric == "ofi");
+        let source = if has_tunnels { "tunnel_faults.c" } else { "lane_faults.c" };
+        let mut command = Command::new(Program::new(source, "").path);
         command.arg(self.process_of(rank).pid.to_string());
         command
     }
