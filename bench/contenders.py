@@ -194,6 +194,7 @@ CONTENDERS = {
     "regrow-off": (Regrow, "--protection off"),
     "baseline": (Regrow, "--build {baseline_build}"),
     "mpich": (Mpich, ""),
+    "mpich-fabric": (Mpich, "FI_PROVIDER=shm"),
     "openmpi": (OpenMpi, ""),
     "openmpi-cluster": (OpenMpiCluster, ""),
     "mpich-shm": (MpichSharedMemory, ""),
