@@ -11,26 +11,19 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::net::RecvFlags;
 use std::error::Error;
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixDatagram;
 use std::time::{Duration, Instant};
 
-/// After its last work it keeps looking for this long, on a core of its own or on that of a rank which sleeps.
-const SPIN: Duration = Duration::from_millis(5);
-const BORROWED_SPIN: Duration = Duration::from_micros(300);
+/// After its last work it keeps looking for this long, and offers its core to others between looks.
+const SPIN: Duration = Duration::from_micros(500);
 /// It takes orders this often while it is too busy to sleep.
 const ORDERS: Duration = Duration::from_millis(5);
-/// If the provider cannot wake it, it sleeps for one in this many parts of the time that it has been idle, within bounds.
+/// If the provider cannot wake it, it sleeps for one in this many parts of the time that it has been idle, up to a limit.
 const NAP_SHARE: u32 = 8;
-const NAP: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(2);
+const LONGEST_NAP: Duration = Duration::from_millis(2);
 /// One tunnel sends no more messages before the others have had their turns.
 const BURST: usize = 8;
-
-enum Waker {
-    Daemon,
-    Rank,
-}
 
 struct Route {
     flow: Flow,
@@ -87,26 +80,11 @@ impl<'a> Proxy<'a> {
             }
             if has_worked {
                 worked = now;
-            } else if now < worked + self.spin() {
-                std::hint::spin_loop();
-            } else {
-                match self.sleep(now - worked, next_sweep - now) {
-                    Some(Waker::Daemon) => next_orders = now,
-                    Some(Waker::Rank) => worked = Instant::now(),
-                    None => {}
-                }
+            } else if now < worked + SPIN {
+                rustix::thread::sched_yield();
+            } else if self.sleep(now - worked, next_sweep - now) {
+                next_orders = now;
             }
-        }
-    }
-
-    fn spin(&self) -> Duration {
-        let mut tunnels = self.routes.values().map(|route| &route.flow.tunnel);
-        if !tunnels.clone().any(Tunnel::shares_cores) {
-            SPIN
-        } else if self.endpoint.wait_fd().is_none() && tunnels.any(Tunnel::is_awaited) {
-            BORROWED_SPIN
-        } else {
-            Duration::ZERO
         }
     }
 
@@ -170,26 +148,27 @@ impl<'a> Proxy<'a> {
         if self.sweeps_without_buffer > MOST_STUCK_SWEEPS { Err("no send completes") } else { Ok(()) }
     }
 
-    fn sleep(&mut self, idle: Duration, most: Duration) -> Option<Waker> {
+    /// Says whether the daemon has woken it.
+    fn sleep(&mut self, idle: Duration, most: Duration) -> bool {
         let flows = || self.routes.values().map(|route| &route.flow);
         let is_refused = flows().any(Flow::has_message);
         flows().for_each(|flow| flow.tunnel.proxy_dozes());
-        let mut waker = None;
-        if (is_refused || !flows().any(Flow::has_message)) && idle >= self.spin() && self.endpoint.may_sleep()
-        {
+        let mut has_order = false;
+        if (is_refused || !flows().any(Flow::has_message)) && self.endpoint.may_sleep() {
             let will_be_woken = !is_refused && self.endpoint.wait_fd().is_some();
-            let most = if will_be_woken { most } else { (idle / NAP_SHARE).clamp(NAP.start, NAP.end) };
+            let most = if will_be_woken { most } else { LONGEST_NAP.min(idle / NAP_SHARE) };
             let files = [self.daemon, self.wake_socket.as_fd()].into_iter().chain(self.endpoint.wait_fd());
             let mut polled = Vec::from_iter(files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)));
             let _ = rustix::event::poll(&mut polled, Some(&most.try_into().expect("it is short")));
-            waker = (!polled[0].revents().is_empty()).then_some(Waker::Daemon);
+            has_order = !polled[0].revents().is_empty();
             if !polled[1].revents().is_empty() {
-                waker.get_or_insert(Waker::Rank);
                 while rustix::net::recv(&self.wake_socket, &mut [0; 1], RecvFlags::DONTWAIT).is_ok() {}
             }
+        } else {
+            rustix::thread::sched_yield();
         }
         flows().for_each(|flow| flow.tunnel.proxy_rises());
-        waker
+        has_order
     }
 }
 

@@ -40,7 +40,6 @@ pub struct Proxy {
     socket: OwnedFd,
     identity: Identity,
     has_ended: AtomicBool,
-    shares_cores: AtomicBool,
 }
 
 /// Ends its process when it is dropped.
@@ -88,16 +87,8 @@ impl Supervisor {
 
     /// Waits a little for one that is being replaced.
     pub fn proxy(&self) -> Option<Arc<Proxy>> {
-        comes_soon(|| !self.current().has_ended()).then(|| self.current())
-    }
-
-    /// See [`Tunnel::share_cores`].
-    pub fn set_shares_cores(&self, shares_cores: bool) {
-        self.current().shares_cores.store(shares_cores, Relaxed);
-    }
-
-    fn current(&self) -> Arc<Proxy> {
-        self.0.lock().expect("nothing panics with it").clone()
+        let current = || self.0.lock().expect("nothing panics with it").clone();
+        comes_soon(|| !current().has_ended()).then(current)
     }
 }
 
@@ -138,10 +129,7 @@ impl Proxy {
         };
         let identity = greeting.map_err(io::Error::other)?;
         set_socket_timeout(&socket, Timeout::Recv, Some(PATIENCE))?;
-        Ok((
-            Arc::new(Proxy { socket, identity, has_ended: false.into(), shares_cores: true.into() }),
-            process,
-        ))
+        Ok((Arc::new(Proxy { socket, identity, has_ended: false.into() }), process))
     }
 
     /// Returns when it gives no more signs of life.
@@ -153,12 +141,8 @@ impl Proxy {
         }
     }
 
-    /// Whether a tunnel that it has joined is still of use.
-    pub fn serves(&self, tunnel: &Tunnel) -> bool {
-        !self.has_ended() && !tunnel.is_closed() && tunnel.shares_cores() == self.shares_cores.load(Relaxed)
-    }
-
-    fn has_ended(&self) -> bool {
+    /// Its tunnels then lead nowhere.
+    pub fn has_ended(&self) -> bool {
         self.has_ended.load(Relaxed)
     }
 
@@ -174,9 +158,6 @@ impl Proxy {
             return Err(io::Error::other(format!("its provider is {}", peer.endpoint.provider)));
         }
         let (tunnel, file) = Tunnel::create()?;
-        if self.shares_cores.load(Relaxed) {
-            tunnel.share_cores();
-        }
         control::send(self.socket.as_fd(), &Order { token: own.token, peer }, Some(file.as_fd()))?;
         comes_soon(|| tunnel.is_joined() || tunnel.is_closed() || self.has_ended());
         if tunnel.is_joined() {

@@ -3,7 +3,6 @@
 //! The ranks get the tunnel if there is one. The connection then carries only the handshake, and the news of the lane's end.
 
 use super::handshake::exchange;
-use crate::cores::Cores;
 use regrow_fabric::{Offer, Proxy, Settings, Supervisor};
 use regrow_job::{Description, Fabric};
 use regrow_shm::lane::Tunnel;
@@ -56,12 +55,6 @@ impl Medium {
         })
     }
 
-    pub fn note_cores(&self, cores: Cores) {
-        if let Medium::Fabric(Some(supervisor)) = self {
-            supervisor.set_shares_cores(cores != Cores::ToSpare);
-        }
-    }
-
     /// How many of the daemon's descriptors one connection may take.
     pub fn descriptors(&self) -> usize {
         1 + usize::from(matches!(self, Medium::Fabric(Some(_))))
@@ -102,7 +95,7 @@ impl LaneConnection {
 
     /// For a reason that does not show on the TCP connection.
     pub fn is_over(&self) -> bool {
-        self.tunnel.as_ref().is_some_and(|it| !it.proxy.serves(&it.memory))
+        self.tunnel.as_ref().is_some_and(|it| it.memory.is_closed() || it.proxy.has_ended())
             || self.expiry.is_some_and(|expiry| Instant::now() >= expiry)
     }
 }

@@ -140,7 +140,6 @@ impl Lanes {
         self.most_sockets = spare_descriptors(io.state)
             .div_euclid(self.medium.descriptors())
             .saturating_sub(2 * MOST_HANDSHAKES);
-        self.medium.note_cores(io.state.cores);
         self.look_over(now, io);
         self.retire(|lane| lane.memory.is_broken(), machine, now, io);
         self.tick_logger_lanes(machine, now, io);

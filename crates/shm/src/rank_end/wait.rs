@@ -143,15 +143,15 @@ impl RankEnd {
         mut is_ready: impl FnMut(&mut RankEnd) -> bool,
     ) -> bool {
         let spin = Duration::from_micros(self.header().from_daemon.spin.load(Relaxed).into());
-        let spin = if self.receiving.tunnels.shares_cores() { Duration::ZERO } else { spin };
         while !is_ready(self) {
             let now = crate::clock();
             if now >= deadline {
                 return false;
             }
             match self.spin.pause(began, now, spin) {
-                Pause::Spin => std::hint::spin_loop(),
-                Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Spin if self.receiving.tunnels.is_empty() => std::hint::spin_loop(),
+                // The proxy that fills the tunnels may need this core.
+                Pause::Spin | Pause::Yield => rustix::thread::sched_yield(),
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
         }

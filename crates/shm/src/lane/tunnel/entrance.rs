@@ -108,15 +108,8 @@ impl PolledTunnels {
         self.all().any(|it| it.is_readable())
     }
 
-    /// See [`Tunnel::share_cores`].
-    #[inline]
-    pub fn shares_cores(&self) -> bool {
-        !self.is_empty() && self.all().next().is_some_and(|it| it.tunnel.shares_cores())
-    }
-
     pub fn doze(&self) {
         self.all().for_each(|it| it.sleeper().doorbell.doze());
-        self.all().next().filter(|_| self.shares_cores()).into_iter().for_each(|it| it.wake_proxy());
     }
 
     pub fn rise(&self) {

@@ -12,7 +12,7 @@ pub(crate) use entrance::{Entrance, PolledTunnels};
 
 use super::MOST_STREAMS;
 use crate::Address;
-use crate::doorbell::{ASLEEP, Doorbell};
+use crate::doorbell::Doorbell;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::io::{self, IoSlice};
@@ -31,7 +31,6 @@ const SIZE: usize = BYTES_AT + 2 * CAPACITY;
 
 const JOINED: u64 = 1;
 const CLOSED: u64 = 2;
-const SHARES_CORES: u64 = 4;
 
 #[repr(C, align(128))]
 struct Word(AtomicU64);
@@ -204,24 +203,6 @@ impl Tunnel {
         self.header().state.0.load(Acquire) & CLOSED != 0
     }
 
-    /// The proxy has no core of its own. A rank that waits then sleeps at once, and the proxy looks for work only meanwhile.
-    pub fn share_cores(&self) {
-        self.header().state.0.fetch_or(SHARES_CORES, Release);
-    }
-
-    #[inline]
-    pub fn shares_cores(&self) -> bool {
-        self.header().state.0.load(Relaxed) & SHARES_CORES != 0
-    }
-
-    pub fn is_awaited(&self) -> bool {
-        self.ranks().any(|rank| rank.doorbell.0.load(Relaxed) == ASLEEP)
-    }
-
-    fn ranks(&self) -> impl Iterator<Item = &Sleeper> {
-        self.header().ranks.iter().take(self.header().entered.0.load(Relaxed) as usize)
-    }
-
     pub fn set_proxy(&self, address: &Address) {
         self.header().proxy.set_address(address);
     }
@@ -239,7 +220,8 @@ impl Tunnel {
     pub fn wake_ranks(&self, through: BorrowedFd) {
         // Either this sees a rank that is just entering, or that rank sees what has been written.
         std::sync::atomic::fence(SeqCst);
-        self.ranks().for_each(|rank| rank.wake(through));
+        let entered = self.header().entered.0.load(Relaxed) as usize;
+        self.header().ranks.iter().take(entered).for_each(|rank| rank.wake(through));
     }
 }
 
