@@ -14,6 +14,7 @@ const POLLS_OF_A_WAIT: u32 = 2;
 /// From then on the rank tells its daemon what it waits for.
 const LONG_WAIT: Duration = Duration::from_millis(100);
 const POLLS_OF_A_LONG_WAIT: u32 = 1000;
+const KEPT_FOR_FABRIC: Duration = Duration::from_millis(10);
 
 impl RankEnd {
     /// Does what the lanes need of a rank that waits, and says whether anything has arrived.
@@ -152,10 +153,18 @@ impl RankEnd {
                 Pause::Spin if self.receiving.tunnels.is_empty() => std::hint::spin_loop(),
                 // The proxy that fills the tunnels may need this core.
                 Pause::Spin | Pause::Yield => rustix::thread::sched_yield(),
+                Pause::Sleep if serves_lanes && self.keeps_for_fabric(now - began) => {
+                    rustix::thread::sched_yield()
+                }
                 Pause::Sleep => self.sleep(deadline - now, serves_lanes, &mut is_ready),
             }
         }
         true
+    }
+
+    /// To sleep would leave its held sends to the daemons, which have only TCP.
+    fn keeps_for_fabric(&self, waited: Duration) -> bool {
+        !self.receiving.tunnels.is_empty() && self.sending.is_stuck() && waited < KEPT_FOR_FABRIC
     }
 
     fn sleep(&mut self, most: Duration, serves_lanes: bool, mut is_ready: impl FnMut(&mut RankEnd) -> bool) {
