@@ -1,7 +1,5 @@
 # Lanes over libfabric
 
-**This is not in Regrow yet.** The code, and the files and commits that are named here, are on the branch `fabric`.
-
 ## The problem
 
 Large clusters have networks on which a short message takes a tenth of TCP's time, and lanes knew only sockets. A lane may be lost at any moment, which suits a fabric.
