@@ -130,206 +130,206 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 
 | Entry | What went wrong |
 |---|---|
-| [Several programs](bug-several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
-| [A restore lost an unlimited stack](bug-stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
-| [A step of the calendar](bug-calendar-step.md) | it ended a timed wait early |
-| [The log of `tee` ended at the first archive](bug-tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
-| [Zeros from a lane](bug-zeros-from-a-lane.md) | a rank shipped from pages whose memory its daemon had given back |
-| [A tail that was read for ever](bug-tail-read-for-ever.md) | two digests for one ack replaced each other, and the job stood still after a failure |
-| [A spill that hung](bug-hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
-| [`MPI_Finalize` waited for nobody](bug-finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
-| [HDF5's lock was switched off](bug-hdf5-lock-switched-off.md) | ranks that took turns by it lost results |
-| [A lock was refused for a replaced rank's](bug-lock-of-a-replaced-rank.md) | a paused process kept it in the kernel, and `nc_open` failed |
-| [A paused process kept its lock](bug-paused-holder-of-a-lock.md) | its successor waited, and the job halted after five minutes |
-| [A lock and an earlier command](bug-lock-and-an-earlier-command.md) | a static program that had long ended halted the recovery of an HDF5 writer |
-| [The holder of a lock started late](bug-lock-holder-starts-late.md) | a resumed job halted if a rank took 30 s longer than the others |
-| [Layers were bypassed](bug-layers-were-bypassed.md) | a shared library's wrappers of MPI's calls were never called |
-| [Another MPI was loaded](bug-another-mpi-is-loaded.md) | each rank ran as a job of its own |
-| [Making a communicator was no barrier](bug-communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |
-| [The pointer after a short read](bug-pointer-after-a-short-read.md) | a later write landed elsewhere |
-| [A flag that was set during its send](bug-flag-set-during-a-send.md) | it did not fit its checksum, and the job halted |
-| [A copied program was busy](bug-copied-program-is-busy.md) | a test failed now and then, through a descriptor that another test's child had inherited |
-| [A freed receive](bug-freed-receive.md) | replay did not fill it in time |
-| [Checkpoints and sleeping threads](bug-checkpoint-wakes-threads.md) | each checkpoint ended their waits |
-| [A slow srun or ssh halted the start](bug-slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |
-| [A console exited with 0 though output was missing or doubled](bug-missing-output.md) | no console knew where output ends, a second one took it away, and a damaged journal was cut off |
-| [An exit from a handler of SIGTERM was taken for the program's own](bug-exit-at-a-shutdown.md) | a reboot or a time limit gave the job a wrong code, ended it, or marked it as finished |
-| [What a rank had left running was killed](bug-leftovers-are-killed.md) | the daemon killed a rank's process group as soon as its first process exited, and a stop did the same |
-| [One command that was not waited for spoilt every later checkpoint](bug-child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |
-| [A stop confirmed an archive that could not be resumed](bug-archive-cannot-be-resumed.md) | a deleted open file, a file open under a name that had gone, or a lock beside another rank's writes halted every resume |
-| [A script ran its last lines while its rank was being restarted](bug-script-goes-on-too-early.md) | only a wait for the rank itself stopped a script, so an exit trap or an outer script ran twice |
-| [A fetched checkpoint was never checked again](bug-fetched-checkpoint-unchecked.md) | one wrong bit on one store reached a restored rank, an archive or new copies |
-| [One hung store stopped a recovery or the whole job](bug-hung-store.md) | fetches, reads for a checkpoint and starts had no deadline |
-| [A receive into an array section overwrote the rest of it](bug-section-overwrites-its-neighbour.md) | `mpi_f08` copied a whole section back, over what others had stored there |
-| [A program's reduction got operands that were cut up](bug-operation-gets-cut-operands.md) | an operation that counts pairs as numbers was handed half a pair |
-| [A reduction was given the handle of a freed datatype](bug-freed-datatype-in-a-reduction.md) | the handle had come to name another datatype |
-| [A struct took its bounds from a resized member alone](bug-struct-with-a-resized-member.md) | an array of nested structs arrived garbled |
-| [`MPI_Abort` from a handler or a second thread hung](bug-abort-from-a-handler-hangs.md) | it waited for the lock of the call that it was meant to end |
-| [MPI-IO opened another file, or none](bug-mpi-io-opens-another-file.md) | names were taken as UTF-8, with a NUL in them, and with a capital prefix as their start |
-| [The bits of a NaN in a sum depended on placement](bug-nan-bits-depend-on-placement.md) | a loop and its tail added their operands in different orders |
-| [A nonblocking collective got the tag of a persistent one](bug-collective-tags-wrap.md) | the count of both kinds wrapped after 2^31 |
-| [`MPI_Waitsome` and `MPI_Testsome` starved a receive](bug-waitsome-starves-a-receive.md) | while the array held a complete send, nothing else was looked at |
-| [Programs that work under MPICH were refused](bug-programs-that-mpich-takes-are-refused.md) | a null datatype for no data, a negative color, a handle as `class(*)` and a vector subscript |
-| [`MPI_Comm_rank` from two threads crashed the rank](bug-comm-rank-from-threads.md) | it skipped the lock for every communicator, and was safe only for the world |
-| [A callback overran the library's stack](bug-callback-overruns-the-stack.md) | the stack had 64 MiB whatever `ulimit -s` said, and no guard |
-| [A window's address depended on timing](bug-window-address-depends-on-timing.md) | its memory came from Regrow's own heap |
-| [An error handler that jumped out kept other threads out of MPI](bug-error-handler-keeps-the-lock.md) | the lock of `MPI_THREAD_MULTIPLE` stayed taken |
-| [A late stdin](bug-late-stdin.md) | rank 0 got an empty one |
-| [A clock that stood still](bug-clock-stands-still.md) | it did so for minutes after a restart or a resume |
-| [Clocks that ran backwards](bug-clocks-run-backwards.md) | processor time after a restore, and a reading beside a thread in MPI |
-| [A poll that blocked](bug-poll-blocks.md) | after a restart it waited for a source that was out of MPI |
-| [Replays that halted needlessly](bug-sound-replay-halts.md) | a seek between wildcards, a long run of readings, and `MPI_Wtick` |
-| [An old job ended into a new job's directory](bug-old-job-in-a-new-directory.md) | the new job printed the old one's lines, and exited with its code |
-| [The summary counted repeated losses once](bug-repeated-losses.md) | a machine that was lost twice within one recovery counted once |
-| [The batch script started again over half-written files](bug-second-start.md) | a requeue before the first archive ran the model a second time over its own files |
-| [A short outage of the file server halted a recovery, a stop or the end](bug-short-outage.md) | errors that pass were taken for lasting ones in a restore, an archive and the last notes |
-| [A stop after a recovery](bug-stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
-| [A silent standstill](bug-silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |
-| [Large packets that are lost](bug-large-packets.md) | the complaints about a link needed that link, and a leader that could commit nothing stayed in office |
-| [The healthy end of a bad link was replaced again and again](bug-healthy-end-replaced-again.md) | nothing remembered which end had been there each time |
-| [Draining a suspect could lower `can_lose`](bug-drain-of-a-suspect.md) | the drain was judged as if the suspect were gone already |
-| [Time stood still in the history after a leader whose clock was ahead](bug-history-stands-still.md) | the ledger only kept its time from going back |
-| [A rack that is cut off slowly took other machines with it](bug-rack-cut-off-slowly.md) | two of its machines passed for independent witnesses |
-| [A lost rack took over five seconds to be declared lost](bug-watchers-in-the-same-rack.md) | some of its machines were watched from that rack |
-| [A learner that the leader could not reach kept the voters one short](bug-learner-never-promoted.md) | a leader never gave up on a learner |
-| [A daemon that was killed left its checkpoints](bug-store-left-behind.md) | only the daemon cleared a store that the user had chosen |
-| [A machine that was cut off for long never came back](bug-long-cut.md) | it took the silence for the end of the job |
-| [One machine's mount halted the job](bug-one-bad-mount.md) | a rank took its own mount's errors for the server's |
-| [A launcher that was cut off ended a healthy job](bug-launcher-cut-off.md) | it signalled its daemons on a guess from silence |
-| [Tolerance was claimed that did not exist](bug-tolerance-overstated.md) | `can_lose` knew nothing of ranks that cannot be restored, nor `doctor` of uneven racks |
-| [One machine that could open no connection halted the job](bug-no-new-connection.md) | only data connections were complained of |
-| [Two short cuts of one link cost a machine](bug-two-short-cuts.md) | nothing but a reset ended a run of failures |
-| [A firewall that rejected packets cost a machine at once](bug-rejecting-firewall.md) | a refused connection was taken as proof of death |
-| [The first machine to return from a lost rack stored every rank](bug-first-machine-back.md) | sets were chosen by rack first, and never by load once chosen |
-| [Two daemons with one name ousted each other for ever](bug-namesakes-oust-each-other.md) | a joiner was taken as proof that its namesake was dead |
-| [Wiped voters started the job a second time](bug-second-founding.md) | a majority of the first voters was enough for a start |
-| [A damaged length](bug-damaged-length.md) | a reader waited for the rest of a frame that had no more |
-| [A log that outgrew its room](bug-log-outgrows-its-room.md) | the chosen budget and the spill ignored the size of the store, and the mapping ignored `ulimit -v` and `-f` |
-| [Timers in a dynamic OpenMP loop](bug-openmp-timers.md) | they made a replay halt |
-| [Timers that share a place](bug-shared-timers.md) | their totals were off by up to 41% |
-| [Regrow deleted files that were not the job's](bug-deleting-what-is-not-ours.md) | the user's `code` in a store, and the store of another job that had taken a job's name |
-| [A resume took what it could not see for absent](bug-error-taken-for-no-archive.md) | one error dropped the newest archive, and a lost `job.json` had a batch script start afresh |
-| [A stranger could take over a command's connection](bug-relayed-handshake.md) | whoever had a lost machine's port could send any request to a live daemon |
-| [Another user's store or job directory was used](bug-directories-of-other-users.md) | that user could read a rank's memory, have any file overwritten, or have a program run |
-| [A private file was open to all while it was put back](bug-private-file-put-back.md) | a resume filled it before it set its mode |
-| [Any user could reach the daemon's socket for code](bug-socket-for-code.md) | a stranger stalled every recovery there, or took its name and chose what a script ran |
-| [A rank loaded two copies of Regrow's library](bug-library-loaded-twice.md) | a job directory that was slow for a second halted the start of a job |
-| [Daemons joined a leg before its files were put back](bug-daemons-before-roll-back.md) | ranks read files from their future, and the job exited with 0 |
-| [New files stayed in a directory that was moved before a resume](bug-run-directory-moved.md) | a line was appended twice, with exit code 0 |
-| [A copied job went on with the original's files](bug-copy-goes-on-with-the-original.md) | output was split between the two, with exit code 0, and a backup could not be resumed |
-| [A listing skipped the files that a resume had put back](bug-listing-across-a-resume.md) | an offset in a directory was trusted across a roll-back |
-| [A damaged description, or an absurd size, hung the job or crashed its daemons](bug-impossible-descriptions.md) | `job.json`, `--log-memory` and a hosts file's slots had no bounds |
-| [A flood of garbage got a machine replaced](bug-datagram-flood.md) | strangers' datagrams shared one queue with gossip |
-| [One stranger at an old address blocked a resume](bug-stranger-blocks-resume.md) | a reply that nobody had authenticated was believed |
-| [One error from a file server hid a change from the archive](bug-one-error-hides-a-change.md) | a look of Regrow's own failed, and the error was taken for there being no such file |
-| [A script that ran again did something else](bug-script-runs-again-otherwise.md) | it found what it had changed the first time, or a replayed Python kept placeholders for its files |
-| [A script lost its last lines, or ran a stale program](bug-last-lines-of-a-script.md) | an exit beside a busy thread skipped the restored script, `_exit` was taken for a kill, and a changed link was not noticed |
-| [Files on a lost machine's own disk went missing](bug-files-left-on-a-lost-disk.md) | a command that collected them later found fewer, and the job exited with 0 |
-| [A script or a child on a paused machine changed files after it was replaced](bug-scripts-had-no-lease.md) | only ranks looked at a lease |
-| [A lock was taken during a recovery](bug-lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |
-| [Replay did not compare all that had left the rank](bug-replay-compares-too-little.md) | the new name of a `rename`, the command of `popen` and a request to a server could differ or be repeated unnoticed |
-| [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bug-replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |
-| [Two failures in a row dropped a write](bug-write-lost-with-copied-job-directories.md) | a position from another machine's clock made later writes look made |
-| [A script could not copy itself](bug-script-cannot-copy-itself.md) | `cp` was given the kept copy, and skipped it |
-| [A restore spoiled held mutexes, and dropped other state](bug-state-dropped-by-a-restore.md) | robust, priority-inheriting and C11 mutexes stayed locked, a split stack could not grow, and settings were lost |
-| [Archives and stops were refused for good](bug-archives-refused-for-good.md) | an unfinished archive kept its room, and a rank that had exited kept its flaw |
-| [Archives that were still needed could be deleted](bug-archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |
-| [A silent vault](bug-silent-vault.md) | survivors with full logs waited for it as long as for a slow one |
-| [A script that was watched by its process id was taken to have ended](bug-script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
-| [A finished job whose farewell could not be read was run again](bug-unreadable-farewell.md) | an error or a wrong bit changed how a job seemed to have ended |
-| [A directory that replaced another in a race stayed after a resume](bug-directory-supplied-late.md) | its contents were taken to have been there at the archive |
-| [Two reasons excused any failure in MPICH's test suite](bug-exceptions-excuse-any-output.md) | their patterns were empty |
-| [Paused just before a call](bug-paused-before-a-call.md) | a process looked at its lease, and made its call some instructions later |
-| [A call frozen in the kernel](bug-call-frozen-in-the-kernel.md) | it landed after the successor had made it again, and nothing noticed |
-| [`ulimit -f 0` killed a script](bug-board-under-a-size-limit.md) | it wrote to the board under its own limit |
-| [An outsider undid a change](bug-outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
-| [A link with two names](bug-link-with-two-names.md) | a resume left a later owner on one name of a symbolic link |
-| [Own system calls](bug-own-system-calls.md) | only the C library's `syscall` instructions were diverted; the scan that mended it has been replaced |
-| [A wild store into a log changed a message in replay](bug-wild-store-into-a-log.md) | nothing checked a message between its send and its receipt |
-| [A finished job left the list of what its resumes had put back](bug-undo-leftovers.md) | `undo/touched` and `undo/remade` were never freed |
-| [A loop that speeds up](bug-loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
-| [A restore spoiled pending signals, and switched an interval timer off](bug-pending-signals.md) | only the set of signals was saved, and an expired timer reads as switched off |
-| [A late shutdown](bug-late-shutdown.md) | only a margin of time kept a job that SIGTERM had cut short from ending with 0 |
-| [Some clocks were not recorded](bug-clocks-that-were-not-recorded.md) | `CLOCK_TAI`, and processor time that was read by an id, differed in replay |
-| [The throttle took idle time for a slow link](bug-throttle-takes-idle-time.md) | short deposits were limited to their size over the interval |
-| [A script that ran again saw its own writes, or halted for nothing](bug-script-sees-its-own-writes.md) | writes were not noted, and a missing log was taken for an empty one |
-| [A script could not end its rank](bug-script-ends-its-rank.md) | every death by a signal counted as a failure |
-| [A rank outlived its daemon](bug-rank-outlives-its-daemon.md) | the process between them did not die with its parent |
-| [An error in the dynamic loader was taken for a divergence](bug-loader-meets-an-outage.md) | its message and its exit were taken for the program's |
-| [Bounds on a machine's own files](bug-own-disk-bounds.md) | a file beyond the first 65,536 was lost unnoticed, and a command's many deletions were not all counted |
-| [Machines that differ](bug-machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
-| [A rank that has diverged can write a file before the halt](bug-diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
-| [Threads that write files](bug-threads-write-files.md) | replay did not keep their order |
-| [The batch host](bug-batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
-| [A first launcher that was killed as it started failed the batch job](bug-first-launcher-killed.md) | the script requeued a job that it would not start again |
+| [Several programs](bugs/several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
+| [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
+| [A step of the calendar](bugs/calendar-step.md) | it ended a timed wait early |
+| [The log of `tee` ended at the first archive](bugs/tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
+| [Zeros from a lane](bugs/zeros-from-a-lane.md) | a rank shipped from pages whose memory its daemon had given back |
+| [A tail that was read for ever](bugs/tail-read-for-ever.md) | two digests for one ack replaced each other, and the job stood still after a failure |
+| [A spill that hung](bugs/hung-spill.md) | the log never counted as full, so its receiver did not break a stalemate |
+| [`MPI_Finalize` waited for nobody](bugs/finalize-waits-for-nobody.md) | rank 0 joined files that other ranks had not yet written |
+| [HDF5's lock was switched off](bugs/hdf5-lock-switched-off.md) | ranks that took turns by it lost results |
+| [A lock was refused for a replaced rank's](bugs/lock-of-a-replaced-rank.md) | a paused process kept it in the kernel, and `nc_open` failed |
+| [A paused process kept its lock](bugs/paused-holder-of-a-lock.md) | its successor waited, and the job halted after five minutes |
+| [A lock and an earlier command](bugs/lock-and-an-earlier-command.md) | a static program that had long ended halted the recovery of an HDF5 writer |
+| [The holder of a lock started late](bugs/lock-holder-starts-late.md) | a resumed job halted if a rank took 30 s longer than the others |
+| [Layers were bypassed](bugs/layers-were-bypassed.md) | a shared library's wrappers of MPI's calls were never called |
+| [Another MPI was loaded](bugs/another-mpi-is-loaded.md) | each rank ran as a job of its own |
+| [Making a communicator was no barrier](bugs/communicators-ordered-nothing.md) | ranks missed a file that they find under MPICH |
+| [The pointer after a short read](bugs/pointer-after-a-short-read.md) | a later write landed elsewhere |
+| [A flag that was set during its send](bugs/flag-set-during-a-send.md) | it did not fit its checksum, and the job halted |
+| [A copied program was busy](bugs/copied-program-is-busy.md) | a test failed now and then, through a descriptor that another test's child had inherited |
+| [A freed receive](bugs/freed-receive.md) | replay did not fill it in time |
+| [Checkpoints and sleeping threads](bugs/checkpoint-wakes-threads.md) | each checkpoint ended their waits |
+| [A slow srun or ssh halted the start](bugs/slow-start.md) | a job halted with 70 if its first daemon took over 2 s to come |
+| [A console exited with 0 though output was missing or doubled](bugs/missing-output.md) | no console knew where output ends, a second one took it away, and a damaged journal was cut off |
+| [An exit from a handler of SIGTERM was taken for the program's own](bugs/exit-at-a-shutdown.md) | a reboot or a time limit gave the job a wrong code, ended it, or marked it as finished |
+| [What a rank had left running was killed](bugs/leftovers-are-killed.md) | the daemon killed a rank's process group as soon as its first process exited, and a stop did the same |
+| [One command that was not waited for spoilt every later checkpoint](bugs/child-reaped-unseen.md) | libgfortran reaped the child in a handler, so the rank never learnt that it had ended |
+| [A stop confirmed an archive that could not be resumed](bugs/archive-cannot-be-resumed.md) | a deleted open file, a file open under a name that had gone, or a lock beside another rank's writes halted every resume |
+| [A script ran its last lines while its rank was being restarted](bugs/script-goes-on-too-early.md) | only a wait for the rank itself stopped a script, so an exit trap or an outer script ran twice |
+| [A fetched checkpoint was never checked again](bugs/fetched-checkpoint-unchecked.md) | one wrong bit on one store reached a restored rank, an archive or new copies |
+| [One hung store stopped a recovery or the whole job](bugs/hung-store.md) | fetches, reads for a checkpoint and starts had no deadline |
+| [A receive into an array section overwrote the rest of it](bugs/section-overwrites-its-neighbour.md) | `mpi_f08` copied a whole section back, over what others had stored there |
+| [A program's reduction got operands that were cut up](bugs/operation-gets-cut-operands.md) | an operation that counts pairs as numbers was handed half a pair |
+| [A reduction was given the handle of a freed datatype](bugs/freed-datatype-in-a-reduction.md) | the handle had come to name another datatype |
+| [A struct took its bounds from a resized member alone](bugs/struct-with-a-resized-member.md) | an array of nested structs arrived garbled |
+| [`MPI_Abort` from a handler or a second thread hung](bugs/abort-from-a-handler-hangs.md) | it waited for the lock of the call that it was meant to end |
+| [MPI-IO opened another file, or none](bugs/mpi-io-opens-another-file.md) | names were taken as UTF-8, with a NUL in them, and with a capital prefix as their start |
+| [The bits of a NaN in a sum depended on placement](bugs/nan-bits-depend-on-placement.md) | a loop and its tail added their operands in different orders |
+| [A nonblocking collective got the tag of a persistent one](bugs/collective-tags-wrap.md) | the count of both kinds wrapped after 2^31 |
+| [`MPI_Waitsome` and `MPI_Testsome` starved a receive](bugs/waitsome-starves-a-receive.md) | while the array held a complete send, nothing else was looked at |
+| [Programs that work under MPICH were refused](bugs/programs-that-mpich-takes-are-refused.md) | a null datatype for no data, a negative color, a handle as `class(*)` and a vector subscript |
+| [`MPI_Comm_rank` from two threads crashed the rank](bugs/comm-rank-from-threads.md) | it skipped the lock for every communicator, and was safe only for the world |
+| [A callback overran the library's stack](bugs/callback-overruns-the-stack.md) | the stack had 64 MiB whatever `ulimit -s` said, and no guard |
+| [A window's address depended on timing](bugs/window-address-depends-on-timing.md) | its memory came from Regrow's own heap |
+| [An error handler that jumped out kept other threads out of MPI](bugs/error-handler-keeps-the-lock.md) | the lock of `MPI_THREAD_MULTIPLE` stayed taken |
+| [A late stdin](bugs/late-stdin.md) | rank 0 got an empty one |
+| [A clock that stood still](bugs/clock-stands-still.md) | it did so for minutes after a restart or a resume |
+| [Clocks that ran backwards](bugs/clocks-run-backwards.md) | processor time after a restore, and a reading beside a thread in MPI |
+| [A poll that blocked](bugs/poll-blocks.md) | after a restart it waited for a source that was out of MPI |
+| [Replays that halted needlessly](bugs/sound-replay-halts.md) | a seek between wildcards, a long run of readings, and `MPI_Wtick` |
+| [An old job ended into a new job's directory](bugs/old-job-in-a-new-directory.md) | the new job printed the old one's lines, and exited with its code |
+| [The summary counted repeated losses once](bugs/repeated-losses.md) | a machine that was lost twice within one recovery counted once |
+| [The batch script started again over half-written files](bugs/second-start.md) | a requeue before the first archive ran the model a second time over its own files |
+| [A short outage of the file server halted a recovery, a stop or the end](bugs/short-outage.md) | errors that pass were taken for lasting ones in a restore, an archive and the last notes |
+| [A stop after a recovery](bugs/stop-after-a-recovery.md) | the rank was captured behind its own output, or with writes held back |
+| [A silent standstill](bugs/silent-standstill.md) | a recovery that stood still said `running`, and not what it waited for |
+| [Large packets that are lost](bugs/large-packets.md) | the complaints about a link needed that link, and a leader that could commit nothing stayed in office |
+| [The healthy end of a bad link was replaced again and again](bugs/healthy-end-replaced-again.md) | nothing remembered which end had been there each time |
+| [Draining a suspect could lower `can_lose`](bugs/drain-of-a-suspect.md) | the drain was judged as if the suspect were gone already |
+| [Time stood still in the history after a leader whose clock was ahead](bugs/history-stands-still.md) | the ledger only kept its time from going back |
+| [A rack that is cut off slowly took other machines with it](bugs/rack-cut-off-slowly.md) | two of its machines passed for independent witnesses |
+| [A lost rack took over five seconds to be declared lost](bugs/watchers-in-the-same-rack.md) | some of its machines were watched from that rack |
+| [A learner that the leader could not reach kept the voters one short](bugs/learner-never-promoted.md) | a leader never gave up on a learner |
+| [A daemon that was killed left its checkpoints](bugs/store-left-behind.md) | only the daemon cleared a store that the user had chosen |
+| [A machine that was cut off for long never came back](bugs/long-cut.md) | it took the silence for the end of the job |
+| [One machine's mount halted the job](bugs/one-bad-mount.md) | a rank took its own mount's errors for the server's |
+| [A launcher that was cut off ended a healthy job](bugs/launcher-cut-off.md) | it signalled its daemons on a guess from silence |
+| [Tolerance was claimed that did not exist](bugs/tolerance-overstated.md) | `can_lose` knew nothing of ranks that cannot be restored, nor `doctor` of uneven racks |
+| [One machine that could open no connection halted the job](bugs/no-new-connection.md) | only data connections were complained of |
+| [Two short cuts of one link cost a machine](bugs/two-short-cuts.md) | nothing but a reset ended a run of failures |
+| [A firewall that rejected packets cost a machine at once](bugs/rejecting-firewall.md) | a refused connection was taken as proof of death |
+| [The first machine to return from a lost rack stored every rank](bugs/first-machine-back.md) | sets were chosen by rack first, and never by load once chosen |
+| [Two daemons with one name ousted each other for ever](bugs/namesakes-oust-each-other.md) | a joiner was taken as proof that its namesake was dead |
+| [Wiped voters started the job a second time](bugs/second-founding.md) | a majority of the first voters was enough for a start |
+| [A damaged length](bugs/damaged-length.md) | a reader waited for the rest of a frame that had no more |
+| [A log that outgrew its room](bugs/log-outgrows-its-room.md) | the chosen budget and the spill ignored the size of the store, and the mapping ignored `ulimit -v` and `-f` |
+| [Timers in a dynamic OpenMP loop](bugs/openmp-timers.md) | they made a replay halt |
+| [Timers that share a place](bugs/shared-timers.md) | their totals were off by up to 41% |
+| [Regrow deleted files that were not the job's](bugs/deleting-what-is-not-ours.md) | the user's `code` in a store, and the store of another job that had taken a job's name |
+| [A resume took what it could not see for absent](bugs/error-taken-for-no-archive.md) | one error dropped the newest archive, and a lost `job.json` had a batch script start afresh |
+| [A stranger could take over a command's connection](bugs/relayed-handshake.md) | whoever had a lost machine's port could send any request to a live daemon |
+| [Another user's store or job directory was used](bugs/directories-of-other-users.md) | that user could read a rank's memory, have any file overwritten, or have a program run |
+| [A private file was open to all while it was put back](bugs/private-file-put-back.md) | a resume filled it before it set its mode |
+| [Any user could reach the daemon's socket for code](bugs/socket-for-code.md) | a stranger stalled every recovery there, or took its name and chose what a script ran |
+| [A rank loaded two copies of Regrow's library](bugs/library-loaded-twice.md) | a job directory that was slow for a second halted the start of a job |
+| [Daemons joined a leg before its files were put back](bugs/daemons-before-roll-back.md) | ranks read files from their future, and the job exited with 0 |
+| [New files stayed in a directory that was moved before a resume](bugs/run-directory-moved.md) | a line was appended twice, with exit code 0 |
+| [A copied job went on with the original's files](bugs/copy-goes-on-with-the-original.md) | output was split between the two, with exit code 0, and a backup could not be resumed |
+| [A listing skipped the files that a resume had put back](bugs/listing-across-a-resume.md) | an offset in a directory was trusted across a roll-back |
+| [A damaged description, or an absurd size, hung the job or crashed its daemons](bugs/impossible-descriptions.md) | `job.json`, `--log-memory` and a hosts file's slots had no bounds |
+| [A flood of garbage got a machine replaced](bugs/datagram-flood.md) | strangers' datagrams shared one queue with gossip |
+| [One stranger at an old address blocked a resume](bugs/stranger-blocks-resume.md) | a reply that nobody had authenticated was believed |
+| [One error from a file server hid a change from the archive](bugs/one-error-hides-a-change.md) | a look of Regrow's own failed, and the error was taken for there being no such file |
+| [A script that ran again did something else](bugs/script-runs-again-otherwise.md) | it found what it had changed the first time, or a replayed Python kept placeholders for its files |
+| [A script lost its last lines, or ran a stale program](bugs/last-lines-of-a-script.md) | an exit beside a busy thread skipped the restored script, `_exit` was taken for a kill, and a changed link was not noticed |
+| [Files on a lost machine's own disk went missing](bugs/files-left-on-a-lost-disk.md) | a command that collected them later found fewer, and the job exited with 0 |
+| [A script or a child on a paused machine changed files after it was replaced](bugs/scripts-had-no-lease.md) | only ranks looked at a lease |
+| [A lock was taken during a recovery](bugs/lock-taken-during-a-recovery.md) | a static child or an outsider took it, and an update of the file that it guarded was lost |
+| [Replay did not compare all that had left the rank](bugs/replay-compares-too-little.md) | the new name of a `rename`, the command of `popen` and a request to a server could differ or be repeated unnoticed |
+| [Replay lacked a signal, a store by a child of `vfork`, or a system file as it was](bugs/replay-lacks-what-is-unrecorded.md) | these are not recorded, and replay went on without them |
+| [Two failures in a row dropped a write](bugs/write-lost-with-copied-job-directories.md) | a position from another machine's clock made later writes look made |
+| [A script could not copy itself](bugs/script-cannot-copy-itself.md) | `cp` was given the kept copy, and skipped it |
+| [A restore spoiled held mutexes, and dropped other state](bugs/state-dropped-by-a-restore.md) | robust, priority-inheriting and C11 mutexes stayed locked, a split stack could not grow, and settings were lost |
+| [Archives and stops were refused for good](bugs/archives-refused-for-good.md) | an unfinished archive kept its room, and a rank that had exited kept its flaw |
+| [Archives that were still needed could be deleted](bugs/archives-deleted-early.md) | by a leg that had been cut off, or after one machine could not see them |
+| [A silent vault](bugs/silent-vault.md) | survivors with full logs waited for it as long as for a slow one |
+| [A script that was watched by its process id was taken to have ended](bugs/script-watched-by-pid.md) | `kill -0` said that the script of a restarted rank had finished |
+| [A finished job whose farewell could not be read was run again](bugs/unreadable-farewell.md) | an error or a wrong bit changed how a job seemed to have ended |
+| [A directory that replaced another in a race stayed after a resume](bugs/directory-supplied-late.md) | its contents were taken to have been there at the archive |
+| [Two reasons excused any failure in MPICH's test suite](bugs/exceptions-excuse-any-output.md) | their patterns were empty |
+| [Paused just before a call](bugs/paused-before-a-call.md) | a process looked at its lease, and made its call some instructions later |
+| [A call frozen in the kernel](bugs/call-frozen-in-the-kernel.md) | it landed after the successor had made it again, and nothing noticed |
+| [`ulimit -f 0` killed a script](bugs/board-under-a-size-limit.md) | it wrote to the board under its own limit |
+| [An outsider undid a change](bugs/outsider-undoes-a-change.md) | a name that was as before was taken as proof that the call had not been made |
+| [A link with two names](bugs/link-with-two-names.md) | a resume left a later owner on one name of a symbolic link |
+| [Own system calls](bugs/own-system-calls.md) | only the C library's `syscall` instructions were diverted; the scan that mended it has been replaced |
+| [A wild store into a log changed a message in replay](bugs/wild-store-into-a-log.md) | nothing checked a message between its send and its receipt |
+| [A finished job left the list of what its resumes had put back](bugs/undo-leftovers.md) | `undo/touched` and `undo/remade` were never freed |
+| [A loop that speeds up](bugs/loop-speeds-up.md) | a timer was 10% short if most of its work came in the last second |
+| [A restore spoiled pending signals, and switched an interval timer off](bugs/pending-signals.md) | only the set of signals was saved, and an expired timer reads as switched off |
+| [A late shutdown](bugs/late-shutdown.md) | only a margin of time kept a job that SIGTERM had cut short from ending with 0 |
+| [Some clocks were not recorded](bugs/clocks-that-were-not-recorded.md) | `CLOCK_TAI`, and processor time that was read by an id, differed in replay |
+| [The throttle took idle time for a slow link](bugs/throttle-takes-idle-time.md) | short deposits were limited to their size over the interval |
+| [A script that ran again saw its own writes, or halted for nothing](bugs/script-sees-its-own-writes.md) | writes were not noted, and a missing log was taken for an empty one |
+| [A script could not end its rank](bugs/script-ends-its-rank.md) | every death by a signal counted as a failure |
+| [A rank outlived its daemon](bugs/rank-outlives-its-daemon.md) | the process between them did not die with its parent |
+| [An error in the dynamic loader was taken for a divergence](bugs/loader-meets-an-outage.md) | its message and its exit were taken for the program's |
+| [Bounds on a machine's own files](bugs/own-disk-bounds.md) | a file beyond the first 65,536 was lost unnoticed, and a command's many deletions were not all counted |
+| [Machines that differ](bugs/machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
+| [A rank that has diverged can write a file before the halt](bugs/diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
+| [Threads that write files](bugs/threads-write-files.md) | replay did not keep their order |
+| [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
+| [A first launcher that was killed as it started failed the batch job](bugs/first-launcher-killed.md) | the script requeued a job that it would not start again |
 | [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
-| [No console](bug-no-console.md) | a rank blocked for good once its output had filled its log |
-| [A failure during a command halted the job](bug-command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |
-| [A child's writes to a second file system were not synced](bug-second-file-system.md) | only that of the working directory was |
-| [Commands leaked memory, and died of their own limits](bug-costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |
-| [Empty blocks and alike members had other extents than under MPICH](bug-empty-blocks-and-alike-members.md) | bounds followed the standard where MPICH does not |
-| [A wild pointer damaged a neighbour's message](bug-wild-pointer-in-a-lane.md) | nothing checked what a rank took from a lane |
-| [A rank with a low limit on descriptors never slept](bug-few-descriptors.md) | `poll` refuses more descriptors than the limit |
-| [A timer for an absolute time struck at the wrong moment](bug-absolute-timers.md) | its deadline was not translated from the job's clocks |
-| [Many readings in a parallel region still made a replay halt](bug-readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
-| [Clocks that tick gave wrong timers](bug-timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
-| [Replay could disagree on whether a poll was forecast](bug-poll-known-by-its-slot.md) | a poll was known by a number that timing decides |
-| [One failure during a script's last lines halted the job](bug-failure-in-the-last-lines.md) | even a new directory counted as a change that could not be repeated |
-| [A thread that ran commands kept the others from files](bug-thread-starves-others.md) | it took the lock again before a waiting thread looked |
-| [Marks halted jobs that used to survive](bug-marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
-| [An outage was taken for a dead mount](bug-dead-mount.md) | a rank's first look at a mount waited for only 20 s |
-| [A script or a child took an outage for a missing file](bug-script-looks-in-an-outage.md) | only a rank's own looks waited |
-| [Exact timers counted the daemon's work](bug-timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |
-| [A successor wrote before it had its lock again](bug-writes-before-the-lock.md) | the writes that it had held back came first |
-| [A restart waited for the job directory](bug-marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |
-| [A file call could wait for room in the sender log](bug-file-call-waits-for-room.md) | it appended acknowledgements, where no checkpoint is taken |
-| [A flood delayed `MPI_Waitany`](bug-flood-delays-waitany.md) | it looked at its deadline only when its inbox was empty |
-| [A resume on two kinds of machine halted](bug-resumed-on-two-kinds.md) | a rank was tried only on the kind that it had first been given |
-| [A hangup to a wrapper finished an unfinished job](bug-hangup-to-a-wrapper.md) | only `SIGTERM` was held back in a script |
-| [A stranger with a failed rank's id was killed](bug-strangers-were-signalled.md) | restored scripts and orphans kept old ids |
-| [A child of `fork` could hang](bug-fork-beside-threads.md) | another thread had the lock of the heap when it was copied |
-| [Regrow's own frame hid a timer's place](bug-own-frame-hides-the-caller.md) | the compiler inlined a reading into the function that looks at the stack |
-| [A trap for `SIGUSR1` finished an unfinished job](bug-trap-for-a-notice.md) | it killed the program, and the script's 0 counted |
-| [An interrupt that bash had dropped halted the job](bug-dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
-| [A script that tested for its own log could not run again](bug-status-of-an-unfinished-log.md) | the status showed what the first run had written later |
-| [A failure long after a command that was not waited for halted the job](bug-command-not-waited-for.md) | the child's end had no receipt that replay could find |
-| [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bug-vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |
-| [A resume changed which file is the newest](bug-times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
-| [Replay forgot a child's stores to the C library, and those of a child of `clone`](bug-children-in-shared-memory.md) | the digest left out the one, and was not taken for the other |
-| [A script that ran again wrote over what Python had printed](bug-offset-shared-with-python.md) | replay did not move the offset that they share |
-| [A script that ran again saw its later lines through a descriptor](bug-script-looks-through-a-descriptor.md) | only a file's own name was followed, and only written files got new times |
-| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
-| [A restarted rank had another process group](bug-process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |
-| [A writable shared mapping halts a replay](bug-writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
-| [One failure halted a job that had made a lock in Python](bug-nameless-semaphore.md) | a semaphore that had lost its name still counted as a writable mapping of a file |
-| [Replay read a mapped file that had been stored into since](bug-stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
-| [A stop was refused as MPI deleted a file](bug-stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
-| [A race to rename a new file refused a resume](bug-race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |
-| [A resume missed four kinds of change](bug-changes-that-a-resume-missed.md) | `mremap`, `fexecve`, `futimesat` and a rank's own `exec` kept no record |
-| [A stop confirmed an archive that no resume could use](bug-archives-that-could-not-be-resumed.md) | checks that are meant for replay were applied to a resume, which replays nothing |
-| [A resume took back the work of a process that was no longer waited for](bug-dismissed-process-after-an-archive.md) | nobody did that work again |
-| [A resume cut off another job's lines](bug-resume-cuts-another-jobs-lines.md) | nothing told the job's share of a file or a directory from another's; partly open |
-| [What scripts, ended ranks and earlier legs had put on a machine's own disk went missing](bug-inventory-of-own-disks.md) | each rank knew only the files that it had written itself |
-| [A resume took nothing back on a disk that it could not see](bug-resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |
-| [A failure while a rank waited for a child of `popen` halted the job](bug-child-of-popen-cut-short.md) | only `system` kept a trail |
-| [A rehearsal killed what a rank had left running, and the job exited with 0](bug-rehearsal-after-an-exit.md) | the rank's exit counted all the same |
-| [Two Pythons that ran at once halted a job, or doubled a line](bug-two-pythons-at-once.md) | both took the rank's place, or another took it in replay; partly open |
-| [A recovery flooded a slow link with copies of its own receipts](bug-recovery-floods-a-slow-link.md) | reads were repeated however late their answers came |
-| [The launcher of an earlier leg deleted the new leg's undo records](bug-old-launcher-deletes-undo-records.md) | it did not ask whether the job had been resumed |
-| [What a rank had printed was lost when the job aborted](bug-stdout-was-buffered.md) | stdout was buffered, unlike under MPICH |
-| [A script went up from a linked directory to other input](bug-linked-working-directory.md) | `PWD` was replaced by the path without links |
-| [What the kernel copied to stdout was missing from the log of `tee`](bug-copies-missed-the-log-of-tee.md) | only `write` and `writev` were copied to the log |
-| [A stdin that was opened again began again](bug-stdin-began-again.md) | it is a stored file, where MPICH has a pipe; partly open |
-| [A view of `MPI_LONG` in `external32` failed unnoticed, and writes went astray](bug-long-in-external32.md) | the error was returned to a program that did not look; partly open |
-| [A second resume dropped or repeated lines after a leg that had no console](bug-output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
-| [A failure halts the job after a command that has only inherited an `eventfd`](bug-inherited-eventfd.md) | nothing tells whether the command has used it; open |
-| [A program or a Python that was killed behind a wrapper was no failure](bug-killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
-| [A rank that was killed in its exit handlers lost its files](bug-killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on; partly open |
-| [A second MPI program in a script hung the job](bug-second-program.md) | it still had the link, and joined as the same rank |
-| [A resume took an empty or old `JOB/undo` for there having been no change](bug-undo-out-of-date.md) | the tally was lost with the records; partly open |
-| [Lost archives were taken for none](bug-lost-archives-taken-for-none.md) | after a power cut nothing else said that there had been one |
-| [The stored stdin had no checksum](bug-stdin-had-no-checksum.md) | a resumed rank read whatever was there; partly open |
-| [A resume of a renamed job directory did not fence the old leg](bug-renamed-directory-fenced-nobody.md) | a path that led nowhere showed no later leg |
-| [A Python in the background corrupted the rank's outbox](bug-two-writers-of-the-outbox.md) | it went on writing there after the program had taken its place |
-| [A paused Python holds up the program](bug-paused-python-holds-up-the-program.md) | it keeps its lock on the rank's link; open |
-| [A restored rank whose main thread ended first halted the job](bug-main-thread-ends-first.md) | its script could not be brought back; open |
+| [No console](bugs/no-console.md) | a rank blocked for good once its output had filled its log |
+| [A failure during a command halted the job](bugs/command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |
+| [A child's writes to a second file system were not synced](bugs/second-file-system.md) | only that of the working directory was |
+| [Commands leaked memory, and died of their own limits](bugs/costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |
+| [Empty blocks and alike members had other extents than under MPICH](bugs/empty-blocks-and-alike-members.md) | bounds followed the standard where MPICH does not |
+| [A wild pointer damaged a neighbour's message](bugs/wild-pointer-in-a-lane.md) | nothing checked what a rank took from a lane |
+| [A rank with a low limit on descriptors never slept](bugs/few-descriptors.md) | `poll` refuses more descriptors than the limit |
+| [A timer for an absolute time struck at the wrong moment](bugs/absolute-timers.md) | its deadline was not translated from the job's clocks |
+| [Many readings in a parallel region still made a replay halt](bugs/readings-in-a-region.md) | a region had room for 1,024, and LLVM's runtime was not asked |
+| [Clocks that tick gave wrong timers](bugs/timers-under-ticks.md) | nothing shows which timer a reading is for, or how far a predecessor read |
+| [Replay could disagree on whether a poll was forecast](bugs/poll-known-by-its-slot.md) | a poll was known by a number that timing decides |
+| [One failure during a script's last lines halted the job](bugs/failure-in-the-last-lines.md) | even a new directory counted as a change that could not be repeated |
+| [A thread that ran commands kept the others from files](bugs/thread-starves-others.md) | it took the lock again before a waiting thread looked |
+| [Marks halted jobs that used to survive](bugs/marks-halt-needlessly.md) | a machine's own signals, a second thread's datagrams and a handler's store all left one |
+| [An outage was taken for a dead mount](bugs/dead-mount.md) | a rank's first look at a mount waited for only 20 s |
+| [A script or a child took an outage for a missing file](bugs/script-looks-in-an-outage.md) | only a rank's own looks waited |
+| [Exact timers counted the daemon's work](bugs/timers-count-the-daemon.md) | each reading woke the daemon, which took the rank's core |
+| [A successor wrote before it had its lock again](bugs/writes-before-the-lock.md) | the writes that it had held back came first |
+| [A restart waited for the job directory](bugs/marks-hold-up-a-start.md) | the daemon looked for the marks of earlier incarnations first |
+| [A file call could wait for room in the sender log](bugs/file-call-waits-for-room.md) | it appended acknowledgements, where no checkpoint is taken |
+| [A flood delayed `MPI_Waitany`](bugs/flood-delays-waitany.md) | it looked at its deadline only when its inbox was empty |
+| [A resume on two kinds of machine halted](bugs/resumed-on-two-kinds.md) | a rank was tried only on the kind that it had first been given |
+| [A hangup to a wrapper finished an unfinished job](bugs/hangup-to-a-wrapper.md) | only `SIGTERM` was held back in a script |
+| [A stranger with a failed rank's id was killed](bugs/strangers-were-signalled.md) | restored scripts and orphans kept old ids |
+| [A child of `fork` could hang](bugs/fork-beside-threads.md) | another thread had the lock of the heap when it was copied |
+| [Regrow's own frame hid a timer's place](bugs/own-frame-hides-the-caller.md) | the compiler inlined a reading into the function that looks at the stack |
+| [A trap for `SIGUSR1` finished an unfinished job](bugs/trap-for-a-notice.md) | it killed the program, and the script's 0 counted |
+| [An interrupt that bash had dropped halted the job](bugs/dropped-interrupt.md) | the handler that bash sets for a wait was taken for a trap |
+| [A script that tested for its own log could not run again](bugs/status-of-an-unfinished-log.md) | the status showed what the first run had written later |
+| [A failure long after a command that was not waited for halted the job](bugs/command-not-waited-for.md) | the child's end had no receipt that replay could find |
+| [Replay forgot some stores by a child of `vfork`, and did not compare some of its commands](bugs/vfork-stores.md) | only part of the memory was read, and other threads and handlers ran meanwhile |
+| [A resume changed which file is the newest](bugs/times-after-a-resume.md) | the times of directories had no record, and no call can set a time of change |
+| [Replay forgot a child's stores to the C library, and those of a child of `clone`](bugs/children-in-shared-memory.md) | the digest left out the one, and was not taken for the other |
+| [A script that ran again wrote over what Python had printed](bugs/offset-shared-with-python.md) | replay did not move the offset that they share |
+| [A script that ran again saw its later lines through a descriptor](bugs/script-looks-through-a-descriptor.md) | only a file's own name was followed, and only written files got new times |
+| [A timed wait for a thread makes a replay halt](bugs/readings-in-a-timed-wait.md) | replay read the clock more or less often, and took the next reading from another place in the record |
+| [A restarted rank had another process group](bugs/process-group.md) | `getpgrp`, `getsid` and `/proc/self/stat` showed the new process |
+| [A writable shared mapping halts a replay](bugs/writable-mapping.md) | still open: a fix lost what an outsider had written, and was undone |
+| [One failure halted a job that had made a lock in Python](bugs/nameless-semaphore.md) | a semaphore that had lost its name still counted as a writable mapping of a file |
+| [Replay read a mapped file that had been stored into since](bugs/stores-leave-the-time-alone.md) | a store to a dirty page leaves the time of the file alone |
+| [A stop was refused as MPI deleted a file](bugs/stop-at-delete-on-close.md) | the file was deleted before the ranks had closed it |
+| [A race to rename a new file refused a resume](bugs/race-to-rename-refuses-a-resume.md) | the loser took the file for an old one |
+| [A resume missed four kinds of change](bugs/changes-that-a-resume-missed.md) | `mremap`, `fexecve`, `futimesat` and a rank's own `exec` kept no record |
+| [A stop confirmed an archive that no resume could use](bugs/archives-that-could-not-be-resumed.md) | checks that are meant for replay were applied to a resume, which replays nothing |
+| [A resume took back the work of a process that was no longer waited for](bugs/dismissed-process-after-an-archive.md) | nobody did that work again |
+| [A resume cut off another job's lines](bugs/resume-cuts-another-jobs-lines.md) | nothing told the job's share of a file or a directory from another's; partly open |
+| [What scripts, ended ranks and earlier legs had put on a machine's own disk went missing](bugs/inventory-of-own-disks.md) | each rank knew only the files that it had written itself |
+| [A resume took nothing back on a disk that it could not see](bugs/resume-cannot-see-the-files.md) | it looked on its own computer, and found nothing to take back |
+| [A failure while a rank waited for a child of `popen` halted the job](bugs/child-of-popen-cut-short.md) | only `system` kept a trail |
+| [A rehearsal killed what a rank had left running, and the job exited with 0](bugs/rehearsal-after-an-exit.md) | the rank's exit counted all the same |
+| [Two Pythons that ran at once halted a job, or doubled a line](bugs/two-pythons-at-once.md) | both took the rank's place, or another took it in replay; partly open |
+| [A recovery flooded a slow link with copies of its own receipts](bugs/recovery-floods-a-slow-link.md) | reads were repeated however late their answers came |
+| [The launcher of an earlier leg deleted the new leg's undo records](bugs/old-launcher-deletes-undo-records.md) | it did not ask whether the job had been resumed |
+| [What a rank had printed was lost when the job aborted](bugs/stdout-was-buffered.md) | stdout was buffered, unlike under MPICH |
+| [A script went up from a linked directory to other input](bugs/linked-working-directory.md) | `PWD` was replaced by the path without links |
+| [What the kernel copied to stdout was missing from the log of `tee`](bugs/copies-missed-the-log-of-tee.md) | only `write` and `writev` were copied to the log |
+| [A stdin that was opened again began again](bugs/stdin-began-again.md) | it is a stored file, where MPICH has a pipe; partly open |
+| [A view of `MPI_LONG` in `external32` failed unnoticed, and writes went astray](bugs/long-in-external32.md) | the error was returned to a program that did not look; partly open |
+| [A second resume dropped or repeated lines after a leg that had no console](bugs/output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
+| [A failure halts the job after a command that has only inherited an `eventfd`](bugs/inherited-eventfd.md) | nothing tells whether the command has used it; open |
+| [A program or a Python that was killed behind a wrapper was no failure](bugs/killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
+| [A rank that was killed in its exit handlers lost its files](bugs/killed-in-exit-handlers.md) | the daemon left it to the wrapper to report a signal from `exit` on; partly open |
+| [A second MPI program in a script hung the job](bugs/second-program.md) | it still had the link, and joined as the same rank |
+| [A resume took an empty or old `JOB/undo` for there having been no change](bugs/undo-out-of-date.md) | the tally was lost with the records; partly open |
+| [Lost archives were taken for none](bugs/lost-archives-taken-for-none.md) | after a power cut nothing else said that there had been one |
+| [The stored stdin had no checksum](bugs/stdin-had-no-checksum.md) | a resumed rank read whatever was there; partly open |
+| [A resume of a renamed job directory did not fence the old leg](bugs/renamed-directory-fenced-nobody.md) | a path that led nowhere showed no later leg |
+| [A Python in the background corrupted the rank's outbox](bugs/two-writers-of-the-outbox.md) | it went on writing there after the program had taken its place |
+| [A paused Python holds up the program](bugs/paused-python-holds-up-the-program.md) | it keeps its lock on the rank's link; open |
+| [A restored rank whose main thread ended first halted the job](bugs/main-thread-ends-first.md) | its script could not be brought back; open |

@@ -28,7 +28,7 @@ A fence is a synced file, as the marks of signal handlers were. Each incarnation
 
 ## Readings that replay adds or leaves out
 
-Readings between two other calls are handed out in order, so one more or fewer shifts the rest. [Matching them by their places](bug-readings-in-a-timed-wait.md) guessed wrong in
+Readings between two other calls are handed out in order, so one more or fewer shifts the rest. [Matching them by their places](bugs/readings-in-a-timed-wait.md) guessed wrong in
 ordinary programs, with code 0. Any difference from the record now leaves a doubt. A reading that replay leaves out shows by its outcome. One that it adds looks
 just like one that found nothing new, which had no outcome.
 

@@ -6,7 +6,7 @@ The rank's rules are in `crates/protocol/src/carry`, and its frames and ring in 
 
 ## The problem
 
-Since clocks [became exact](bug-timers-under-ticks.md), each send after a reading waited for three daemons. Most real models read a clock in every step, and the halo benchmark
+Since clocks [became exact](bugs/timers-under-ticks.md), each send after a reading waited for three daemons. Most real models read a clock in every step, and the halo benchmark
 took 3.2 times as long as under Open MPI. Without its reading it was about level.
 
 | Option | Verdict |

@@ -34,7 +34,7 @@ The start is slower, as it now comes down the tree over several cold paths, and 
    answered it.
 4. **A verdict takes two witnesses and 1 s of the voter's own pings,** or one witness and 3 s, or none and 30 s. One answer by any
    path still clears the machine. So a report that is held up for a second or two delays nothing.
-   [Since then](bug-rack-cut-off-slowly.md), witnesses of one rack count as one, and the 3 s begin anew with each answer.
+   [Since then](bugs/rack-cut-off-slowly.md), witnesses of one rack count as one, and the 3 s begin anew with each answer.
 5. Relays are the machine's watchers and the voter's row.
 
 With first packets that wait for up to 2 s, on 256 machines, in 24 seeds:

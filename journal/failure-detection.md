@@ -12,7 +12,7 @@ what a verdict takes.
    connections. A report to the voters proves nothing, since the reporter may be the one that is cut off.
 2. **Each voter holds an inquest.** It pings the machine five times a second, itself and through two random
    others. One round trip by any path clears it. Thirty ticks (3 s) without one make it overdue.
-3. **A refused knock shortens that to three ticks** ([now five](bug-rejecting-firewall.md)). The voter opens a TCP connection. The kernel accepts it
+3. **A refused knock shortens that to three ticks** ([now five](bugs/rejecting-firewall.md)). The voter opens a TCP connection. The kernel accepts it
    for a daemon that is busy or paused, and refuses it for one that is gone. A reset alone is not trusted.
 4. **The leader proposes, and the rules decide.** The overdue are lost only if the job can do without every
    machine that is silent. Otherwise it waits, and halts after `--wait-for-machines`.
@@ -83,7 +83,7 @@ threads in one process, with encrypted sockets on loopback and a roster of 4,096
 - Gossip replaces neither end of one bad link between machines that others can reach. The data path reports such a link
   itself: see [Breaking real jobs](fault-testing.md).
 - Only the member thread is watched from outside. A daemon whose courier hangs has to notice that itself, and exit.
-- A firewall that rejects, and [lets nothing out either](bug-rejecting-firewall.md), looks like a dead daemon: a machine behind it is replaced in
+- A firewall that rejects, and [lets nothing out either](bugs/rejecting-firewall.md), looks like a dead daemon: a machine behind it is replaced in
   under a second, if the job can do without it.
 - Without a quorum nothing can be decided, so each machine waits the whole `--wait-for-machines`, even if the
   missing voters are known to be dead.

@@ -143,7 +143,7 @@ where daemons have cores of their own the result may differ. It is in commit 3bd
 
 ## Loops of polls
 
-**This has [been removed](bug-poll-blocks.md),** since it made polls wait in replay.
+**This has [been removed](bugs/poll-blocks.md),** since it made polls wait in replay.
 
 A loop of `MPI_Test` or its like made a receipt for its success, which held the next send. Now the first poll of a loop is a choice like
 `Waitany`, forecast to succeed. If it misses, that gets a receipt of its own, and the rest of the loop is recorded as before. Forecasting every poll

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A failed round made every rank store its whole log k times, so [budgets were held to the stores' room](bug-log-outgrows-its-room.md), and began at 1 GiB in any case.
+A failed round made every rank store its whole log k times, so [budgets were held to the stores' room](bugs/log-outgrows-its-room.md), and began at 1 GiB in any case.
 The halo benchmark then asked for a checkpoint every 14 s or sooner, and filled its logs before one was durable. On a quiet computer with 125 GB of memory and one disk,
 23 s of work took 60 s, with stalls of 10 and 14 s.
 

@@ -32,7 +32,7 @@ The receiver has to keep the stream's digest, against which a restarted sender i
   A neighbour that reads the socket checks only the header.
 - A message ends with a trailer that follows from the digest, so damage to the log still halts the job. The digest itself would not do: a CRC followed
   by its own value is a constant, and a replay that diverged would go unseen. `protocol/src/rank/envelope.rs` has the function that loses nothing.
-- Nothing reads the program's buffer twice. So datatypes are packed straight into the log, and a buffer that [changes during its send](bug-flag-set-during-a-send.md) halts nothing.
+- Nothing reads the program's buffer twice. So datatypes are packed straight into the log, and a buffer that [changes during its send](bugs/flag-set-during-a-send.md) halts nothing.
 
 | Other options | Verdict |
 |---|---|

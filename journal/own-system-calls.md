@@ -6,7 +6,7 @@ Regrow records a rank's system calls by patching the C library. A `syscall` inst
 and a job could exit with 0 and a line appended twice. Of 14 ocean and climate codes none makes such calls itself, but GNU's OpenMP runtime has 38,
 and Rust, Go and the sanitizers have many.
 
-The [first answer](bug-own-system-calls.md) scanned the code, and guarded the calls that it found. After three rounds of testing it had 698 lines
+The [first answer](bugs/own-system-calls.md) scanned the code, and guarded the calls that it found. After three rounds of testing it had 698 lines
 and twelve tests that were expected to fail. A scan cannot find generated code, and a guard cannot tell a successor what to leave out.
 
 ## Options

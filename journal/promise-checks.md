@@ -157,7 +157,7 @@ This was one pass over all 78 scenarios, with `--minutes 0 --jobs 4`, in 8 minut
 110 jobs, 819 faults, 15,775,718 messages and 1,241 incarnations. No message was lost, repeated, reordered or changed, and all 15 forgeries were caught.
 The five are those of a72a70a, for the same reasons, and they break P2, P3, P6, P7 and P18. P30, P57 and P58 held in part. `replay-stalls`, as it was frozen, held in ten more runs of 50 losses each.
 
-A new scenario, `bystanders-of-a-silent-rank`, also breaks P16: see [the silent vault](bug-silent-vault.md#still-open).
+A new scenario, `bystanders-of-a-silent-rank`, also breaks P16: see [the silent vault](bugs/silent-vault.md#still-open).
 
 ### The checks are mended
 
@@ -235,7 +235,7 @@ now demands 10 s for that. It took 0.5 to 1.1 s in three runs, in each of which 
 Three of the four are known issues: `lost-with-a-mapping`, and the two of `own-system-call`. `slurm-deputy-keeps-a-halted-job` once said that the job did not halt, kept no log, and was right three times.
 It kills four nodes in turn. With pauses of 0.7, 1.5 and 3 s between them it says the same, because the job survives on the last three machines.
 
-**Of 18 older reproducers 17 were right, and `timers` ran into its limit of 120 s in two runs of three.** It was right at 91cd4c9, in 82 and 84 s under the same load. That is the [cost of exact clocks](bug-timers-under-ticks.md#cost):
+**Of 18 older reproducers 17 were right, and `timers` ran into its limit of 120 s in two runs of three.** It was right at 91cd4c9, in 82 and 84 s under the same load. That is the [cost of exact clocks](bugs/timers-under-ticks.md#cost):
 4,000 of its steps took 11 s with protection off, 21 s at 91cd4c9, 29 s at c430aee, and 20 s there with `--clock-slack 10s`, in one run each. The readings were right.
 
 ## 31d060f, after the last fix
@@ -247,7 +247,7 @@ The checks ran side by side on 32 cores, at a load of 75 to 165. No run was unde
 | 31d060f | 271200 | 1 | 113 | 818 | 11,511,454 | P2, P7 |
 
 The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **All 18 older reproducers passed,** `sharedscratch` by a halt that it allows. `timers` took 115 s of its 120, at a load of 144 to 165.
-Wrappers that were tried by hand showed that [code 0 can still come with an empty file](bug-leftovers-are-killed.md), which is not fixed.
+Wrappers that were tried by hand showed that [code 0 can still come with an empty file](bugs/leftovers-are-killed.md), which is not fixed.
 
 ## 4cbc498, before the third batch of fixes
 
@@ -271,9 +271,9 @@ It took 2.4 to 3.5 s in three runs. The workload, the faults and all other condi
 
 | Bug | Promises |
 |---|---|
-| [A resume changes which file is the newest](bug-times-after-a-resume.md), and the job exits with 0 and a wrong answer | P2, P42, P44, P45 |
-| [A timed wait for a thread makes a replay halt](bug-readings-in-a-timed-wait.md) | P2, P7, P35 |
-| [A race to rename a new file refuses a resume](bug-race-to-rename-refuses-a-resume.md) | P44, P45 |
+| [A resume changes which file is the newest](bugs/times-after-a-resume.md), and the job exits with 0 and a wrong answer | P2, P42, P44, P45 |
+| [A timed wait for a thread makes a replay halt](bugs/readings-in-a-timed-wait.md) | P2, P7, P35 |
+| [A race to rename a new file refuses a resume](bugs/race-to-rename-refuses-a-resume.md) | P44, P45 |
 | A stop was refused, once, as the ranks closed a file with `MPI_MODE_DELETE_ON_CLOSE` | P43 |
 
 The other habits held in 63 random storms, with 1,303 faults and 103 resumes. A progress bar of tqdm, and numba with `parallel=True`, make a named semaphore. That is a writable shared mapping, so one failure halted those jobs.
@@ -333,10 +333,10 @@ The bad run was `lost-with-a-mapping`, which halts, and is a known issue. **Of 1
 
 | Bug | Promises |
 |---|---|
-| [Two Pythons that a script starts at once](bug-offset-shared-with-python.md#an-independent-test) often halt the job with no failure | P58 |
+| [Two Pythons that a script starts at once](bugs/offset-shared-with-python.md#an-independent-test) often halt the job with no failure | P58 |
 | After a failure, a Python that had run beside another prints its line twice, and the job exits with 0 | P2, P42 |
 | After a failure, a script reads the wrong line of a file that it shares with a Python in the background, and the job exits with 0 | P2, P42 |
-| Replay makes again a file that [an own call had made, and the program had removed](bug-own-system-calls.md), and the job exits with 0 | P2 |
+| Replay makes again a file that [an own call had made, and the program had removed](bugs/own-system-calls.md), and the job exits with 0 | P2 |
 
 ## 1eac2b08, after the last batch of fixes
 
@@ -346,7 +346,7 @@ This was one pass over all 81 scenarios, with `--minutes 0 --jobs 5`. No run was
 |---|---|--:|--:|--:|--:|---|
 | 1eac2b08 | 281300 | 1 | 113 | 830 | 22,375,906 | P2, P7 |
 
-The bad run was `lost-with-a-mapping`. The only later change to Regrow undid [a fix that could lose an update](bug-lock-and-an-earlier-command.md).
+The bad run was `lost-with-a-mapping`. The only later change to Regrow undid [a fix that could lose an update](bugs/lock-and-an-earlier-command.md).
 
 ## 8e0675e8, before the final fixes
 
@@ -362,7 +362,7 @@ The README's other known issues still break promises, in ways that these scenari
 **Of the 193 scenarios of `audit/run` 190 held at the first try,** with 2.5 million recorded messages, 4,361 restarts and 327 resumes. It has no option for a seed, so a copy added 291000 to each scenario's own.
 After 26 scenarios the busy disk proved too slow. The six that were then under way were begun again, and they and the rest ran in tmpfs, in six parts.
 
-- **`set-aside` failed in both of two runs, and broke the audit's promises 48 and 66.** It wants a resume to go on though somebody else has made a file in a directory of the job's. [Since f87b95c0](bug-resume-cuts-another-jobs-lines.md) that is refused, as the documents say and P45 allows,
+- **`set-aside` failed in both of two runs, and broke the audit's promises 48 and 66.** It wants a resume to go on though somebody else has made a file in a directory of the job's. [Since f87b95c0](bugs/resume-cuts-another-jobs-lines.md) that is refused, as the documents say and P45 allows,
   and the scenario had not followed. Its other conditions held without that file, with the file moved away after the refusal, and with `--accept-wrong-files`, which set it aside.
 - `archive-unsynced-leaver` missed its 90 s for 20 steps, before its first fault, and so broke 20, 53 and 61. That is put down to the disk: it had just made step 18, and had written 33 archives. In tmpfs it held, in 27 s.
 - `same-pid` did not draw the old pid often enough to be checked, and held when it was run alone.
@@ -389,7 +389,7 @@ This was one pass over all 81 scenarios, with `--minutes 0 --jobs 6`, by a teste
 |---|---|--:|--:|--:|--:|---|
 | a51bda8c | 292000 | 1 | 113 | 785 | 5,343,390 | P2, P7 |
 
-The bad run was `lost-with-a-mapping`. Jobs that were tried by hand showed [one more halt](bug-main-thread-ends-first.md). The only later change to Regrow [fences a paused leg after a backup was put back](bug-renamed-directory-fenced-nobody.md#what-a-second-tester-found).
+The bad run was `lost-with-a-mapping`. Jobs that were tried by hand showed [one more halt](bugs/main-thread-ends-first.md). The only later change to Regrow [fences a paused leg after a backup was put back](bugs/renamed-directory-fenced-nobody.md#what-a-second-tester-found).
 
 At d473c8b0, 173 of 174 reproducers from independent reviews were right, and the other was `lost-with-a-mapping`.
 At d473c8b0, simulator seeds 50,000,000 to 51,000,000 broke no promise.

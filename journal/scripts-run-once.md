@@ -16,7 +16,7 @@ The comparisons stay, because a program can change files before `MPI_Init`.
 
 **The lines after the program.** Watching them a second time was a wrong guess: `if mkdir lock; then ...` skips its work and changes
 nothing. Halting whenever they had begun would also halt for `echo done`. So the rank leaves a file in the job directory, which the
-script deletes before its first change, and a successor goes on only if it finds it. [New directories](bug-failure-in-the-last-lines.md) are followed apart from that.
+script deletes before its first change, and a successor goes on only if it finds it. [New directories](bugs/failure-in-the-last-lines.md) are followed apart from that.
 
 **Offsets.** Seeking each output to its end was a guess too, and wrong for `<>`, `w+` and input. The restored processes now get one
 description for each that they shared, at the rank's last offset.

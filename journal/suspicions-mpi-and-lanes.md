@@ -4,12 +4,12 @@ An independent review listed these from reading the code, or had seen them once.
 
 | Suspicion | Outcome |
 |---|---|
-| `regrow run` takes several programs, and runs only the first | [Fixed](bug-several-programs.md): they are refused. So every job has one program, and an `MPI_APPNUM` of 0 is right. |
-| `mpi_f08` refuses a vector subscript in a blocking call | [Fixed](bug-programs-that-mpich-takes-are-refused.md). It was an error of the compiler's, and never a wrong answer. |
-| A member of size 0 does not count for a struct's bounds | [Fixed](bug-struct-with-a-resized-member.md), and [compared with MPICH again](bug-empty-blocks-and-alike-members.md). |
-| A window's address depends on timing | [Fixed](bug-window-address-depends-on-timing.md). |
-| An error handler that jumps out keeps the library's lock | [Fixed](bug-error-handler-keeps-the-lock.md). |
-| Giving back a log page of under 4 KiB zeroes its neighbours | [Fixed](bug-zeros-from-a-lane.md): such a page is never given back. |
+| `regrow run` takes several programs, and runs only the first | [Fixed](bugs/several-programs.md): they are refused. So every job has one program, and an `MPI_APPNUM` of 0 is right. |
+| `mpi_f08` refuses a vector subscript in a blocking call | [Fixed](bugs/programs-that-mpich-takes-are-refused.md). It was an error of the compiler's, and never a wrong answer. |
+| A member of size 0 does not count for a struct's bounds | [Fixed](bugs/struct-with-a-resized-member.md), and [compared with MPICH again](bugs/empty-blocks-and-alike-members.md). |
+| A window's address depends on timing | [Fixed](bugs/window-address-depends-on-timing.md). |
+| An error handler that jumps out keeps the library's lock | [Fixed](bugs/error-handler-keeps-the-lock.md). |
+| Giving back a log page of under 4 KiB zeroes its neighbours | [Fixed](bugs/zeros-from-a-lane.md): such a page is never given back. |
 
 ## Two hangs that are left
 

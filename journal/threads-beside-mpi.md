@@ -3,7 +3,7 @@
 ## The problem
 
 A rank has one sequence of numbered calls. A second thread's file call took a number among the main thread's, at a point that timing decided.
-[Turns](bug-threads-write-files.md) ordered file calls among themselves, and nothing else. Seven small models were killed three times each, with two ranks. Each prints how long its steps take.
+[Turns](bugs/threads-write-files.md) ordered file calls among themselves, and nothing else. Seven small models were killed three times each, with two ranks. Each prints how long its steps take.
 
 | Who writes | Before | After |
 |---|---|---|

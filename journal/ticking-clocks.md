@@ -1,6 +1,6 @@
 # Clocks that tick
 
-**This has been [removed](bug-timers-under-ticks.md), and clocks are always exact.** What follows describes the code up to 4cbc498.
+**This has been [removed](bugs/timers-under-ticks.md), and clocks are always exact.** What follows describes the code up to 4cbc498.
 
 **Decision:** a clock is exact while it is seldom read. Otherwise each place that reads it is shown its own time once in a tick, and
 the readings between make no receipt. The code was in `crates/interpose/src/time`.
@@ -126,6 +126,6 @@ Three rules replace that. The alternatives were reasoned about, and not built.
 
 ## Later changes
 
-[Timers that share a place](bug-shared-timers.md) are now told apart where a register or the stack says which is read, and an interpreter's clocks are exact.
+[Timers that share a place](bugs/shared-timers.md) are now told apart where a register or the stack says which is read, and an interpreter's clocks are exact.
 The figures above are from before that.
-Clocks then ticked only with `--clock-slack`, and now [never do](bug-timers-under-ticks.md).
+Clocks then ticked only with `--clock-slack`, and now [never do](bugs/timers-under-ticks.md).

@@ -96,8 +96,8 @@ Foreseen:
 
 - Refused by name: sockets, pipes to other processes, children, shared memory, writable mappings of files,
   devices and GPUs, epoll,  timerfd, signalfd, inotify, and a thread that blocks signal 33 by a raw system call.
-- Parking is a signal, which ends a sleep or a poll in another thread. [Another layer](bug-checkpoint-wakes-threads.md) makes those again.
+- Parking is a signal, which ends a sleep or a poll in another thread. [Another layer](bugs/checkpoint-wakes-threads.md) makes those again.
 - Pid, tids and inode numbers change, and `CLOCK_MONOTONIC` jumps between machines; [another layer](clocks.md) hides most
   of that. `/proc/self/exe` names the restorer, unless [the program is a kept one](debuggers.md).
-- Not carried: the `siginfo` of [some pending signals](bug-pending-signals.md), and `mlockall` for later mappings. [Much else](bug-state-dropped-by-a-restore.md) used not to be.
+- Not carried: the `siginfo` of [some pending signals](bugs/pending-signals.md), and `mlockall` for later mappings. [Much else](bugs/state-dropped-by-a-restore.md) used not to be.
 - The kernel needs `CONFIG_CHECKPOINT_RESTORE`.
