@@ -1,7 +1,7 @@
 # Choosing the interval and the log's budget
 
 **Decision:** each daemon chooses both while the job runs, from what it measures. Options that are given stay exact.
-[The rules](../docs/scale.md#the-interval-and-the-logs-budget) are in `crates/job/src/tuning.rs`, and the measuring is in `crates/node/src/tuner`.
+[The rules](../docs/sizing.md#the-interval-and-the-logs-budget) are in `crates/job/src/tuning.rs`, and the measuring is in `crates/node/src/tuner`.
 
 The prior for losses, the first interval and the growth of logs [have since changed](large-logs.md).
 

@@ -48,7 +48,7 @@ That check was replaced after the runs, on a review that did not read the implem
 allows that in staging, and still no log: 74 MiB. It first allowed it in the rank as well, which a second review found to be more than is promised.
 This is looser than the first check, and both runs' peaks are only just within it. They are means over a machine's eight ranks, which hide the busiest.
 
-An independent review held this against the documents. No guarantee is broken, since messages that wait for a rank are outside its log's budget. But [the sizing](../docs/scale.md#sizing) and `regrow doctor`
+An independent review held this against the documents. No guarantee is broken, since messages that wait for a rank are outside its log's budget. But [the sizing](../docs/sizing.md) and `regrow doctor`
 allow only 32 MiB beside two copies of the state and the log. So a rank with a small or a full log can exceed them, and that is a known issue:
 `tuning::messages_that_wait_for_a_rank_fit_in_the_memory_that_is_set_aside_for_it` is expected to fail. Smaller windows were not tried.
 

@@ -1,4 +1,4 @@
-//! Cores, memory and stores, against the formulas of docs/scale.md.
+//! Cores, memory and stores, against the formulas of docs/sizing.md.
 
 use super::dialogue::{Disk, Facts};
 use super::findings::{Findings, Topic};
