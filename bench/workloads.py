@@ -2,7 +2,7 @@
 
 import functools
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parent
@@ -20,6 +20,9 @@ class Workload:
 
     def arguments(self, length):
         return [*self.flags.split(), *([self.length_flag, str(length)] if length else [])]
+
+    def with_state(self, mib: int) -> "Workload":
+        return replace(self, flags=self.flags.replace(f"-m {STATE_MIB}", f"-m {mib}"))
 
 
 WORKLOADS = {
