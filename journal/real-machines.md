@@ -124,3 +124,15 @@ instead of failing had the watchdog end the daemon with 70, and one that failed 
 A list of errors that pass would have missed three of the six, which are `ENOENT`. So the rule is about the command: one that has worked is not wrong.
 Only a new process that cannot read the job directory has to go by the error, having no other way to know. Each try is an `exec`, because a start
 that fails halfway leaves threads and sockets. The tries are bounded, or a daemon whose job directory was deleted would stay for ever.
+
+## Lanes, carried clocks and coded checkpoints
+
+None of the three had run on separate machines. One computer cannot answer these questions: its machines share cores, a disk and a
+kernel, and a round trip takes microseconds.
+
+1. What do protection and a checkpoint cost now on five machines of 8 cores, where a checkpoint of 256 MiB a rank cost 15 to 43 s?
+   Five is the fewest for k = 3. Three more serve as spares, and make three racks possible.
+2. Does that cost grow with the number of machines? On one computer it seems to, but [the shared cores explain most of that](scale.md#do-the-pauses-overlap).
+   64 machines of 8 cores give each rank a core, and have eight racks, full replica sets and trees of more than one level.
+3. Does a job of over 4,096 ranks on 1,000 machines survive the loss of one, of two and of a rack, with default settings? On one computer
+   that many daemons need a longer failure timeout. One core each is enough to answer it.
