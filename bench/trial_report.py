@@ -1,7 +1,7 @@
 """Checks one trial of bench/scale, and turns its machines' records into figures."""
 
 from collections import Counter
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from statistics import median
 
 
@@ -15,21 +15,30 @@ def percentile(counts, percent):
     return next((value for value, count in zip(sorted(counts), below) if count >= counts.total() * percent / 100), 0)
 
 
+def answers(records):
+    return {line for record in records for line in record.get("lines", []) if line.startswith("RESULT")}
+
+
 def problems(trial, records):
     """All that is wrong. A rank may restart only if its machine was silenced or has vanished."""
     lost = {victim for _, victims in trial["faults"] for victim in victims}
     lost |= {address for job in trial["jobs"] for address in job["addresses"]} - {one["address"] for one in records}
     firsts = [record for record in records if "job_code" in record]
-    answers = {line for record in firsts for line in record["lines"] if line.startswith("RESULT")}
+    printed = answers(records)
     if len(firsts) != len(trial["jobs"]):
-        yield "a job's first machine has vanished"
-    if trial["has_answer"] and (len(answers) != 1 or trial["answer"] not in (None, *answers)):
-        yield f"the answer is {sorted(answers)}, and should be {trial['answer'] or 'one line'}"
+        yield "the machine with a job's console has vanished"
+    if trial["faults"] and not trial["answer"]:
+        yield "there is no answer to compare with: run the same program without faults first"
+    if trial["has_answer"] and (len(printed) != 1 or trial["answer"] not in (None, *printed)):
+        yield f"the answer is {sorted(printed)}, and should be {trial['answer'] or 'one line'}"
     for record in firsts:
         events = record.get("events") or []
         if record["job_code"]:
             yield f"{record['job']} ended with code {record['job_code']}: {record['said'][-600:]}"
-        if healthy := {event["machine"] for event in events if event["kind"] == "machine_lost"} - lost:
+        declared = {event["machine"] for event in events if event["kind"] == "machine_lost"}
+        if missed := {victim for _, victims in trial["faults"] for victim in victims} - declared:
+            yield f"the job ended before {len(missed)} of its machines were lost: give it more steps"
+        if healthy := declared - lost:
             yield f"{len(healthy)} healthy machines were declared lost: {sorted(healthy)[:8]}"
     homes = {job["name"]: job["addresses"] for job in trial["jobs"]}
     for record in records:
@@ -57,12 +66,30 @@ def costs(records):
                 "descriptors, at most": max(sample["descriptors"] for sample in samples),
                 "machine MiB, at most": max(sample["machine_mib"] for sample in samples),
                 "checkpoints": min(rank["checkpoints"] for rank in record["ranks"]),
+                "longest pause, ms": max(rank["pauses"]["longest_us"] for rank in record["ranks"]) / 1000,
+                "MiB sent for a capture": record["machine"]["sent"]["images"] / 2**20 / max(1, sum(rank["pauses"]["count"] for rank in record["ranks"])),
             }
+
+
+def pace(progress):
+    """By the console's clock. The usual pace is the median over stretches of a hundredth of the steps."""
+    marks = progress[:: max(1, len(progress) // 100)]
+    usual = median((now - then) / (step - earlier) for (then, earlier), (now, step) in pairwise(marks))
+    seconds, steps = progress[-1][0] - progress[0][0], progress[-1][1] - progress[0][1]
+    return f"{steps} steps in {seconds:.1f} s: usually {usual * 1e6:.0f} us each, and {seconds - usual * steps:.1f} s beyond that"
+
+
+def fell_silent(first, after, victims):
+    """Only the job knows when machines that were cut off by hand were last heard."""
+    if after:
+        return first["start"] + after
+    losses = [event for event in first.get("events") or [] if event["kind"] == "machine_lost" and event["machine"] in victims]
+    return min(((event["unix_ms"] - (event.get("silent_ms") or 0)) / 1000 for event in losses), default=first["ended"])
 
 
 def recoveries(trial, first):
     """A line for each fault, with seconds from it. The stall is the longest gap in rank 0's progress."""
-    times = [first["start"] + after for after, _ in trial["faults"]]
+    times = [fell_silent(first, *fault) for fault in trial["faults"]]
     for (_, victims), at, until in zip(trial["faults"], times, [*times[1:], float("inf")]):
         events = [event for event in first.get("events") or [] if at <= event["unix_ms"] / 1000 < until]
         last = {event["kind"]: event["unix_ms"] / 1000 - at for event in events}
@@ -96,6 +123,8 @@ def report(name, trial, records):
         print(*receipts(records, loads), sep="\n")
     elif len(firsts) == 1:
         print(*lines[:12], f"lines: {firsts[0]['line_counts']}", sep="\n")
+        if len(firsts[0]["progress"]) > 1:
+            print(pace(firsts[0]["progress"]))
     timings = [dict(word.split("=") for word in line.split()[1:]) for one in firsts for line in one["lines"] if line.startswith("TIMING seconds")]
     if len(timings) > 1:
         print("seconds of steps:", spread((float(timing["seconds"]) for timing in timings), 2))
@@ -118,5 +147,5 @@ def report(name, trial, records):
     found = list(problems(trial, records))
     for problem in found[:6]:
         print("WRONG:", problem)
-    print(f"{len(found)} things are wrong." if found else "Right" + ", as the sequential computation has it" * bool(trial["answer"]), flush=True)
+    print(f"{len(found)} things are wrong." if found else "Right" + ", and the answer is that of the reference" * bool(trial["answer"]), flush=True)
     return not found

@@ -10,15 +10,50 @@ from collections import Counter
 from pathlib import Path
 
 import processes
+from kit import mpich_commands
 
 SAMPLE_EVERY = 1
 ASK_EVERY = 3
 
 
+def read_output(stream):
+    progress, lines, counts = [], [], Counter()
+    for line in stream:
+        kind = line.split(" ", 1)[0]
+        counts[kind[:20]] += 1
+        if kind == "step":
+            progress.append((time.time(), int(line.split()[1])))
+        elif kind != "LINE":
+            lines.append(line.strip())
+    return {"progress": progress, "lines": lines, "line_counts": counts}
+
+
+class MpichRun:
+    def __init__(self, kit, plan, trial, job, address, _scratch):
+        program = ["timeout", str(plan.timeout), kit / "bin" / trial["program"][0], *trial["program"][1:]]
+        first, self.ranks = mpich_commands(kit, plan, job["addresses"], job["addresses"].index(address), program)
+        self.rendezvous = [subprocess.Popen(command) for command in first]
+        self.record = {"address": address, "job": job["name"], "samples": []}
+
+    def run(self, start):
+        time.sleep(max(0, start - time.time()))
+        self.record.update(began=time.time(), start=start)
+        ranks = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for command in self.ranks]
+        output = read_output(ranks[0].stdout)
+        code = max((rank.wait() for rank in ranks), key=abs)
+        if self.rendezvous:
+            self.record.update(output, job_code=code, said="", statuses=[], console=[])
+        return self.record | {"ended": time.time(), "code": code}
+
+    def clear_up(self):
+        processes.send(processes.descendants(), signal.SIGKILL)
+
+
 class Run:
     def __init__(self, kit, plan, trial, job, address, scratch):
         self.regrow, self.plan, self.trial, self.address = kit / "bin/regrow", plan, trial, address
-        self.job, self.scratch, self.is_first = scratch / "job", scratch, address == job["addresses"][0]
+        # That is a spare if there is any, as a user's console shares no core with ranks either.
+        self.job, self.scratch, self.has_console = scratch / "job", scratch, address == job["addresses"][-1]
         shutil.copytree(kit / "jobs" / job["name"], self.job)
         self.record = {"address": address, "job": job["name"], "samples": []}
         self.threads = []
@@ -34,11 +69,11 @@ class Run:
         busy = processes.busy_seconds()
         with open(self.scratch / "daemon.log", "w") as log:
             self.daemon = subprocess.Popen([self.regrow, "node", self.job, "--name", self.address], stderr=log)
-        if self.is_first:
+        if self.has_console:
             self.threads = [threading.Thread(target=work) for work in (self.attach, self.watch)]
         for thread in self.threads:
             thread.start()
-        mine = [start + after for after, victims in self.trial["faults"] if self.address in victims]
+        mine = [start + after for after, victims in self.trial["faults"] if after and self.address in victims]
         until = min([start + self.plan.timeout, *mine])
         while self.daemon.poll() is None and time.time() < until:
             self.sample()
@@ -65,17 +100,9 @@ class Run:
             self.record["samples"].append({"time": time.time(), "machine_mib": processes.machine_mib(), **usage})
 
     def attach(self):
-        progress, lines, counts = [], [], Counter()
         with open(self.scratch / "attach.log", "w") as log:
             self.console = subprocess.Popen([self.regrow, "attach", self.job], stdout=subprocess.PIPE, stderr=log, text=True)
-        for line in self.console.stdout:
-            kind = line.split(" ", 1)[0]
-            counts[kind[:20]] += 1
-            if kind == "step":
-                progress.append((time.time(), int(line.split()[1])))
-            elif kind != "LINE":
-                lines.append(line.strip())
-        self.record.update(progress=progress, lines=lines, line_counts=counts, job_code=self.console.wait())
+        self.record.update(read_output(self.console.stdout), job_code=self.console.wait())
         self.record["said"] = (self.scratch / "attach.log").read_text()[-4000:]
 
     def watch(self):
@@ -87,11 +114,12 @@ class Run:
             if self.trial["is_watched"] and (status := self.ask("status")):
                 counted = sum(rank["deliveries"] > 0 for rank in status["ranks"])
                 summary = {"state": status["state"], "can_lose": status["can_lose"], "counted": counted}
+                summary["checkpoints"] = min(rank["checkpoints"] for rank in status["ranks"])
                 self.record["statuses"].append({"time": asked, "seconds": time.time() - asked, **summary})
 
     def read_counters(self):
         status = self.ask("status") or {"machines": [], "ranks": []}
         self.record["ranks"] = [rank for rank in status["ranks"] if rank["machine"] == self.address]
         self.record["machine"] = next((one for one in status["machines"] if one["name"] == self.address), None)
-        if self.is_first:
+        if self.has_console:
             self.record["events"] = self.ask("events")

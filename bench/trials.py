@@ -18,13 +18,14 @@ class Trial:
     flags: list = field(default_factory=list)
     # Machines in each job. By default there is one job, and it has the spares too.
     size: int = 0
-    # Seconds after the daemons start, and the machines that then fall silent.
+    # Seconds after the daemons start, and the machines that then fall silent. With None, you cut them off.
     faults: list = field(default_factory=list)
     # Whether `regrow status` is timed throughout. That would spoil a measurement of costs.
     is_watched: bool = False
     # Arguments for programs/sequential.c, if that can compute the answer soon enough.
     sequential: list = field(default_factory=list)
     has_answer: bool = True
+    is_mpich: bool = False
 
 
 def catalogue(options):
@@ -36,12 +37,15 @@ def catalogue(options):
     # Little work, so that the cores are busy with messages, and so that one thread can check the answer.
     light = halo("halo", 100, steps["faults"])
     last_rack = list(range(machines - rack, machines))
-    faults = [[machines // 3], [1, machines // 2], last_rack]
-    timed = [(options.gap * (turn + 1), victims) for turn, victims in enumerate(faults)]
+    one, two = [machines // 3], [machines // 3 + 1 if machines < 6 else 1, machines // 2 + 1]
+
+    def in_turn(*groups):
+        return [(options.gap * (turn + 1), victims) for turn, victims in enumerate(groups)]
+
     short = halo("halo", 100, steps["short"])
     trials = {
-        "faults": Trial(light, faults=timed, is_watched=True, sequential=light[1:]),
-        "fault": Trial(short, faults=timed[:1], is_watched=True, sequential=short[1:]),
+        "faults": Trial(light, faults=in_turn(one, two, last_rack), is_watched=True, sequential=light[1:]),
+        "fault": Trial(short, faults=in_turn(one), is_watched=True, sequential=short[1:]),
         "watched": Trial(short, is_watched=True, sequential=short[1:]),
     }
     trials |= {name: Trial(["patterns", *arguments.split()], size=machines) for name, arguments in PATTERNS.items()}
@@ -55,8 +59,19 @@ def catalogue(options):
             # Eight machines take four times the steps in the same time, and are to have as many checkpoints.
             named = halo("halo", 40000, steps["named"] * (4 if size == 8 else 1))
             trials[f"named-{size}-{protection}"] = Trial(named, ["--protection", protection], size)
+    # An uneven code with timers and memory like a model's, and an even one whose memory cannot be compressed.
+    workloads = {"estuary": ["estuary", "-t", "-w", "4"], "noise": ["halo", "-w", "40000"]}
+    for name, words in workloads.items():
+        program = [*words, "-m", str(options.state), "-s", str(steps[name]), "-p", "100"]
+        trials |= {
+            f"{name}-on": Trial(program, size=machines),
+            f"{name}-off": Trial(program, ["--protection", "off"], machines),
+            f"{name}-mpich": Trial(program, size=machines, is_mpich=True),
+            f"{name}-losses": Trial(program, faults=in_turn(one, last_rack), is_watched=True),
+            f"{name}-by-hand": Trial(program, faults=[(None, one), (None, last_rack)], is_watched=True),
+        }
+        for number, flags in enumerate(options.variant):
+            trials[f"{name}-variant-{number}"] = Trial(program, flags.split(), machines)
     for trial in trials.values():
         trial.flags += options.flags.split()
-    for number, flags in enumerate(options.variant):
-        trials[f"variant-{number}"] = Trial(named, flags.split(), machines)
     return trials
