@@ -1,6 +1,6 @@
 # A successor acts on files only on proof
 
-The code is `crates/interpose/src/files`, and [docs/limits.md](../docs/limits.md#the-rule-for-files) states the rule. This entry replaces what
+The code is `crates/interpose/src/files`, and [docs/limits.md](../docs/files.md#the-rule-for-files) states the rule. This entry replaces what
 [Files](files.md) says of finding files again, of claims and of locks.
 
 ## The problem
@@ -138,3 +138,13 @@ The random programs, on one client, found two ways to fail with no fault at all.
 - It cannot be opened again, so a checkpoint could not read a scratch file that was open only for writing, and halted. Such a file is now made anew when its name goes, as in replay.
 
 Only about 30 small random jobs have run there, and one took 7 minutes. With cached attributes, `fstat` gave other link counts than in the reference run, so that cache is off for them.
+
+## Names and children, as built
+
+A call on a name is made through a descriptor of the directory in which the name was claimed, whatever its path leads to by then.
+
+A child claims its changes likewise, before it makes them. If it maps a file that it may write, the whole file is claimed until it and all its descendants
+have ended. If it is [unwatched](../docs/scripts.md#unwatched-programs), *everything* is claimed for that long.
+Another rank that fails meanwhile with any change in doubt halts the job, as if the child had made that change too.
+
+A rank keeps 1 MiB or ten minutes of claims, whichever is more, and as much again from before.

@@ -26,3 +26,18 @@ So a fault that does not repeat, in a program whose handler reads files, still h
 A handler that only prints a line and raises the signal again cannot be told beforehand from one that lives on. What it writes to stdout is held
 until it returns or does anything else (`interpose/src/last_words.rs`). If the rank is dying by then, the line goes to stderr, which replay does not compare.
 The first version let the line go too early, because Regrow closes a file of its own as the handler raises the signal.
+
+## Pending signals and traps, as built
+
+A pending signal comes back as it was, for the thread that it was for.
+`SIGALRM`, `SIGCONT` and those that stop a process come back without their sender. A `SIGTERM` from another process is taken for the machine's, and does not come back.
+A `SIGHUP` or a `SIGINT` from another process reaches the program two seconds late, since it may be ending the whole machine. One from the system restarts the rank instead, and in a script both count as `SIGTERM`, as does `SIGQUIT`.
+The exception is a user's `SIGINT` to a bash that has no trap for it, which drops it while it waits for a command.
+A checkpoint at which over 64 are pending cannot be restored. `mlockall` no longer applies to new mappings, and `/proc/self/task` has other numbers.
+
+A rank that dies of a signal after `MPI_Init` is restarted, whatever its wrapper would do next. One that its own script ends, as `timeout` does, has not failed, unless
+that script has had a `SIGTERM` from outside the job. A trap for `USR1`, `USR2`, `ALRM` or `TERM` may act once the rank has outlived the signal by a second (three for `TERM`).
+Once a script has had a trapped signal, or has done anything beside the program, a failure halts the job until a checkpoint has found it simply waiting again. A resume from before that leaves a [doubt](../docs/halts.md#doubts).
+One whose second thread uses a file, or that alone has a lock, never counts as waiting again.
+A second thread that only computes or sleeps goes on from where it was captured, when the program ends. That is a run in which it was slow, so its timers are late.
+If the script has handled a signal from outside, and ends before `MPI_Finalize`, a job that would exit with 0 halts.

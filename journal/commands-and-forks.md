@@ -32,3 +32,16 @@ feigning's fault, so it is a doubt and not a halt. A feigned `clone` returns zer
 
 Whether the process is an interpreter was read from `/proc/self/exe` each time. After a restore that names the `regrow` command, so
 Python's `vfork` passed for the program's own. The digest had hidden this, and the new receipts made replay diverge.
+
+## Rare halts, as built
+
+| The rank | Warning | If it fails |
+|---|---|---|
+| has had one end while it ignores `SIGCHLD`, or after `execute_command_line` with `wait=.false.` | | halts, unless it has begun a send or a receive since, or a checkpoint has followed. If the checkpoint came first, that must be durable |
+| has left a process in the background, and has not seen it gone at a checkpoint or at the end of a later child | | likewise. [An archive goes on without it](../docs/scripts.md#monitors) |
+| since its last checkpoint, has started a child that could use its shared memory, a socket, a pseudo-terminal, an `eventfd` or a pipe that a second thread uses, or has used a child's pipe with `EPOLLONESHOT`, or with `splice` to anything but a file, or has read a file of the operating system's that a child had too, from a second thread or with `readv` or `sendfile` | | halts |
+
+A child of `fork`, or of Python's `subprocess`, puts its command together itself. Replay runs a copy of it that can change nothing, and leaves a doubt unless that
+comes to the same command. It does not if the child runs several commands, or if its command depends on its own id, the time, a file or a call that failed.
+
+A process counts as [unwatched](../docs/scripts.md#unwatched-programs) once it makes a 32-bit call, or its own `clone`, `fork` or `sigaltstack`, as Go's runtime does. So does a child of `clone` that runs beside the rank in its memory.

@@ -23,3 +23,13 @@ Fortran opens inputs for writing too, so such a file counts until its contents c
 ## What went wrong
 
 The first version took any file that was unchanged between two checkpoints for an input. That would have read a model's whole history file again after each of its writes.
+
+## When contents are learnt, as built
+
+A file that the job only reads is known by its contents. It may be touched, or replaced by an identical copy at the same path, while the job runs or is stopped.
+That includes one that is open for writing but never written, as in Fortran, for which a restarted rank first searches 10 s in case the original has only been moved.
+
+| Size | When its contents are learnt |
+|---|---|
+| up to 64 MiB | when it is opened. On a file system with whole seconds, one of over 1 MiB that is under 2 s old is left for a checkpoint |
+| more | 256 MiB, or as much as takes half a second, at each checkpoint of each rank that has it open, once for the whole job. Until all is known, a copy is not accepted |

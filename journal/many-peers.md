@@ -4,7 +4,7 @@
 
 A halo has eight streams for each rank. A gather gives one rank 4,095, and an all-to-all gives every rank that many: 32,768 each
 way on one daemon. Whatever is small for each stream, or done for each in every tick, then decides what the daemon costs.
-[Limits](../docs/limits.md#many-peers) has the bounds that came out of this.
+[Limits](../docs/sizing.md#many-peers) has the bounds that came out of this.
 
 Every figure here is from one shared computer of 32 cores, with load averages in the hundreds, so trust the counts more than
 the times. *Before* is d6d0c6b. Memory is of the greediest process, in MiB.
@@ -115,3 +115,18 @@ fit in this computer at that size. At 2,048 ranks on 256 daemons it took 2.9 s, 
 
 None could be told from the noise. The yardstick with `-b 64 -s 60000`, 8 ranks and their daemon on one core, took 4.7 to 7.2 s of user
 time before (median 5.7) and 4.8 to 6.0 s after (5.2), in five alternating runs. A profile puts the new bookkeeping near 1% of that.
+
+## The bounds, as built
+
+| For each | Takes | At 4,096 ranks, 8 to a machine, all talking to all (calculated) |
+|---|---|---|
+| peer of a rank, in its daemon | 2 to 3.5 KiB, for the rest of the job | up to 110 MiB a daemon |
+| peer of a rank, in the rank and its checkpoints | about 1 KiB, likewise | 4 MiB a rank |
+| destination, in the sender log | up to twice what was sent, and at most one page more; within `--log-memory` | |
+| source, sent ahead of its receiver | 4 KiB, or 8 MiB over the number of ranks if that is more, up to 256 KiB. The n-th source that is busy at once may have 8 MiB / n, up to 4 MiB | under 90 MiB a receiver |
+| machine that a daemon talks to | one descriptor; up to 32 KiB of buffers when idle, and 256 KiB and what the windows allow when busy | 511 descriptors |
+
+- What is sent ahead waits in the receiver's daemon while the rank computes, and in the rank, beyond 8 MiB of other unexpected messages,
+  while it waits for something else. The rest stays in the senders' logs.
+- A connection that has been idle for twice `--checkpoint-every` (at least 10 s, and 2 minutes at most or if that is not given) is closed, until 16 are left.
+- A rank has at most 32 lanes in and 13 out. For each of its receivers a lane takes 1.25 MiB of address space, and 256 KiB of memory. With long messages that rises to 1.5 MiB.

@@ -44,3 +44,10 @@ Of eleven ways that `tests/programs/shared_memory.c` tries, nine gave a wrong an
 | a pipe that `system` passes on, or that the rank has read itself | it is recorded, as with any other child |
 | an `eventfd`, or a scratch file that the rank has mapped | replay halts at the child's start. Threads use an `eventfd` in an order that timing decides, so its calls cannot be receipts |
 | System V shared memory or semaphores, a message queue | a warning, and replay halts at the call |
+
+## What a look costs, as built
+
+While a rank has a file of up to 8 MiB mapped that may be written, it looks at that file after each wait, poll and use of a file, and its next send waits for the loggers.
+If the file is under three seconds old, or has changed or moved since it was mapped, each look reads all of the mapping. Write-protect it before it is mapped to avoid both.
+
+Where times are in whole seconds, a rank waits up to 2 s before it maps over 8 MiB of a new file.

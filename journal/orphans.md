@@ -24,3 +24,17 @@ Children that the process had before it became a daemon are left out: `regrow no
 `ssh-agent` is set-group-ID and closes its descriptors, so it used to go unseen. As an orphan whose descriptors are hidden it would have
 passed for a worker, and failed every job that starts it. So such a process counts as a server if it has a session of its own.
 MPICH does not wait for a detached server either, and a test compares the two.
+
+## The wait, as built
+
+A rank's exit counts only once the processes that it or its script has started have ended, such as a `gzip` in the background.
+One that shows no sign of its rank, having closed its descriptors and left its process group, holds up the exits of all the ranks of its machine.
+After two seconds a warning names what is left, and then:
+
+- It is waited for, as under MPICH, wherever its output goes. That ends once all such processes have been idle for `--wait-for-machines` and at least 10 s, or after six hours, or that time if it is longer.
+  Servers such as `ssh-agent`, which have sessions of their own and listen on a socket or are set-group-ID, get only the 10 s. MPICH does not wait for those at all. Idle is less than a twentieth of a core and 100 kB of reading and writing a second.
+- A filter such as `tail` or `tee` may only be waiting for the end of its input. So if anything that may have work is idle then, each `sleep` and `tail -f` whose parent has gone is killed, and the rest get 10 s more.
+- If the wait ends so, the other ranks go on, but the job exits with 1 in place of 0, and its last line says that files may not be whole. Nothing tells a monitor that loops for ever from a process that waits for a queue,
+  so end a monitor before the rank exits. The code stays 0 if nothing is left but idle servers, `sleep` and `tail -f`.
+- Whatever else is not waited for is left running, and is no longer part of the job. What it prints is lost, and a batch system will end it with the allocation.
+- If the rank has aborted, or has exited without `MPI_Finalize`, they are all killed.

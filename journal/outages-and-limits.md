@@ -36,3 +36,19 @@ test that kills such a rank showed it.
 
 Each capture asked the file server about every mapped file and the working directory. Ranks that used no files stood still for 32 s of a 40 s
 pause of the server. A file that nobody may write, as all kept code is, and the working directory are now looked up at a process's first capture alone.
+
+## The waits and limits, as built
+
+A rank's read, write, sync, `stat`, listing, or `open` without `O_CREAT` and `O_TRUNC` that fails in an outage is tried again for up to five minutes.
+The rank is then restarted on another machine, if it has synced its writes and no other machine has had that trouble within a day. Otherwise the job halts.
+For that day, its machine is given ranks only if no other can take them. A restarted rank waits for the files that it had open or mapped, for its script's and for inputs that it reads again, and moves on, in the same way.
+That holds for a mount that has been dead all along too, since nothing tells it from an outage. The warning and the halt name the path.
+A script's or a child's call on a file waits for as long, with no warning, and then the job halts. Those of `df`, and of a program that cannot be watched, do not wait.
+Some of their changes cannot be repeated: one that makes, moves or removes a name, an append, and a write, sync or `close` that may have dropped earlier writes.
+These wait before they are made, and halt the job at once if they fail all the same.
+A rank's other calls give the program the error. A failed sync may have dropped
+earlier writes, so the rank makes those again. It halts at once if it does not have the bytes: after an append, for a scratch file, or while it has a
+child or a writable mapping. A restore, the writing of an archive and the note that the job has ended wait for as long.
+
+`ulimit -n`, `ulimit -f` and the umask bind the program, and not Regrow's work inside it. For that the two limits are lifted for a moment, in which another
+thread may pass them. A hard limit that a process lowers binds that process, but a program that it starts inherits only the soft one.

@@ -193,7 +193,7 @@ Every byte is checked. All are *measured*: on real machines as recorded in 6757b
 | 2,048 ranks, 256 daemons on one computer | an all-to-all by hand | 29 MiB | 347 |
 
 With 4,096 ranks on one computer each printing 256 KiB at once, the console needed 9 MiB and 54 descriptors (recorded in 735fd20).
-[Limits](../docs/limits.md#many-peers) has the bounds.
+[Limits](../docs/sizing.md#many-peers) has the bounds.
 
 An all-to-all of long blocks connects every machine to every other. **At 256 real machines that did not finish**: the network dropped
 some of its links, and Regrow [made it worse](#a-sick-network). That rule is mended, and the pattern has not been run again.

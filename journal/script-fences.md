@@ -76,3 +76,13 @@ a time, which a successor compares with when its images were collected. A perman
 These fences, and those of a rank's signals, handlers and datagrams, were only files. A rank that moved to a copy of the job directory went on as if there were none. To take them all to stand there would
 have halted every move of a Python or a Fortran program, since those always have handlers. So the daemon makes a receipt of each. Nothing waits for that to be saved: the daemon's answer would also
 release a rank that waits for later receipts. With copies, a machine that is lost within that round trip therefore still loses the fence.
+
+## Rare halts, as built
+
+A program or a Python that has no script is replayed from its start, until it starts a process or calls `exec`.
+In a sandbox that forbids `kcmp`, a script cannot be restored if it has a file open twice that the program has not.
+
+The job also halts if a restored script uses a deleted file or a pipe that several processes had open, or if a restored program calls `exec` or exits from a signal handler that has interrupted Regrow.
+So it does in replay if a file that the program mapped before `MPI_Init` has changed since the checkpoint.
+From a failure until the program ends the script has no process. `kill -0` on its old id succeeds, and any other use of that id halts the job.
+A listing of processes on that computer, as by `ps`, leaves a [doubt](../docs/halts.md#doubts), and so does a rank that has moved and asks after a script of another computer.

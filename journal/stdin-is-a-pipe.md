@@ -23,3 +23,11 @@ The mark of a late stdin used to be empty while it was awaited, so an emptied ma
 ## The cost
 
 A program can no longer seek on a stdin that came from a file. It cannot under MPICH either.
+
+## Terminals and late pipes, as built
+
+- **Stdin.** Rank 0 reads a pipe, as under MPICH, so it cannot seek there. The pipe is filled from a checked copy that is stored with the job, of a file, a pipe or a terminal, of up to 256 MiB.
+  A terminal is read only in the foreground, once something waits for it or polls it, and gives all that was typed when Ctrl-D ends it. With protection off, or once an [unwatched program](../docs/scripts.md#unwatched-programs) has been started, it is read whether or not anything waits.
+  If a pipe is silent for the first 0.2 s the job starts, and rank 0 gets nothing until that pipe has been closed. That needs `regrow run` or `mpiexec` to stay.
+  After `regrow init`, a stop or the launcher's death, a read halts the job, and so does a poll that nothing else can end. Any other poll brings a warning, which with protection off comes regardless.
+  A rank that takes bytes from its stdin with `splice` or `tee` halts the job if that has to be replayed.

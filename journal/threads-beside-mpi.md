@@ -55,3 +55,12 @@ With the version that went by the module, the test with Python halted once, 10 s
   To accept other bytes is wrong: the file has the first run's blocks and the buffer the successor's remainder, so lines would be lost or doubled.
 - **zarr's chunks at once.** A thread asks for its random name before any call shows which chunk it has, so replay may give it another chunk's name.
 - **What the main thread learns from memory,** as by `future.done()`, and its rarer calls with receipts, such as `fork`, which do not wait for turns.
+
+## Turns and readings of clocks, as built
+
+A thread waits for its turn for 10 s, or five minutes while the rank computes, with a warning after 30 s.
+
+- **Other threads,** such as OpenMP's, read the same clocks, and their readings are not recorded. They are never behind the main thread's. Nor are the main thread's recorded in a signal handler
+  that has interrupted MPI, or while another thread is in MPI. Its next reading can be up to a microsecond earlier than a handler's. If replay makes it earlier still, that leaves a [doubt](../docs/halts.md#doubts).
+- **In a parallel region** of OpenMP, replay may take more or fewer readings on the main thread, and those around the region are still its predecessor's.
+  Beyond some 57,000 since the last wait they are not recorded. The runtime must be one that the program is linked with: one that it loads later is not noticed.
