@@ -66,3 +66,16 @@ others, so each rank's parent thread stays until the rank has gone. A rank that 
 Three of the four failed before the change, with a machine that did not answer `status`. The fourth hangs the whole job directory through a loss,
 and passed before too. They were first written with `--failure-timeout 1h`, so that no daemon would give up. That also slows the control plane's ticks, and one
 test then ran out of patience before it had reached its fault.
+
+## The waits, as built
+
+While a store, the job directory or the program's file server hangs, the machine goes on with heartbeats, messages, receipts and
+`regrow status`. What waits is the start of a rank from that server, a message that was spilled to that store, an archive, or a rank that has exited or has a full log, and whose output
+no console has taken. A checkpoint that is fetched for a recovery or an archive waits 20 s for the machine's own store, or 3 s if it has at most 32 MiB, and is then kept in memory. A hung copy on that store costs 10 s more.
+
+- A rank whose spilled log is needed, by a receiver or by its own checkpoint, and cannot be read for 15 s or five times `--failure-timeout` if that is longer,
+  is restarted on another machine. So is one whose fetched checkpoint cannot be read back. A job on one machine halts instead, though a checkpoint first waits
+  for as long as `--wait-for-machines`.
+- A rank whose process has not been started or restored after a minute is reported. After 15 minutes it is tried on another machine, and in the end the job halts.
+  So is one whose part of an archive gives no bytes for 15 minutes.
+- The daemon locks its own code in memory. Beyond `ulimit -l` it can only read it in beforehand, and the kernel may evict it again.

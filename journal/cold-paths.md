@@ -75,3 +75,9 @@ rule, at commit 6ef26b0, fails the first and the last. The new one has not met a
 After `--wait-for-machines`, one end of each overdue link is replaced, and at first that was done only once. On an overloaded computer the
 audit saw a job halt with three spares left: a second link expired a millisecond after the first, and had not been reported as overdue. Now
 the cure counts as having failed only if a link expires at a machine that it gave ranks to.
+
+## Bad links, as built
+
+- Where many links are bad, the machines with the most are replaced one at a time, at least 20 s apart and then twice as long each time,
+  and the job goes on by itself if the links come back. After `--wait-for-machines` it replaces one end of each at once if it can,
+  and otherwise halts. It also halts if the trouble follows the ranks to their new machine. For an hour, a machine that was lost for its links is the last choice for ranks and replicas.

@@ -73,3 +73,10 @@ It now replays up to the gap, and the digests decide.
 
 A job could begin to carry only once its holds become frequent. Until then its recoveries would not wait for a paused bystander, and its losses would count only within a replica set.
 That needs a switch in every running rank, and nearly every real program reads clocks.
+
+## The bounds, as built
+
+While any machine holds carried receipts, *sweeps* go along the same tree, up to five times a second (`machine/sweeps.rs`). Each shows that all which were made before it are saved,
+and so may be freed. A lost machine may have been a holder of any. So it counts against `can_lose`, and a drained one stays, until a sweep of the new era has ended (`control/src/rules/sweeps.rs`).
+
+A send is held after all if it follows more than 4 KiB of the rank's own new receipts, or would need a frame of over 32 KiB. A rank whose ring is full does without lanes for a while. So does one that has 32 MiB of carried receipts, which a silent machine keeps from being freed.

@@ -123,3 +123,19 @@ Four deliberate bugs are caught by both the simulator and [the model](model-chec
 | no tail is shortened while replay is unchecked | 0 of 30,000 with `--diverging` |
 
 The last two rest on reasoning alone.
+
+## How long a full log waits, as built
+
+- A logger that falls silent delays its ranks by about 10 ms, once. A rank whose log is full waits for its receivers' checkpoints,
+  and so for a vault to be passed over: a quarter of a second if its machine is silent, and a few seconds if only its disk hangs. If their round cannot be committed, they become durable without it:
+  at once if one of their own vaults is silent, and otherwise after twice the time of their own deposit and a quarter of a second, or up to a second if their tails are long.
+  So does the rank's own checkpoint, which keeps pages of its log. Tails of over 64 MiB wait a second for each 32 MiB, and those that may not fit the stores wait for `--wait-for-machines`.
+
+A rank with *heavy* tails, of over 64 MiB or more than the stores have room for, avoids that (`hosted_rank/heavy_tails.rs`). It waits for the commit, discards a capture whose round
+is given up, and calls no round during a repair. No round commits without it until it has a later checkpoint, since recovery would then trust the discarded one.
+
+At between half and three quarters of its budget a sender log asks its receivers to checkpoint (`node/src/log`).
+When nearly full it grows if memory is free, or else spills to the store, up to `--log-spill` and the room there, or until a whole budget has been received and only awaits checkpoints.
+Then the rank gets no more pages, and its send waits.
+
+A rank that exits long before the others takes a last checkpoint with no image, so that it never has to run again.

@@ -60,3 +60,16 @@ with 32 cores that was doing other work too, with the real member thread and a s
 - **`status` decoded only views that were newer** than the one that it had, which took it from 0.87-1.17 s to 0.32-0.34 s at 512 machines.
 
 The views still crossed the network, about 280 MiB at 1,000 machines (calculated). [Relays](relays.md) tells how that was removed.
+
+## Consoles with copies of the job directory, as built
+
+`regrow attach` prints from the start of the journal in the job's directory. If that directory is a copy, and is lost
+with the launcher's machine, another `attach` goes on from the first line that had not been collected, and says so.
+The journal is the only copy of what has been collected. A damaged part of it is skipped, and reported. The daemons serve one console at a time,
+so a second one with its own copy of the directory gets nothing until the first has gone.
+A rank that exits waits for a console that is at work. If there is none, or it has been silent for 10 s, the rest of the output is
+left in the job's directory on that rank's machine, and a console with another copy does not see it. So is output that fills a rank's log, but only where
+other machines share that directory. Otherwise the rank waits for a console.
+
+The receipts hold a digest of stdout, which is a sum over its lines, and the bytes of stderr. A successor's stderr begins with those, and leaves out the lines that it repeats.
+Each exit tells consensus where the rank's two streams end, so every console can check that it has printed them whole.

@@ -63,3 +63,19 @@ So the checker also compares `can_lose` with the intact copies four times a seco
     cargo test -p regrow-tests -- faults::copies
 
 Not tested: a disk that differs from its page cache, which needs a block device of the test's own. The figures above show only that the reads reach the device.
+
+## Times and costs, as built
+
+Whatever is on a disk is checked in the background, whether or not a rank takes new checkpoints. A copy of a checkpoint that is
+missing, damaged or unreadable is made again from another, on another machine if the replica set has one. Until then `can_lose` is lower,
+and `regrow events` names the rank and the store. A rank passes that store over for ten minutes, and for twice as long after each further loss.
+
+| What | Found within | Cost | Repair |
+|---|---|---|---|
+| a copy that is deleted or cut short, or a whole store | 2 s | a look at each file | copied from another store |
+| wrong bytes in a copy | two passes over the store. A pass takes 64 s for each GiB, and at least 5 s | 16 MiB/s of reading on each machine, past the page cache | likewise |
+| a store that hangs, or gives errors | 25 s of a hang; errors like wrong bytes | | likewise, but the copy is kept in case the disk returns. A hang discounts all the store's copies at once |
+| a store that is full, over its quota, read-only, or nearly full: with less free than one checkpoint, or than 5% up to 1 GiB | 1 s; a quota or a read-only disk 1 s after a copy is refused | a look at the free space | the console, `events` and `status` (`full_stores` in its JSON) name it. Its copies go to machines that have room, at most k-1 in a rack, and its ranks stay. It is used again once four times that much is free |
+| wrong bytes in a sender log on disk | 9 minutes for each GiB | 2 MiB/s for each rank that has any | its rank is restarted on another machine, which makes the log again |
+| wrong bytes in a checkpoint that has been fetched | when they are read | a checksum at each read | the rank is restored on another machine, or the archive is given up and made again |
+| a damaged archive | a pass, of 64 s for each GiB. One begins four times in each `--archive-every`, and at least hourly | 16 MiB/s for the whole job | it no longer counts, and the newest is replaced at once |

@@ -131,3 +131,19 @@ a process that the job depends on. A server crate with a thread for each connect
 needed and bound less. So `httparse` reads requests, `prometheus` writes the text, and one loop of about a hundred lines has a bound on everything.
 While four threads made 1,168 idle, partial and malformed calls in 8 s, 25 real scrapes all succeeded, the slowest in 0.16 s, and the
 thread used 30 ms of CPU time. `promtool check metrics` passes, and a real Prometheus found all machines by either kind of discovery.
+
+## The edges of time lost, as built
+
+A rank has *caught up* once it has replayed its receipts, and has sent and printed again all that had left it. Until then the job is `recovering`,
+and `replayed_percent` in `regrow status --json` says how much of that is done. It errs low for a rank whose receivers were all lost with it.
+Its output alone is waited for only while it may be behind its predecessor, and for about 30 s at most, since that may have flushed a buffer as it died.
+
+It is the time on the wall from a failure until the last rank that it hit has caught up: detecting, restoring and replaying.
+A restarted rank changes no file until its predecessor's lease has run out, 2.5 s after the failure is noticed. A wait for that counts as replaying, and is the event `rank_awaited_lease`.
+Failures that overlap are one, and the loss of a spare costs nothing. A SIGTERM that ends the whole job, as Slurm's does, is no failure,
+and nor are the ranks and daemons that die of one in the 10 s before. Waiting for silent machines that the job needs counts too.
+So does the time for which any rank is [stopped](../docs/watching.md#a-rank-that-is-stopped) by a file server or a disk, which the summary also gives apart.
+When a machine fell silent is reckoned from the heartbeats that it missed.
+
+When a job loses its quorum and halts, the first few seconds are left out, in which the machines that are left have not noticed.
+After a power cut, work that is done again is counted only up to the last event that was written down.

@@ -60,3 +60,7 @@ A daemon took the description, or its leg's directory, as proof that the job had
 Reading three formats would have kept two old protocols alive in `status` and `stop`. Every protected job keeps the `regrow` that made it, so a command that meets another format runs that one.
 It does so only then, since root may look at any user's job and must not run that user's code. A job with protection off keeps no build, and is still refused.
 The tests build both releases from the git history at `opt-level` 1, which took 410 and 286 s of processor time.
+
+## What of an outsider's it may still take
+
+A resume takes back an outsider's edit within the job's own bytes, or an addition that fits in room which the job's count allows: that of a write which the crash cut off, or of bytes that another of its processes has truncated, in a file that it has not written from front to back or has emptied thousands of times. It keeps a copy in `JOB/set-aside` if the file has at most 16 MiB or the bytes were at its end.
