@@ -78,3 +78,25 @@ returned after 2.5 s. It went on to the right answer on 100 machines. Nothing ha
 `regrow-sim --archives` archives every run, stops a third of them, and goes on from one of the archives in a second run under the same faults. The
 checker `cut` looks at streams and at changes to files, and the second run must have the right answer, messages and output. 87,100 seeds, some
 with `--forecasts`, `--drains`, `--real-control` or `--marathon`, broke no promise. The model check does not cover archives.
+
+## When one is given up, as built
+
+**Nobody waits for a rank that is computing,** sleeping or stopped. After 0.1 s it is *isolated*: its messages are kept from it until its
+next call captures it. It has then learnt nothing and changed nothing since the cut, so its capture completes the archive, even hours later. Until
+then the archive is not valid, no other is begun, and the other ranks run and take checkpoints as usual.
+
+A rank cannot be isolated while it might change a file: in the middle of a call on one, while a child process runs, while it has a file
+mapped for writing, before `MPI_Init` and after its exit. The others wait for it for at most 2 s, once, and then the archive is given up.
+So a job in which some rank always has a long-running child gets an archive only from `regrow stop`.
+
+**A busy local disk delays an archive.** Where the working directory is on a machine's own disk, and a rank there has had a child or a script, or has exited,
+that whole file system is synced first. The job runs on meanwhile. If other programs keep the disk saturated, this can take minutes, and the machine's log says that it waits.
+
+An archive is given up, and a stop refused, if a capture shows that its rank [could not be restored](../docs/limits.md#what-cannot-be-restored). That includes a child that it has yet to
+wait for, though not [a monitor in the background](../docs/scripts.md#monitors), and an open file that has been deleted, or replaced by anything but [a copy](../docs/files.md#inputs). The exception is a file of at most 64 MiB that can still be read, if it is an input that nobody has changed since it was opened,
+or if no rank may read what another writes there and the script does not have it open. The archive contains that, and a resumed rank or script gets a copy of its own.
+A change to the copy halts the job if another rank may read that file.
+
+An archive is also given up if a rank is restarted meanwhile, if it cannot be written, if it is not complete after four hours, or if ranks
+do not finish their earlier checkpoints in time. That time is a 32nd of the interval and at least 5 s, and doubles with each failure in a row, up to 16 times
+as long. A line in the job's log says why. The next attempt comes after a quarter of the interval. The archives that there are stay as they are.

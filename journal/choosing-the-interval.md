@@ -62,3 +62,32 @@ is left, grows again, and then serves a replay.
 
 **A wrong guess.** A log was thought to follow a smaller budget within seconds. In that test's first form the sender was 4 GiB ahead of its receiver,
 which is all that it may spill, and its log still held 390 MiB under a budget of 232. Nothing may be dropped, so such a log shrinks at its receiver's pace.
+
+## The rules, as built
+
+**The interval** follows the *cost* C of a checkpoint: its pause, and the progress that the ranks lose while it is stored. Until one has been timed,
+C is taken to be a second for each 256 MiB of a rank. With M the expected time between losses, the interval is the least of:
+
+| | Because |
+|---|---|
+| the square root of 2CM / 0.7, but 30 s or more before the second loss, and never under 5 s | checkpoints and replays together then cost least, if a replay takes 0.7 of the first run |
+| 200 C, or 30 s if that is more | fewer checkpoints would gain under 0.5%, and lengthen each stall |
+| 5 minutes | a loss stalls the job for up to about one interval |
+
+M is the job's age and ten minutes, divided by the losses seen and a half. Each machine chooses for itself, and the shortest interval calls the round.
+A filling log brings a checkpoint sooner. So do receipts of a 32nd of the log's budget, or 32 MiB if that is more.
+
+**A log's budget** starts at 16 times the rank's size, between 1 and 16 GiB, and takes memory only as it fills. It grows by 4 GiB for each second that checkpoints have cost,
+and doubles if the log fills before a checkpoint is durable. The logs of a machine share a *pool*, which is worked out each second:
+
+- It starts from what the logs hold and what is free, on the machine and in its control groups. Daemons on one computer divide that by their ranks.
+- It leaves out staging, and room for a quarter as many ranks again. A quarter of the rest is slack.
+- The slack and the store together have room for as many logs again, since the ranks of a lost machine make theirs anew.
+- What receivers have yet to get is in the sender's checkpoint, so that part of the logs is held to what the stores have room for. The pool is at most 32 times as much.
+- With a store on tmpfs, the pool leaves room for its checkpoints and k copies of the whole logs, and what is spilled comes out of it.
+- A store that has had no room for even the smallest logs for 10 s no longer limits the pool, since that would only stop the ranks. Nothing spills there.
+
+If the pool is too small for all, it is divided by traffic, so a busy rank gets what quiet ones do not need. Logs give memory back when
+it shrinks, as fast as they can spill or be trimmed: a program that suddenly takes much more memory should be given `--log-memory`. No budget falls below
+64 MiB, which rises to 256 MiB in jobs of over 256 ranks. For the sake of a small store it may fall to 16 MiB, or the size of a smaller rank, but keeps 1 MiB and four pages for each destination. `ulimit -v` and `-f` count memory that is only mapped, so a log keeps within
+`-f`, and takes at most a quarter of its rank's `-v`. The chosen logs of a machine together take at most a quarter of its daemon's.

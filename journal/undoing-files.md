@@ -196,3 +196,17 @@ An independent review resumed jobs on GlusterFS with its default caches, and got
   seconds after the other mount had renamed the file back, if the true name was looked up just before it. Looked up first, after a pause, it was found to be gone, and the rename worked.
 
 So waiting for the cache to expire is not enough. A roll-back lists its paths, and each machine looks them up in both orders, each after a pause, and drops their pages.
+
+## The records, as built
+
+| The first time that the job | It keeps |
+|---|---|
+| makes a file longer | its length. Such a write also renames a mark that counts the bytes, though few of a long run do. The mark is synced only if the file is on a file server and the job directory is not |
+| makes a file | its name, and which directory it is in. A new directory needs one record for everything in it, and a mark for each name, which is not synced |
+| starts a program whose `stderr` is a file | a mark, each time, which that program removes unless the dynamic loader may have written there |
+| makes, removes or renames anything in a directory | its times, and a digest of its names, for which it is listed |
+| writes over or truncates old bytes | each MiB that it touches, or a copy of the file if that is more than half of it |
+| empties, replaces or deletes a file | a copy of it |
+| renames a file | both names. For a directory, those of everything in it |
+| renames or links a new file | a mark that it is new, which is not synced |
+| renames a file of the archive to a name that another process has also emptied, removed or renamed since | a copy of it, in case the two race |
