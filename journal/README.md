@@ -1,128 +1,189 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, the choice, and what went wrong.
-The [bugs](#bugs) follow the decisions.
+One file for each design decision: the problem, the options with their numbers, the choice, and what went wrong. Read [the architecture](../docs/architecture.md), and then the first table, in order.
+An entry says what was known when it was written, and [the manual](../docs/README.md) what holds today. The [bugs](#bugs) are listed last, and kept in `bugs/`.
 
-## Design decisions
+The authors of these entries are AI models, and so are the reviewers, auditors and testers that they mention.
+
+## Start here
 
 | Entry | Decision |
 |---|---|
 | [Pessimistic or causal](pessimistic-or-causal.md) | pessimistic logging, which holds what a rank emits and never the rank |
 | [When receipts are written](forecasts.md) | ahead, as forecasts, which a restarted rank follows until it is proved that they failed |
-| [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
-| [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
-| [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
-| [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
-| [Large logs](large-logs.md) | logs take the free memory, and a capture whose round fails is discarded in place of storing them |
-| [Captures in little memory](little-memory.md) | the daemon moves what staging has no room for to the store, behind the rank |
-| [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
-| [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
+| [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
+| [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
+| [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
+| [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
+| [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
+| [Recorded, fenced or doubted](boundary.md) | one rule for all that a job does outside messages, in place of emulating each case |
+| [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
+
+## Messages and MPI
+
+| Entry | Decision |
+|---|---|
+| [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
 | [Long messages](long-messages.md) | one sum at each end, wider rings, and a sender that stays to ship; why the log keeps them from the targets |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
 | [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
-| [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
+| [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
+| [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all in the same step |
+| [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
+| [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
+| [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
+| [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
+| [MPI-IO](mpi-io.md) | plain file calls that never fill a hole, through a few aggregators, and past the cache on NFS |
+| [Other builds](other-builds.md) | empty libraries take MPICH's other sonames, and Fortran modules are built at first use |
+
+## Receipts and clocks
+
+| Entry | Decision |
+|---|---|
+| [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
+| [Short receipts for clocks](short-receipts.md) | a reading takes about four bytes, which no daemon decodes |
+| [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
+| [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
+| [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
-| [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
-| [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
-| [Fatal signals that the program catches](caught-signals.md) | one from outside never reaches a handler that reports crashes |
-| [The user's signals](user-signals.md) | consensus counts them, and each rank raises them at a point that it records |
-| [Several programs in one job](several-programs.md) | which flags are whose, as in other launchers |
-| [Binding](binding.md) | daemons claim cores by locks that all jobs see, and bound threads follow their rank |
-| [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
+| [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
+| [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
+
+## Checkpoints, logs and replay
+
+| Entry | Decision |
+|---|---|
 | [Capture](capture.md) | stop and copy beats fork, and staging gets its pages beforehand |
+| [Captures in little memory](little-memory.md) | the daemon moves what staging has no room for to the store, behind the rank |
 | [Checkpoint copies](checkpoint-copies.md) | coded shares, and whole copies when one is late |
 | [Storing checkpoints](storing-checkpoints.md) | fewer copies of each byte, all machines at once, and giving way on links |
 | [Unchanged blocks](unchanged-blocks.md) | a strong digest, but only where the checksum has not changed |
 | [Compression](compression.md) | a shuffle and LZ4 where a sample says that it pays, once for all copies |
+| [Choosing the interval and the log's budget](choosing-the-interval.md) | each daemon chooses from the measured cost of a checkpoint, the losses seen and its free memory |
+| [Large logs](large-logs.md) | logs take the free memory, and a capture whose round fails is discarded in place of storing them |
+| [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
 | [Scrubbing](scrubbing.md) | whatever is on a disk is read back at a fixed rate; only proved damage deletes a copy; shortages go through consensus |
+| [Full stores](full-stores.md) | a machine whose store is full leaves the replica sets, and keeps its ranks |
 | [Disks and the event loop](blocking.md) | whatever may wait needs a token that the loop never has, and the protocol asks again later |
-| [Files](files.md) | what a rank reads is a receipt, and replay touches no file |
-| [Recorded, fenced or doubted](boundary.md) | one rule for all that a job does outside messages, in place of emulating each case |
-| [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
-| [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
-| [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
-| [Locks of lost machines](locks-of-lost-machines.md) | ranks go on under a lock that is proved to be a replaced rank's, and waits for a file server are counted |
-| [Gaps in a lock](lock-gaps.md) | one check of every file that is used under a lock which was free; times in whole seconds |
-| [Inputs by their contents](inputs-by-contents.md) | a digest of each piece, once for the job |
-| [Scripts run once](scripts-run-once.md) | a rank that has a script waits in `MPI_Init` for a durable checkpoint |
+| [Replay](replay.md) | a lost machine's ranks replay together on one spare, on lanes, and leave their daemon asleep; where a stall goes |
+
+## Membership and placement
+
+| Entry | Decision |
+|---|---|
+| [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
+| [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
+| [Cold paths](cold-paths.md) | fixed neighbours, whose word a verdict needs; many bad links cost few machines |
+| [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
+| [Draining](draining.md) | a planned restart from a checkpoint that leaves nothing to replay; rehearsals go through consensus |
+| [Moving ranks and copies back](rebalancing.md) | displaced neighbours go together to an idle machine; a slow one is known by its processors, and not by waits |
+| [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
+| [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
+| [Relays](relays.md) | `status` and the console reach a large job through a tree of daemons, and fetch one view |
+
+## Archives
+
+| Entry | Decision |
+|---|---|
+| [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
+| [Absent ranks](absent-ranks.md) | a cut passes a rank that is computing, which is isolated until it captures; vaults keep long tails once |
+| [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
+| [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
+| [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
+| [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
+
+## Files and output
+
+| Entry | Decision |
+|---|---|
 | [Acting on proof](acting-on-proof.md) | files are known by identity, every change is claimed under a clock that is a file's length, and locks outlive a rank |
+| [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
+| [Inputs by their contents](inputs-by-contents.md) | a digest of each piece, once for the job |
+| [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
+| [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
+| [Gaps in a lock](lock-gaps.md) | one check of every file that is used under a lock which was free; times in whole seconds |
+| [Locks of lost machines](locks-of-lost-machines.md) | ranks go on under a lock that is proved to be a replaced rank's, and waits for a file server are counted |
 | [Outages and limits](outages-and-limits.md) | writes that a failed sync may have dropped are made again; a program's limits are lifted while Regrow works |
 | [Handlers, threads and unsynced writes](unrecorded-file-calls.md) | a handler leaves a mark first, a waiting thread lends the runtime, and a write either extends its file or has its digest saved |
 | [Threads that use files beside MPI](threads-beside-mpi.md) | each file call by a second thread says how far the main thread had come, and in replay each waits for the other |
+| [A program's own system calls](own-system-calls.md) | the kernel traps them by Syscall User Dispatch, and they are recorded |
+| [Output](output.md) | stdout is a logged stream whose receiver is the console |
+| [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
+| [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
+| [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
+
+## Scripts, commands and signals
+
+| Entry | Decision |
+|---|---|
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
+| [Scripts run once](scripts-run-once.md) | a rank that has a script waits in `MPI_Init` for a durable checkpoint |
 | [Scripts are fenced, and not repeated](script-fences.md) | a rank that has a script records nothing before `MPI_Init`, and starts afresh unless it has made a change |
+| [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
 | [Orphans](orphans.md) | the daemon is a subreaper, and an orphan of no known rank counts for all |
-| [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
 | [Monitors in the background](monitors.md) | an archive is made without them, and its resume is a doubt unless they are trusted |
-| [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
-| [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
-| [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
-| [Clocks](clocks.md) | one time for the job, and one thread's readings recorded |
-| [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
-| [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all in the same step |
-| [Short receipts for clocks](short-receipts.md) | a reading takes about four bytes, which no daemon decodes |
-| [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
-| [Absent ranks](absent-ranks.md) | a cut passes a rank that is computing, which is isolated until it captures; vaults keep long tails once |
-| [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
-| [Consensus and gossip crates](consensus-and-gossip-crates.md) | `raft` and `foca`, behind a pure interface |
-| [Failure detection](failure-detection.md) | gossip suspects, and the voters confirm |
-| [Suspicions about membership and placement](suspicions-control.md) | what became of each |
-| [Cold paths](cold-paths.md) | fixed neighbours, whose word a verdict needs; many bad links cost few machines |
-| [A job that seemed never to start](daemon-killed-at-the-start.md) | its only voter had gone; stray signals do that, and founding was not at fault |
-| [The roster's size](roster-size.md) | runs of ranks, shared between copies; trees that a loss barely moves |
-| [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
-| [Replay](replay.md) | a lost machine's ranks replay together on one spare, on lanes, and leave their daemon asleep; where a stall goes |
-| [Start and exit](start-and-exit.md) | the kernel frees a store's blocks after the job; a resume after a stop waits only for leases that were given |
-| [Dependencies](dependencies.md) | one version of each crate, under permissive licences; `protobuf` 2 stays, since only holders of the key reach it |
-| [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
-| [Packaging](packaging.md) | one layout for the tarball, the wheel and Spack; what stands in a wheel for links |
-| [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
-| [Output](output.md) | stdout is a logged stream whose receiver is the console |
-| [Relays](relays.md) | `status` and the console reach a large job through a tree of daemons, and fetch one view |
-| [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
-| [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
-| [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
-| [Suspicions about files](suspicions-files.md) | what became of each, and why a writable mapping still halts |
-| [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
-| [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
-| [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
-| [Other builds](other-builds.md) | empty libraries take MPICH's other sonames, and Fortran modules are built at first use |
-| [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |
-| [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
-| [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
-| [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
-| [MPI-IO](mpi-io.md) | plain file calls that never fill a hole, through a few aggregators, and past the cache on NFS |
-| [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
-| [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
-| [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
-| [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
-| [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
-| [Uninitialised memory](leavings.md) | the library keeps off the program's heap and stack |
+| [Fatal signals that the program catches](caught-signals.md) | one from outside never reaches a handler that reports crashes |
+| [The user's signals](user-signals.md) | consensus counts them, and each rank raises them at a point that it records |
+
+## Launching, watching and shipping
+
+| Entry | Decision |
+|---|---|
 | [Slurm and ssh](slurm.md) | one job step, with each of its ways of ending early turned off; daemons leave srun, so that a node may reboot; deputies for a dead batch host |
-| [Full stores](full-stores.md) | a machine whose store is full leaves the replica sets, and keeps its ranks |
-| [Moving ranks and copies back](rebalancing.md) | displaced neighbours go together to an idle machine; a slow one is known by its processors, and not by waits |
-| [Draining](draining.md) | a planned restart from a checkpoint that leaves nothing to replay; rehearsals go through consensus |
-| [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
-| [The simulator](simulator.md) | the real protocol under seeded faults, with one checker for each promise |
+| [Several programs in one job](several-programs.md) | which flags are whose, as in other launchers |
+| [Binding](binding.md) | daemons claim cores by locks that all jobs see, and bound threads follow their rank |
+| [Start and exit](start-and-exit.md) | the kernel frees a store's blocks after the job; a resume after a stop waits only for leases that were given |
+| [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
+| [Looking after a job](looking-after.md) | ranks describe only long waits, the console finds deadlocks, and it runs hooks and rehearsals |
+| [Debuggers](debuggers.md) | the restore script runs as the kept program's loader, and a rank writes its own core file |
+| [Packaging](packaging.md) | one layout for the tarball, the wheel and Spack; what stands in a wheel for links |
+| [Dependencies](dependencies.md) | one version of each crate, under permissive licences; `protobuf` 2 stays, since only holders of the key reach it |
+
+## Testing
+
+| Entry | Decision |
+|---|---|
 | [Model checking](model-checking.md) | the real daemon logic, searched exhaustively at a small size |
 | [Carrying in the simulator](simulating-carrying.md) | a checker of the invariant, a deliberate bug for each rule, and the bytes on 512 machines |
 | [Mutation testing](mutation-testing.md) | a quarter of the protocol's mutants passed every test; staged stories about one machine or one engine catch those that matter |
 | [Fuzzing](fuzzing.md) | every decoder is fed garbage |
-| [Suspicions about the MPI library and the lanes](suspicions-mpi-and-lanes.md) | what became of each, and why two hangs are left |
+| [End-to-end tests](end-to-end-tests.md) | a job keeps working until its fault has struck, and answers come from MPICH |
+| [Breaking real jobs](fault-testing.md) | every fault is made to happen to real processes; what that found |
 | [Random programs of file calls](random-file-programs.md) | a model keeps programs free of races, the kernel says what is right, and a tracer kills at any system call |
-| [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
-| [Log blow-up](log-blow-up.md) | 300 MB/s for 30 minutes; payloads wait in the log for their link, and nothing piles up behind a slow disk |
+| [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
+| [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
+| [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
+| [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
+| [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, and the checks that were replaced |
+
+## Measurements
+
+| Entry | Decision |
+|---|---|
+| [Measuring](measuring.md) | steps are timed by a clock that Regrow cannot touch, and failures fall all over the interval |
+| [First figures](first-figures.md) | the first speed, memory and stall per failure, and where the time goes |
+| [Earlier measurements](earlier-measurements.md) | what earlier builds cost, against plain MPI and against checkpoints with a relaunch |
 | [Real machines](real-machines.md) | what was broken on up to 16 of them, and what came out |
 | [Hundreds of real machines](scale.md) | each bottleneck that size exposed, and a network that fell sick |
-| [Looking after a job](looking-after.md) | ranks describe only long waits, the console finds deadlocks, and it runs hooks and rehearsals |
-| [Seeing](seeing.md) | time lost runs from a failure's onset, ranks time their own waits, and each daemon serves its own metrics |
-| [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
+| [A large job in the simulator](rack-loss.md) | what 8 to 1,000 machines cost the busiest, and the loss of a rack |
+
+## Suspicions
+
+Defects that were suspected, and what became of them.
+
+| Entry | Outcome |
+|---|---|
+| [Suspicions about membership and placement](suspicions-control.md) | what became of each |
+| [A job that seemed never to start](daemon-killed-at-the-start.md) | its only voter had gone; stray signals do that, and founding was not at fault |
+| [Suspicions about files](suspicions-files.md) | what became of each, and why a writable mapping still halts |
+| [Suspicions about the MPI library and the lanes](suspicions-mpi-and-lanes.md) | what became of each, and why two hangs are left |
 | [Suspicions about replay and storage](suspicions-replay-and-storage.md) | most were real and are fixed; the rest can cost time, but no data |
 | [Suspicions about scripts](suspicions-scripts.md) | all are fixed |
 | [Suspicions about children](suspicions-children.md) | both were real, and are fixed |
+| [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
 
 ## Bugs
 
@@ -262,7 +323,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Threads that write files](bugs/threads-write-files.md) | replay did not keep their order |
 | [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [A first launcher that was killed as it started failed the batch job](bugs/first-launcher-killed.md) | the script requeued a job that it would not start again |
-| [Suspicions about Slurm, ssh and the file server](suspicions-batch.md) | a `stat` took an outage for a missing file, and what became of nine others |
 | [No console](bugs/no-console.md) | a rank blocked for good once its output had filled its log |
 | [A failure during a command halted the job](bugs/command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |
 | [A child's writes to a second file system were not synced](bugs/second-file-system.md) | only that of the working directory was |

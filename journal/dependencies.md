@@ -2,7 +2,7 @@
 
 **Problem.** Regrow uses a crate for whatever is not its own idea, and so ships other people's code to every machine of a job.
 `make dependencies` holds that to [`deny.toml`](../deny.toml): permissive licences (and MPL-2.0 for `foca`), one registry, and one version of
-each crate. Seven second versions are allowed by name. Six come with `raft`, and one is only used by macros.
+each crate. Eight second versions are allowed by name. Six come with `raft`, one with `reed-solomon-simd`, and one is only used by macros.
 
 The first check removed two dependencies that nothing used, and second versions of `getrandom` and `object`.
 

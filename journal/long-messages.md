@@ -86,7 +86,7 @@ Compiling the loop for each wire and fetching the log ahead gained nothing there
 With protection off, allreduce on `5x4` took 1.20 at 1 MiB and 1.50 at 4 MiB. So an operand is now reduced in portions of about 1 MiB, whose scratch memory stays in the cache.
 That was not timed again.
 
-These had protection off, in the same session. All-to-all is the worst. Like a halo it is nothing but transfers, so no other algorithm would mend it.
+These had protection off, in the same set of runs. All-to-all is the worst. Like a halo it is nothing but transfers, so no other algorithm would mend it.
 Fortran and mpi4py gave the right answers, but ran only on a computer that was too busy to time them.
 
 | After | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |

@@ -17,7 +17,7 @@ a survivor is an orphan, and has to roll back. The families differ in where a re
 
 These were the reasons, and none is a measurement of ours. Its cost without failures was [measured later](forecasts.md).
 
-- The brief's first promise is that nothing depends on a receipt that k machines have not acknowledged. Causal logging
+- Regrow's first promise is that nothing depends on a receipt that k machines have not acknowledged. Causal logging
   sends exactly such things.
 - To survive k-1 failures a receipt has to travel until k machines hold it. In a halo exchange with 8 neighbours, a step's 8
   receipts go to all 8, and at k = 3 those pass them on to their own. That is about 8 + 64 receipts on each message, or

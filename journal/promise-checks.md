@@ -458,7 +458,7 @@ At b23e4000, `lost-with-a-mapping` and `lost-after-the-program` halted, as befor
 P55, P59, P67, P69 to P75 and P85 to P87 were not checked, and the other 62 held. P76 to P87 are new.
 
 **Carrying breaks P10, on purpose.** In `sent-before-saved`, ranks with two loggers go on sending what they read from clocks. It holds with `REGROW_RECEIPTS=daemon`, and was five of the nine early bad runs.
-P1 holds for the receipts of deliveries, as the brief defines them. It does not if a reading, a poll or the choice of `MPI_Waitany` counts as one.
+P1 holds for the receipts of deliveries, as the first promises define them. It does not if a reading, a poll or the choice of `MPI_Waitany` counts as one.
 The older scenarios are unchanged, and now and then report that against P1 and P10. `storm-zombies` did with seed 403005: two ranks of a machine that was paused and replaced had exchanged a message that the replay sent otherwise.
 
 **`regrow archive` gave up within 3 s when one machine was lost** (P83), in both runs of `chosen-archives` with seed 400000. It now tries for longer, and held with that seed and five more.

@@ -1,0 +1,120 @@
+# Runs of the audit
+
+These are past runs of [the audit](../audit/README.md), as they were written down at the time. [Checks of the frozen promises](promise-checks.md) has the later ones.
+
+## A run on twenty virtual machines
+
+Twenty virtual machines of two cores, in four racks, ran the jobs, with four as spares. One more was the console, and another the file server.
+Their kernel has no NFS, so **NFS is still untested**: the file system was GlusterFS 10 with one brick, mounted through FUSE with no cache, with
+names cached for 1 s and writes behind, or with names cached for 3 s and missing ones for 30 s. A loss of power dropped what had not been synced
+in the stores and in the server's export. Each daemon was started by `regrow node`, with its log on its own disk.
+
+`traffic` (32 ranks), `scribe` (16, with children) and the coastal model (16, with its netCDF files) ran side by side: 24 jobs, 3.3 million
+recorded messages, 607 recorded restarts. Most faults were tried once. The last two rows, and the resumes on "other" machines, used ten of the twenty.
+
+| Commit | Faults | Verdict |
+|---|---|---|
+| f5a0eb5 | power lost on one machine, on two and on a rack; returns with an old disk and an empty one; a rack cut off; one-way cuts; 2% of packets lost, with delay and reordering; a disk of 10 operations a second; a clock 4 s ahead; a rack drained and switched off; `kill`; `stop` with copies of the job directory | held; that `stop` refused, and the job went on |
+| f5a0eb5 | the whole site's power, twice, with a resume on other machines | **36, 46 and 48 broken** for children's files |
+| 48f3445 | the file server paused for 25 s; a machine and a rack paused for 18 and 20 s; the racks split two against two; power lost just before a `stop`; three racks lost | held; the last halted with 70, and was resumed |
+| 5482d1c | a rack's power; a rack cut off one way; a pause beside a loss of power; the site's power twice, and the server's during a resume; twelve machines killed and wiped | held; the last halted with 70, and was resumed |
+| 5482d1c | a clock an hour behind; a rack cut off for 30 s, from the file server too; a machine destroyed | held |
+| 5482d1c | the file server paused for 40 s, and a machine's power lost meanwhile | held |
+| 5482d1c | every rack cut off from the others and from the file server for 40 s | **15 broken** |
+
+Promises 1 to 5 held in all sixteen recorded jobs that finished, and only ranks of failed or drained machines, or those that were killed, restarted.
+All seven runs of the model gave the output and the files of an undisturbed run, byte for byte. On the mounts with a cache, `scribe` reads stale bytes from the file that all
+ranks keep open, with no failure too. Those readings are put down to the file system; all its other readings and all its files were checked.
+
+What was found, the first three while trying the mounts on one computer:
+
+| What happened | Since |
+|---|---|
+| A rank with an open file that has no name could not be checkpointed, and halted its job | mended in f5a0eb5, and seen to hold |
+| An archive was sometimes given up with "File exists", as machines raced to make its directory | mended in 48f3445, and not seen again |
+| With archives and cached names, a rank read the old contents of a file that another had replaced: 13 times in 79 steps | mended in 48f3445; none in 165 steps |
+| After the site's loss of power, all that children had written was gone, since `syncfs` does not reach a FUSE server. One resume refused; another job **ended with 0 and 14 wrong files** | mended in 5482d1c, and seen to hold |
+| Cut off from both its quorum and the file server, every daemon hung in one call, and exited after 15 s. Both jobs with a shared directory halted, and were resumed; the one with copies went on | mended in 221e012: see below |
+| `status --json` can say `lost` of a drained machine that had been lost before, and once gave a `can_lose` of 2 beside two suspects. While a rack is being lost, the log can say that "too few machines are left to survive another loss" when many are | mended, with tests on one computer; not yet repeated on real machines |
+
+Otherwise `status` and every machine's metrics, sampled each second or two in the first job, followed the faults. `status` took at most 1.4 s there.
+
+**Repeated at 221e012,** on nine machines in three racks, with the daemons' logs in the shared job directory. All racks were cut off from each other and
+from the server for 40 s, and then for 24 s; one rack was cut off alone for 30 s; and a machine lost its power. No daemon was ended by its watchdog.
+`traffic` (574,000 messages, 17 restarts) and the model went through all of it to the right answer. `scribe` halted twice with 70, was resumed
+both times, and ended with the right files:
+
+- After the cut of 40 s the mounts dropped their connections and gave errors, so an undo record could not be written.
+- Its rank 3 was cut off in the middle of a rename, and not fenced. The successor waited until the cut had healed, and then halted since "another rank
+  may have changed that name too", though no other rank uses it.
+
+Of the rack that was cut off alone, two machines came back as spares. The third's daemon exited with 2, and no reason reached its log on the server.
+[Six ways to that exit](real-machines.md#a-daemon-that-came-back-before-its-file-server) have since been reproduced on one computer, and mended.
+
+## The last run, on ten virtual machines
+
+This followed the rewriting of the file layer. Nine machines of two cores, in three racks and with three as spares, ran the jobs. The tenth was the console
+and the file server. Round trips took about 2 ms. The file system was GlusterFS 10.3 with one brick, mounted on each machine in three ways: with no cache,
+with the kernel keeping names and attributes for 1 s, and with the default caches. `traffic` and `scribe` had 12 ranks, and mostly archives.
+Beside them ran `shared_files.c` and `rivals.c` of `tests/programs`. Most faults were tried once.
+
+| Commit | Faults | Verdict |
+|---|---|---|
+| ad750e6 | none | **36 broken**: removing a symbolic link waited for 300 s, and halted. Mended in 2c24a82. The other rows of this commit left links out of `scribe` |
+| ad750e6 | ranks killed, and a machine's power lost | held. With no cache, `moved`, `named`, `tried`, `awaited`, `token` and `rivals` passed, and `nameless` halted as it must |
+| ad750e6 | the file server paused for 40 s | no job halted. But ranks that use no files stood still from their next checkpoint on, which looks at each mapped file |
+| ad750e6 | the file server killed for 40 s | `traffic` went on. **`scribe` halted**, since a checkpoint could not look at its open files, and the report **wrongly said that there was no archive** |
+| both | a rack cut off for 30 s, and for 60 s with three ranks inside `rename` | held, and every daemon came back as a spare |
+| both | ranks killed, power lost and a rack cut off, with only copies of the job directory | held |
+| f5d0d2b | two machines' power; `stop` and `resume`; the whole site's power | held, as far as it can be told: the audit had not synced `scribe`'s inputs, and lost them |
+| both | a resume after a halt or a crash, on machines that had kept their mounts | **48 broken** with the default caches |
+| f5d0d2b | ranks killed again and again while all append the same line | **36 broken** with either cache: 5 or 6 lines lost in each of three jobs, of 36 to 39 kills. None with no cache, in 65 kills |
+
+Promises 1, 2, 4 and 5 held in all ten recorded jobs with faults, and 3 in the five of `traffic`. **The wrong files came with code 0 and no warning.** Their causes:
+
+- **A size may be a second old,** even after `statx` with `AT_STATX_FORCE_SYNC`, or in a file that has just been opened. It was true after `fsync`. The clock of the
+  claims, an append's announcement and the length in an undo record all trust it. So a successor lost lines, one resume cut off a line from before its archive,
+  and another refused without cause. 7d0a127, from before the rewriting, loses lines in both ways too.
+- **A machine keeps what it cached before a resume put the files back.** Ranks read bytes from their own files that had been written after the archive, while
+  the server had the right ones. Once a `rename` that had been taken back returned 0 and did nothing, probably for a name that was still cached.
+
+With the default caches `moved`, `awaited` and `rivals` fail with no fault, also at 7d0a127, and `scribe` reads stale bytes from the file that all ranks keep open.
+That is put down to the file system.
+
+With no faults or archives, `scribe` made 0.25 steps a second with no cache and 1.19 with the default ones, where 7d0a127 made 0.72 and 3.37. Each is one run
+of 18 steps, on machines whose network runs on their own cores.
+
+## The last whole runs
+
+At 221e012, beside a whole `make test`, 189 of 190 scenarios held. **`forecast-storm` reported 4 and 32 broken, through a fault of the audit.**
+Records were named by pid, and pids wrapped round within seconds: rank 6 had 23 incarnations and 22 records, one of
+which has a gap of six seconds, with four other incarnations in it. Split there by hand, the record passes `check` and the clock's check.
+A record is now named by its process's pid, start time and boot, and so is each process that the audit fails on purpose. `same-pid` forces
+the collision: with the old names it breaks promise 4 in the same way, and with the new ones it holds.
+
+At 5482d1c, on 14 cores of a shared computer with `--at-once 9`, and with all files in tmpfs: 190 scenarios, 5.4 million recorded messages,
+3.2 million uses of files, 315 resumes and 4,262 restarts, in 13 minutes. **Every scenario held**, and so did 62 promises. The other six
+(27 to 29, 45, 62 and 68) are not checked here.
+
+In the whole run before it, at f5a0eb5, 189 held and `sick-for-good` broke 43, and with it 20. Three links were bad for good, and the job
+halted with 70 where it could have done without one end of each. 132e348 changed that rule, and the scenario is unchanged. It had also
+held before, at 949e38b, so one run in which it holds is weak evidence of the cure.
+
+## Checks that were replaced after they had failed
+
+These six were then judged against the documents by an auditor who had not changed them.
+
+| Scenario | What was wrong with the check | What it demands now |
+|---|---|---|
+| `old-run-out-of-reach` | it took the old leg's late restarts for the new leg's | they are told apart by their daemons, and none may change a file once the new leg runs |
+| `few-calls-large` | it took the whole view, which one daemon is asked for, for output | one daemon may send a view: less than half of what a rank prints |
+| `resume-pauses` | a rank that is paused while it is restored records only after its successor has | the same as before, with that rank in its right place |
+| `kill` | the command returns when the job has agreed, not when the ranks are dead | they die, they alone restart, once each, and the events say why |
+| `wrong-jobs` | it wanted the word "version" | each command names both formats, and says what to do |
+| `no-room-*` | nothing: a file was wrong after a mere warning. Hard links were left out for a while | they are back. Files are right, or `resume` refuses and changes nothing |
+
+Before those, `crowd-few-descriptors` and `few-calls` followed changes to the documents (at least 1,024 descriptors; up to 32 connections),
+and `clock.py` came to wait for a restarted rank's documented jump to the true time.
+
+[An independent review](end-to-end-tests.md#an-independent-review-of-the-tests-that-were-replaced) has judged the changes since: records that are named by
+pid, start time and boot; the exact `MPI_Wtime`, which made three `forecast-losses` scenarios with a slack needless; and undo data that is all copies. Each is as strict as what it replaced.
