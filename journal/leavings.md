@@ -43,3 +43,22 @@ it lie about on its stack, beside the loader's timings.
 The C library's pointer guard is still new each time, since libraries have used it before Regrow is loaded. A program that
 sends the remains of a `setjmp` halts. So does one that draws from `rdrand` itself: only `std::random_device` in the shared
 libstdc++ is diverted.
+
+## How deep a diverted call is wiped
+
+The replay from the start diverged in 21 of 84 runs on a busy computer, and in 16 of 30 on an overloaded one. With a build in 64 code units it did in none of 370.
+
+| Tried | Runs that diverged |
+|---|--:|
+| Wipe 4,000 bytes after a sleep: a guess | 13 of 93 |
+| That, and all of `MPI_Wtime` on the library's stack: another guess, undone | 45 of 100 |
+| **Wipe deeply after every diverted call that had a session, and start the runtime out of line** | 0 of 128, on a less busy computer |
+
+Guessing cost more than looking. The program was made to keep each buffer that it sent, and both incarnations' copies were read from `/proc/PID/mem`.
+In the one divergence that was caught, one word differed, in the first round, 5,296 bytes down: a pointer into the library's heap. That is just beyond the
+registers and the 1,536 bytes of frames that were wiped, where the first `malloc` has a diverted call.
+
+The disassembly also showed frames of 5.7 KB on every way in, since the start of the runtime had been inlined there. They put the wipe of each session below the frames that needed it.
+Out of line, `MPI_Wtime` touches 2.3 KB of the program's stack in place of 7.9.
+
+Wiping just as deep as a call went would be wrong. Replay may take another path, and would then keep leavings of the program's own that the first run had zeroed.

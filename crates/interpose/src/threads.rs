@@ -2,6 +2,7 @@
 
 use crate::Session;
 use std::arch::asm;
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
@@ -38,6 +39,8 @@ pub enum Sleep {
 static ENTRANCE: OnceLock<Entrance> = OnceLock::new();
 static IS_OPEN: AtomicBool = AtomicBool::new(false);
 static RECORDED_THREAD: AtomicUsize = AtomicUsize::new(0);
+/// An address on the stack of whoever last had a session.
+static ENTERED_AT: AtomicUsize = AtomicUsize::new(0);
 /// The rank's real pid, or zero while a capture may be about to change it.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 static HAS_HAD_CHILD: AtomicBool = AtomicBool::new(false);
@@ -144,5 +147,11 @@ pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Sessio
     (ENTRANCE.get()?.enter)(patience, &mut |session| {
         result = action.take().map(|action| action(session));
     });
+    ENTERED_AT.store(&raw const action as usize, Relaxed);
     result
+}
+
+/// Whether the last session was entered from this part of a stack. It is true only once for each.
+pub fn has_entered_from(frames: Range<usize>) -> bool {
+    frames.contains(&ENTERED_AT.load(Relaxed)) && frames.contains(&ENTERED_AT.swap(0, Relaxed))
 }

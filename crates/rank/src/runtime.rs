@@ -130,7 +130,18 @@ pub fn with<T>(action: impl FnOnce(&mut Runtime) -> T) -> T {
 #[inline]
 fn under_lock<T>(_lock: Taken, action: impl FnOnce(&mut Runtime) -> T) -> T {
     // SAFETY: this thread holds the lock, which it cannot take twice.
-    run(unsafe { &mut *RUNTIME.0.get() }.get_or_insert_with(Runtime::start), action)
+    let runtime = match unsafe { &mut *RUNTIME.0.get() } {
+        Some(runtime) => runtime,
+        empty => start_in(empty),
+    };
+    run(runtime, action)
+}
+
+/// Inlined, this would put room for a whole `Runtime` in the frame of every call, on the program's stack.
+#[cold]
+#[inline(never)]
+fn start_in(empty: &mut Option<Runtime>) -> &mut Runtime {
+    empty.insert(Runtime::start())
 }
 
 #[inline]

@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 /// The x87, SSE, AVX and AVX-512 registers, and the room that `xsave` needs for them.
 const VECTOR_STATE: u32 = 0xe7;
 const VECTOR_ROOM: usize = 3072;
-/// What `divert` uses of the program's stack, before it moves to the library's own.
+/// What `divert` uses of the program's stack for a call that it only looks at. That stack may have room for no more.
 const FRAME_ROOM: usize = 1536;
+/// What it uses for a sleep, or for a call that has a session. Those frames differ in replay, so the wiped depth is fixed.
+const SESSION_ROOM: usize = 5120;
 
 /// From the `Syscall` up to the program's stack pointer: itself, rbp, the return address and the red zone.
 const ABOVE_CALL: usize = size_of::<Syscall>() + 8 + 8 + 128;
@@ -190,18 +192,18 @@ pub unsafe extern "C" fn entry_keeping_flags() {
 
 /// If the call has been dealt with, its result replaces its number.
 extern "C" fn divert(call: &mut Syscall) -> u8 {
-    if !matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep) {
-        return deal_with(call);
-    }
+    let is_sleep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep);
     let outcome = deal_with(call);
-    wipe_after_sleep();
+    let here = &raw const *call as usize - VECTOR_ROOM;
+    if crate::threads::has_entered_from(here - SESSION_ROOM..here) || is_sleep {
+        wipe_deeply();
+    }
     outcome
 }
 
-/// A sleep's frames go deeper than [`FRAME_ROOM`]. Other calls may be on stacks that have no room for this.
 #[inline(never)]
-fn wipe_after_sleep() {
-    std::hint::black_box(&mut [0u8; 4000]);
+fn wipe_deeply() {
+    std::hint::black_box(&mut [0u8; SESSION_ROOM]);
 }
 
 #[inline(never)]
