@@ -18,6 +18,7 @@ const OVERVIEW: &[Example] = &[
 
 const EXIT_CODES: &str = "\
 Exit codes:
+  1   the program succeeded, but output is missing or there is a doubt
   2   bad usage, or a refusal. Nothing was started or changed
   70  the job halted. docs/halts.md says what to do about each message
   75  the job was stopped, and can be resumed

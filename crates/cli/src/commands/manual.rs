@@ -38,7 +38,9 @@ fn reference() -> String {
     let mut whole = help::command().disable_help_subcommand(true).disable_help_flag(true);
     whole.build();
     let overview = indented(whole.get_after_help().unwrap_or_default());
-    let sections = String::from_iter(whole.get_subcommands_mut().filter(|it| !it.is_hide_set()).map(section));
+    let of_run = whole.find_subcommand("run").map(rows).unwrap_or_default();
+    let commands = whole.get_subcommands_mut().filter(|it| !it.is_hide_set());
+    let sections = String::from_iter(commands.map(|command| section(command, &of_run)));
     format!(
         "# Commands and options\n\n\
          `regrow COMMAND --help` and `man regrow-COMMAND` say the same. `make options` generates this page from the command.\n\n\
@@ -48,18 +50,36 @@ fn reference() -> String {
     )
 }
 
-fn section(command: &mut Command) -> String {
+/// An option that is the same as in `run` is only named.
+fn section(command: &mut Command, of_run: &[Row]) -> String {
     let usage = indented(command.render_usage());
-    let mut table = String::from_iter(command.get_arguments().filter(|it| !it.is_hide_set()).map(row));
+    let is_shared = |row: &Row| command.get_name() != "run" && row.flag.is_some() && of_run.contains(row);
+    let (shared, own): (Vec<_>, Vec<_>) = rows(command).into_iter().partition(is_shared);
+    let mut table = String::from_iter(own.into_iter().map(|row| row.text));
     if !table.is_empty() {
         table = format!("| Argument | Meaning |\n|---|---|\n{table}\n");
+    }
+    if !shared.is_empty() {
+        let flags = Vec::from_iter(shared.into_iter().filter_map(|row| row.flag)).join("`, `");
+        table += &format!("It takes these as [`run`](#regrow-run) does: `{flags}`.\n\n");
     }
     let (name, about) = (command.get_name(), command.get_about().unwrap_or_default());
     let examples = indented(command.get_after_help().unwrap_or_default());
     format!("\n## regrow {name}\n\n{about}.\n\n{usage}\n{table}{examples}")
 }
 
-fn row(arg: &Arg) -> String {
+#[derive(PartialEq)]
+struct Row {
+    flag: Option<String>,
+    text: String,
+}
+
+fn rows(command: &Command) -> Vec<Row> {
+    command.get_arguments().filter(|it| !it.is_hide_set()).map(row).collect()
+}
+
+fn row(arg: &Arg) -> Row {
+    let flag = arg.get_long().map(|it| format!("--{it}")).or(arg.get_short().map(|it| format!("-{it}")));
     let short = arg.get_long().and(arg.get_short()).map(|it| format!("-{it}, ")).unwrap_or_default();
     let mut meaning = arg.get_long_help().or(arg.get_help()).unwrap_or_default().to_string();
     if arg.get_action().takes_values() {
@@ -68,7 +88,7 @@ fn row(arg: &Arg) -> String {
         meaning.extend(arg.get_default_values().iter().map(|it| format!(" [default: {}]", it.display())));
     }
     let cell = |text: String| text.replace('|', "\\|").replace('\n', " ");
-    format!("| `{short}{}` | {} |\n", cell(arg.to_string()), cell(meaning).trim())
+    Row { flag, text: format!("| `{short}{}` | {} |\n", cell(arg.to_string()), cell(meaning).trim()) }
 }
 
 fn indented(text: impl ToString) -> String {

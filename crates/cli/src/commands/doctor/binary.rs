@@ -35,7 +35,7 @@ pub fn check(job: &Description, described: &Program, findings: &mut Findings) ->
     let Ok(program) = Elf::parse(&bytes) else {
         let text = format!(
             "{shown} is a script, so the program in it was not examined. Give the doctor that one too, and see \
-             what docs/limits.md says of scripts."
+             docs/scripts.md."
         );
         findings.warn(Topic::Program, text);
         return 0;
