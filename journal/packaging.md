@@ -30,4 +30,14 @@ A build on Debian 12, with glibc 2.36, needs no symbol later than 2.34. So `make
 
 ## Spack
 
-Spack loads the recipe, and `spack spec regrow` solves it. `spack install` has not been tried to its end, since it could not download Spack's own compiler wrapper.
+The recipe was tried with a development version of Spack 1.3 on Debian 12, with GCC 12, make and Rust 1.95 as externals. It needed no change.
+
+| Step | Result |
+|---|---|
+| `spack audit packages regrow`, `spack spec regrow` | pass |
+| `spack install`, in an environment | builds in 4 min 38 s, on eight busy cores |
+| `spack load regrow`, then `regrow demo` | survives its killed machine |
+| a package with `depends_on("mpi")`, and programs in C, C++ and `mpi_f08` | all build. The last two were run, and the C++ one survived a restart |
+
+Spack's downloads were out of reach, so its own `compiler-wrapper` was built from a checkout of that repository, with `spack develop`.
+Not tried: a Rust that Spack builds, an earlier Spack, and any real package on top, such as HDF5. Cargo needs its registry or its cache during the build.
