@@ -155,6 +155,9 @@ pub enum Message {
         from: MachineId,
         to: MachineId,
     },
+    /// Tries a link, or keeps it in use. It is answered at once, and neither takes a detour.
+    Ping,
+    Pong,
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Ack`].

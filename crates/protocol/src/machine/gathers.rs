@@ -18,6 +18,8 @@ use std::time::Duration;
 /// A repeated question brings the whole answer again, which must not fill a slow link.
 const FIRST_REMINDER: Duration = Duration::from_millis(100);
 const LAST_REMINDER: Duration = Duration::from_millis(800);
+/// After this long a gather takes detours whatever pings say. A link may carry those, and lose every long answer.
+const DISTRUST: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Gather {
@@ -111,7 +113,13 @@ impl Gathers {
         for (&id, gather) in &mut self.known {
             if !gather.awaited.is_empty() && cx.now >= gather.asked + gather.reminder {
                 (gather.asked, gather.reminder) = (cx.now, LAST_REMINDER.min(gather.reminder * 2));
-                gather.awaited.keys().for_each(|&other| seat.note_silence(other, gather.began, cx.now));
+                for &other in gather.awaited.keys() {
+                    if cx.now < gather.began + DISTRUST {
+                        seat.note_silence(other, gather.began, cx);
+                    } else {
+                        seat.go_round(other, gather.began, cx.now);
+                    }
+                }
                 gather.pass_on(id, seat, cx);
             }
         }

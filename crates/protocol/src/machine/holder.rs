@@ -86,6 +86,12 @@ impl Holder {
         }
     }
 
+    pub fn handle_pong(&mut self, from: Peer) {
+        if let (Some(seat), Peer::Machine(from)) = (&mut self.seat, from) {
+            seat.hear_pong(from);
+        }
+    }
+
     /// Asks, in one gather, for all that recoveries have come to want.
     pub fn gather(&mut self, slots: &Slots, cx: &mut Context<impl World>) {
         let Some(seat) = &self.seat else { return };
@@ -112,6 +118,7 @@ impl Holder {
         if let Some(seat) = &mut self.seat {
             self.gathers.remind(seat, cx);
             self.sweeps.remind(seat, cx);
+            seat.keep_warm(cx);
         }
     }
 

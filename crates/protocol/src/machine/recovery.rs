@@ -156,6 +156,9 @@ impl Recovery {
     }
 
     pub fn advance(&mut self, gathers: &Gathers, cx: &mut Context<impl World>) -> Progress {
+        if self.began.is_none() {
+            self.warm_new_set(cx);
+        }
         if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {
             (self.began, self.asked) = (self.began.or(Some(cx.now)), Some(cx.now));
             self.seal(cx);
@@ -238,6 +241,16 @@ impl Recovery {
 
     fn is_idle(&self) -> bool {
         if self.checkpoint.is_none() { self.fetching.is_empty() } else { self.reading.is_none() }
+    }
+
+    /// The rank can release nothing until its new loggers have answered, and a spare has no connections to them yet.
+    fn warm_new_set(&self, cx: &mut Context<impl World>) {
+        let set = cx.roster.placement(self.incarnation_id.rank).and_then(|placement| placement.sets.last());
+        for &member in set.iter().flat_map(|set| &set.members[..]).filter(|&&it| it != cx.config.me) {
+            if !self.sets.iter().any(|old| old.members.contains(&member)) {
+                cx.world.send(Peer::Machine(member), &Message::Ping, &[]);
+            }
+        }
     }
 
     fn seal(&self, cx: &mut Context<impl World>) {

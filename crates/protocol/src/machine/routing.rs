@@ -53,6 +53,8 @@ impl Machine {
                 }
                 return;
             }
+            Message::Ping => return cx.world.send(peer, &Message::Pong, &[]),
+            Message::Pong => return self.holder.handle_pong(peer),
             Message::Inquire { writer, durable, discarded } => {
                 return replica(&mut self.replicas, writer.incarnation_id.rank)
                     .handle_inquiry(peer, writer, durable, discarded, cx);

@@ -117,10 +117,9 @@ impl Sweeps {
     pub fn remind(&mut self, seat: &mut Seat, cx: &mut Context<impl World>) {
         let patience = if self.is_open { REMINDER } else { REMINDER + cx.config.limits.between_sweeps };
         if (self.is_open || self.is_next_wanted) && cx.now >= self.spoke + patience {
-            self.awaited.iter().for_each(|&child| seat.note_silence(child, self.since, cx.now));
-            seat.parent
-                .filter(|_| !self.is_open)
-                .inspect(|&parent| seat.note_silence(parent, self.since, cx.now));
+            for &neighbour in self.awaited.iter().chain(&seat.parent.filter(|_| !self.is_open)) {
+                seat.note_silence(neighbour, self.since, cx);
+            }
             self.repeat(seat, cx);
         }
     }

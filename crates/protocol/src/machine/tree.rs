@@ -1,7 +1,10 @@
 //! A machine's place in the tree along which rounds, gathers and sweeps travel.
 //!
-//! A round can be given up, but a gather or a sweep needs every link of the tree. So what they have long had no answer to
-//! also takes a *detour*, through a third machine, and the answer comes back the same way.
+//! A round can be given up, but a gather or a sweep needs every link of the tree. So what they send on a link that seems
+//! bad also takes a *detour*, through a third machine, and the answer comes back the same way.
+//!
+//! Only an unanswered ping makes a link seem bad. While one machine is silent or recovering, all others wait for their
+//! neighbours, and each would otherwise open connections to its relays.
 
 use super::{Context, Peer, World};
 use crate::message::Message;
@@ -11,8 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const FAN_OUT: usize = 8;
-/// How long each way to a neighbour is tried.
+/// How long each way to a neighbour is tried, at least.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// How long a ping may go unanswered, and how soon it is repeated.
+const PING_PATIENCE: Duration = Duration::from_millis(400);
+const PING_AGAIN: Duration = Duration::from_millis(100);
+/// On some networks, a path that has been idle for half a minute takes seconds to carry a packet. See journal/cold-paths.md.
+const KEEP_WARM: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Seat {
@@ -22,6 +30,10 @@ pub struct Seat {
     relays: Vec<MachineId>,
     /// The relay for each neighbour that has one, and until when.
     detours: BTreeMap<MachineId, (MachineId, Time)>,
+    /// When the first and the latest ping were sent that each neighbour has yet to answer.
+    pings: BTreeMap<MachineId, [Time; 2]>,
+    /// When the link to the parent is next used for its own sake. Never in a tree of one level, whose machines are all partners.
+    next_warming: Option<Time>,
 }
 
 impl Seat {
@@ -45,7 +57,8 @@ impl Seat {
             parent: seat.checked_sub(1).map(|before| tree[before / FAN_OUT]),
             children: tree.iter().copied().skip(seat * FAN_OUT + 1).take(FAN_OUT).collect(),
             relays: tree[seat + 1..].iter().chain(&tree[..seat]).copied().take(FAN_OUT).collect(),
-            detours: BTreeMap::new(),
+            next_warming: (tree.len() > FAN_OUT + 1).then_some(Time::ZERO),
+            ..Seat::default()
         })
     }
 
@@ -60,13 +73,38 @@ impl Seat {
     }
 
     /// Call before repeating what `neighbour` has not answered `since` then.
-    pub fn note_silence(&mut self, neighbour: MachineId, since: Time, now: Time) {
+    pub fn note_silence(&mut self, neighbour: MachineId, since: Time, cx: &mut Context<impl World>) {
+        let pings = self.pings.get(&neighbour).copied();
+        let first = pings.map_or(cx.now, |[first, _]| first);
+        if pings.is_none_or(|[_, latest]| cx.now >= latest + PING_AGAIN) {
+            self.pings.insert(neighbour, [first, cx.now]);
+            cx.world.send(Peer::Machine(neighbour), &Message::Ping, &[]);
+        }
+        if cx.now >= first + PING_PATIENCE {
+            self.go_round(neighbour, since, cx.now);
+        }
+    }
+
+    pub fn hear_pong(&mut self, neighbour: MachineId) {
+        self.pings.remove(&neighbour);
+    }
+
+    /// A recovery needs every link of the tree at once, and only sweeps would use them between rounds.
+    pub fn keep_warm(&mut self, cx: &mut Context<impl World>) {
+        if let Some(parent) = self.parent.filter(|_| self.next_warming.is_some_and(|due| cx.now >= due)) {
+            self.next_warming = Some(cx.now + KEEP_WARM);
+            cx.world.send(Peer::Machine(parent), &Message::Ping, &[]);
+        }
+    }
+
+    /// Tries the relays in turn, each for as long as all before it, since the neighbour itself may be what has failed.
+    pub fn go_round(&mut self, neighbour: MachineId, since: Time, now: Time) {
         let (last, until) =
             self.detours.get(&neighbour).map_or((None, now), |&(relay, until)| (Some(relay), until));
         let mut relays = self.relays.iter().copied().filter(|&relay| relay != neighbour);
         let next = relays.clone().skip_while(|&relay| Some(relay) != last).nth(1).or_else(|| relays.next());
         if let Some(relay) = next.filter(|_| now >= until.max(since + PATIENCE)) {
-            self.take_detour(neighbour, relay, now);
+            self.detours.insert(neighbour, (relay, now + (now - since).min(4 * PATIENCE)));
         }
     }
 
