@@ -12,9 +12,9 @@ struct Source {
     is_throttled: bool,
 }
 
-/// There is one for each incarnation.
+/// There is one for each incarnation. A rank that has never sent to it costs only a null pointer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Merger(Vec<Source>);
+pub struct Merger(Vec<Option<Box<Source>>>);
 
 /// What to do with the oldest piece in a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,27 +29,27 @@ pub enum Fit<'a> {
 
 impl Merger {
     pub fn new(ranks: u32) -> Merger {
-        Merger(vec![Source::default(); ranks as usize])
+        Merger(vec![None; ranks as usize])
     }
 
     /// Call with each report. Says whether a piece that was early may no longer be.
     #[inline]
     pub fn note_report(&mut self, report: &Report) -> bool {
         let (Report::Throttle(source) | Report::Unthrottle(source)) = *report else { return false };
-        self.0[source as usize].is_throttled = matches!(report, Report::Throttle(_));
+        self.source_mut(source).is_throttled = matches!(report, Report::Throttle(_));
         true
     }
 
     #[inline]
     pub fn is_throttled(&self, source: Rank) -> bool {
-        self.0[source as usize].is_throttled
+        self.source(source).is_throttled
     }
 
     /// The part of a piece from the inbox that no lane has brought. It must be taken.
     /// An empty piece is the daemon's verdict on a wait, and counts unless the lane has brought more since.
     #[inline]
     pub fn trim<'a>(&mut self, source: Rank, bytes: &'a [u8], end: Mark) -> Option<&'a [u8]> {
-        let source = &mut self.0[source as usize];
+        let source = self.source_mut(source);
         let fresh =
             end.position.checked_sub(source.by_lane).filter(|&fresh| fresh > 0 || bytes.is_empty())?;
         source.taken = Some(end);
@@ -58,7 +58,7 @@ impl Merger {
 
     #[inline]
     pub fn fit<'a>(&self, source: Rank, at: u64, bytes: &'a [u8]) -> Fit<'a> {
-        let source = &self.0[source as usize];
+        let source = self.source(source);
         let Some(taken) = source.taken.filter(|taken| at <= taken.position) else { return Fit::Early };
         match bytes.get((taken.position - at) as usize..) {
             None | Some([]) => Fit::Stale,
@@ -69,7 +69,17 @@ impl Merger {
 
     #[inline]
     pub fn advance(&mut self, source: Rank, end: Mark) {
-        let source = &mut self.0[source as usize];
+        let source = self.source_mut(source);
         (source.taken, source.by_lane) = (Some(end), end.position);
+    }
+
+    #[inline]
+    fn source(&self, rank: Rank) -> &Source {
+        self.0[rank as usize].as_deref().unwrap_or(&Source { taken: None, by_lane: 0, is_throttled: false })
+    }
+
+    #[inline]
+    fn source_mut(&mut self, rank: Rank) -> &mut Source {
+        self.0[rank as usize].get_or_insert_default()
     }
 }
