@@ -100,14 +100,15 @@ impl Ledger {
         })
     }
 
-    pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) {
+    /// Gives the machines that it has ousted, for [`replace`](Self::replace).
+    pub(super) fn join(&mut self, id: MachineId, machine: &Machine, born: u64) -> BTreeSet<MachineId> {
         let predecessors = self.namesakes(machine).collect();
         self.revise();
         self.mark_lost(&predecessors, "a new daemon has taken its place", 0);
         self.admit(id, machine, None, born);
         self.begin_probation(id);
         self.record(What::MachineJoined { machine: machine.name.clone(), rack: machine.rack.clone() });
-        self.replace(&predecessors);
+        predecessors
     }
 
     pub(super) fn is_news(&self, silence: &Silence) -> bool {
@@ -201,7 +202,7 @@ impl Ledger {
     }
 
     /// Mends the sets after machines have come or gone, and restarts the ranks of those just `lost`.
-    fn replace(&mut self, lost: &BTreeSet<MachineId>) {
+    pub(super) fn replace(&mut self, lost: &BTreeSet<MachineId>) {
         if let Some(report) = self.obstacle(&BTreeSet::new()) {
             return self.halt(report);
         }
@@ -253,7 +254,9 @@ impl Ledger {
             let members = self.partners[machine].clone();
             let due = ReplicaSet { version: roster.version, writer: *incarnation, members };
             if !sets.last().is_some_and(|set| set.writer == due.writer && set.members == due.members) {
-                ranks.for_each(|rank| roster.ranks.update(rank, |rank| rank.sets.push(due.clone())));
+                let unused = Arc::make_mut(&mut roster.unused);
+                due.members.iter().for_each(|member| _ = unused.remove(member));
+                roster.ranks.update_alike(ranks, |rank| rank.sets.push(due));
             }
         }
         if roster.ranks != before {

@@ -178,7 +178,12 @@ impl Ledger {
 
     /// Applies commands that were decided together. Void ones change nothing.
     pub fn apply<'a>(&mut self, unix_ms: u64, commands: impl IntoIterator<Item = &'a Command>) {
+        // Mending the sets takes a look at every machine, and a whole rack may join at once.
+        let mut has_newcomers = false;
         for command in commands {
+            if !matches!(command, Command::Join { .. }) && std::mem::take(&mut has_newcomers) {
+                self.replace(&BTreeSet::new());
+            }
             if self.is_void(command) {
                 continue;
             }
@@ -186,7 +191,13 @@ impl Ledger {
             self.unix_ms = self.unix_ms.max(unix_ms);
             match command {
                 Command::Start(berths) => self.start(berths),
-                Command::Join { id, machine, born } => self.join(*id, machine, *born),
+                Command::Join { id, machine, born } => {
+                    let predecessors = self.join(*id, machine, *born);
+                    has_newcomers = predecessors.is_empty();
+                    if !has_newcomers {
+                        self.replace(&predecessors);
+                    }
+                }
                 Command::Silence(silence) => self.judge(silence),
                 Command::Propose(proposal) => self.grant(proposal),
                 Command::ReviewLinks(_) => self.links.review(),
@@ -196,6 +207,9 @@ impl Ledger {
                     self.voters.learners.clone_from(learners);
                 }
             }
+        }
+        if has_newcomers {
+            self.replace(&BTreeSet::new());
         }
         // In this order, since the drain of an idle machine may be over at once, and ranks may have been bound for that.
         self.advance_moves();

@@ -126,25 +126,40 @@ impl Pool {
 
     fn choose(&mut self, owner: usize, kept: &[usize]) -> Vec<usize> {
         kept.iter().for_each(|&member| self.machines[member].load -= 1);
-        let count = self.machines.len();
         let mut set = vec![owner];
         while set.len() < self.width {
-            let wants_new_rack = set.len() < self.k;
-            // Without k stores that have room no checkpoint becomes durable, which is worse than any load.
-            let needs_room = set.iter().filter(|&&member| self.machines[member].has_room).count() < self.k;
-            let rate = |machine: usize| {
-                let mates = self.rack_mates(&set, machine);
-                let Candidate { doubted, has_room, load, .. } = self.machines[machine];
-                let old_place = kept.iter().position(|&member| member == machine).unwrap_or(usize::MAX);
-                let burden = (needs_room && !has_room, load >= self.most_load(), !has_room);
-                let cost = (burden, wants_new_rack && mates > 0, old_place, doubted, load, mates);
-                (mates < self.rack_limit && !set.contains(&machine)).then_some((cost, machine))
-            };
-            let best =
-                (1..count).filter_map(|step| rate((owner + step) % count)).min_by_key(|&(cost, _)| cost);
-            set.push(best.expect("the width is what the racks allow").1);
+            set.push(self.next_member(&set, kept));
         }
         set.iter().for_each(|&member| self.machines[member].load += 1);
         set
+    }
+
+    /// The machine that costs least. Among equals it is the first after the set's owner.
+    fn next_member(&self, set: &[usize], kept: &[usize]) -> usize {
+        const NEW: usize = usize::MAX;
+        let (wants_new_rack, most_load) = (set.len() < self.k, self.most_load());
+        // Without k stores that have room no checkpoint becomes durable, which is worse than any load.
+        let needs_room = set.iter().filter(|&&member| self.machines[member].has_room).count() < self.k;
+        let cost = |machine: usize, old_place: usize, mates: usize| {
+            let Candidate { doubted, has_room, load, .. } = self.machines[machine];
+            let flaws = [needs_room && !has_room, load >= most_load, !has_room, wants_new_rack && mates > 0];
+            (u32::from_be_bytes(flaws.map(u8::from)), old_place, doubted, load, mates)
+        };
+        let rate = |machine: usize, old_place: usize| {
+            let mates = self.rack_mates(set, machine);
+            let fits = mates < self.rack_limit && !set.contains(&machine);
+            fits.then(|| (cost(machine, old_place, mates), machine))
+        };
+        let mut best = kept.iter().zip(0..).filter_map(|(&member, place)| rate(member, place)).min();
+        // Every daemon does this for each set that a rack touches. So it passes over all that cannot win.
+        if best.is_none_or(|((flaws, ..), _)| flaws > 0) {
+            for machine in (set[0] + 1..self.machines.len()).chain(0..set[0]) {
+                let beats_best = |cost| best.is_none_or(|(least, _)| cost < least);
+                if beats_best(cost(machine, NEW, 0)) {
+                    best = rate(machine, NEW).filter(|&(cost, _)| beats_best(cost)).or(best);
+                }
+            }
+        }
+        best.expect("the width is what the racks allow").1
     }
 }

@@ -26,12 +26,7 @@ impl Ledger {
     }
 
     pub(super) fn begin_era(&mut self) {
-        let roster = Arc::make_mut(&mut self.roster);
-        roster.era += u64::from(self.sweeps.carries);
-        let unused = Arc::make_mut(&mut roster.unused);
-        for set in roster.ranks.distinct().filter_map(|rank| rank.sets.last()) {
-            set.members.iter().for_each(|member| _ = unused.remove(member));
-        }
+        Arc::make_mut(&mut self.roster).era += u64::from(self.sweeps.carries);
     }
 
     pub(super) fn unused_mut(&mut self) -> &mut BTreeSet<MachineId> {

@@ -7,6 +7,7 @@ mod orders;
 mod placing;
 mod ranks;
 mod rounds;
+mod scale;
 mod shares;
 mod stores;
 mod sweeps;

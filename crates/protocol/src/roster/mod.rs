@@ -366,8 +366,12 @@ impl Roster {
 
     /// Those of a set's `members` that are [overloaded](MOST_LOAD).
     pub fn overloaded(&self, members: &[MachineId]) -> Vec<MachineId> {
-        let sets =
-            BTreeMap::from_iter(self.ranks.distinct().filter_map(|it| Some((it.machine, it.sets.last()?))));
+        // Few sets have any of them, and their lowest bytes rule out nearly all others.
+        let mut is_low_byte = [false; 256];
+        members.iter().for_each(|member| is_low_byte[member.0 as u8 as usize] = true);
+        let is_member = |id: &MachineId| is_low_byte[id.0 as u8 as usize] && members.contains(id);
+        let sets = self.ranks.distinct().filter_map(|it| Some((it.machine, it.sets.last()?)));
+        let sets = BTreeMap::from_iter(sets.filter(|(_, set)| set.members.iter().any(is_member)));
         let load = |member: &MachineId| sets.values().filter(|set| set.members.contains(member)).count();
         members.iter().copied().filter(|member| load(member) > MOST_LOAD * members.len()).collect()
     }

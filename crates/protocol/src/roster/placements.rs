@@ -66,14 +66,20 @@ impl Placements {
     }
 
     pub fn update(&mut self, rank: Rank, change: impl FnOnce(&mut Placement)) {
-        let at = self.run_of(rank as usize);
+        self.update_alike(rank..rank + 1, change);
+    }
+
+    /// `ranks` must have equal placements.
+    pub fn update_alike(&mut self, ranks: Range<Rank>, change: impl FnOnce(&mut Placement)) {
+        let at = self.run_of(ranks.start as usize);
         let (start, old) = (self.start_of(at), self.0[at].clone());
+        assert!(!ranks.is_empty() && ranks.end <= old.end, "{ranks:?} are not within one run");
         let mut placement = Placement::clone(&old.placement);
         change(&mut placement);
         placement.sets.shrink_to_fit();
 
-        let before = (start < rank).then(|| Run { end: rank, ..old.clone() });
-        let own = Run { end: rank + 1, placement: Arc::new(placement) };
+        let before = (start < ranks.start).then(|| Run { end: ranks.start, ..old.clone() });
+        let own = Run { end: ranks.end, placement: Arc::new(placement) };
         let after = (own.end < old.end).then_some(old);
         let runs = Arc::make_mut(&mut self.0);
         runs.splice(at..=at, [before, Some(own), after].into_iter().flatten());
