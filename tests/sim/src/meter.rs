@@ -22,6 +22,7 @@ pub struct Traffic {
     /// These are part of `protocol`.
     pub gathers: Flow,
     pub sweeps: Flow,
+    pub detours: Flow,
     pub control_sent: Flow,
     pub control_received: Flow,
     pub checkpoints_sent: u64,
@@ -70,6 +71,7 @@ impl Meter {
         match packet.message {
             Message::Gather { .. } | Message::Gathered { .. } => sender.gathers.add(len),
             Message::Sweep { .. } | Message::Swept { .. } => sender.sweeps.add(len),
+            Message::Detour { .. } => sender.detours.add(len),
             _ => {}
         }
         self.connect(Channel::Data, from, to);

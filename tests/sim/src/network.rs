@@ -14,7 +14,7 @@ pub type Node = usize;
 /// A path goes cold once it has carried nothing for this long.
 const WARM_FOR: Duration = Duration::from_secs(30);
 
-pub const NODE_BITS: u32 = 12;
+pub const NODE_BITS: u32 = 14;
 
 pub fn node(id: MachineId) -> Node {
     id.0 as usize & ((1 << NODE_BITS) - 1)

@@ -6,6 +6,7 @@ use regrow_sim::scale::{Figures, Loss, Trial};
 fn trial(spares: usize, lose: &[Loss]) -> Trial {
     Trial {
         machines: 32,
+        ranks: 8,
         racks: 8,
         spares,
         layout: Layout::Blocks,
@@ -16,6 +17,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         link_mib_s: 100,
         cold_ms: 0,
         readings: 0,
+        model_consensus: false,
         seed: 0,
     }
 }
@@ -56,4 +58,11 @@ fn a_halo_that_carries_its_readings_survives_the_loss_of_a_rack() {
 #[test]
 fn coded_checkpoints_outlast_a_loss_during_a_racks_repair_and_then_another_rack() {
     survive(Trial { shares: true, racks: 16, ..trial(2, &[Loss::RackThenOne, Loss::Rack]) });
+}
+
+#[test]
+fn machines_that_only_wait_for_a_silent_one_take_no_detours() {
+    let carrying = Trial { readings: 1, machines: 128, ranks: 2, racks: 32, ..trial(1, &[Loss::One]) };
+    let repair = &survive(Trial { model_consensus: true, ..carrying }).repairs[0];
+    assert!((1..32).contains(&repair.load.on_detours), "{repair}");
 }

@@ -13,7 +13,7 @@ use regrow_protocol::{MachineId, Time};
 use std::time::Duration;
 
 /// Every machine pays for each decision, so a large job makes fewer and larger ones.
-const PAUSE_PER_MACHINE: Duration = Duration::from_micros(50);
+pub const PAUSE_PER_MACHINE: Duration = Duration::from_micros(50);
 /// Enough to climb the tree. It ends a loop between machines that differ about the tree.
 pub(super) const MOST_HOPS: u8 = 8;
 /// What the leader drops is submitted again.

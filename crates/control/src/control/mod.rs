@@ -20,6 +20,7 @@ use crate::swim::Swim;
 use crate::watch::Watch;
 use crate::{Config, JobState, Ledger, Standing, View, pace};
 use deciding::Agenda;
+pub use deciding::PAUSE_PER_MACHINE;
 use detecting::Neighbours;
 use leaving::Farewell;
 use rand::rngs::Xoshiro256PlusPlus;

@@ -18,6 +18,8 @@ pub struct Copies {
     /// Each rank's log from the start of the job, as far as any checkpoint that has left it.
     checkpointed: BTreeMap<Rank, Vec<u8>>,
     racks: BTreeMap<MachineId, String>,
+    /// The rosters that it has seen. Each real member shows it every one.
+    versions: BTreeSet<u64>,
     had_few_racks: bool,
     had_enough_racks: bool,
 }
@@ -43,7 +45,7 @@ struct Life {
 impl Copies {
     pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
         match *fact {
-            Fact::Decided(roster) => {
+            Fact::Decided(roster) if self.versions.insert(roster.version) => {
                 for (&id, machine) in roster.machines.iter() {
                     self.racks.entry(id).or_insert_with(|| machine.rack.clone());
                 }

@@ -8,12 +8,14 @@ use crate::daemon::{self, Daemon};
 use crate::env::{self, Env, trace};
 use crate::faults;
 use crate::network::{Health, Node, Plane, node};
-use regrow_control::{Berth, Command, Ledger, Silence, deal_ranks};
+use regrow_control::{Berth, Command, Ledger, PAUSE_PER_MACHINE, Silence, deal_ranks};
 use regrow_protocol::{MachineId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const RETRY: Duration = Duration::from_millis(100);
+/// A larger job has its commands decided in batches, as far apart as a real leader's.
+const FEW_MACHINES: usize = 64;
 
 #[derive(Debug)]
 pub enum Event {
@@ -21,6 +23,7 @@ pub enum Event {
     /// A machine asks for a command, until it gets through.
     Submit(Node, Command),
     Decide(Command),
+    DecideBatch,
     /// The failure detector looks around.
     Review,
     /// A machine hears of the latest roster, if it can.
@@ -32,6 +35,8 @@ pub struct Model {
     silent_since: BTreeMap<MachineId, Time>,
     /// A verdict is on its way.
     is_judging: bool,
+    batch: Vec<Command>,
+    next_batch: Time,
 }
 
 impl Model {
@@ -42,7 +47,13 @@ impl Model {
             .storing(env.scenario.copies);
         let ledger = env.scenario.past().iter().fold(ledger, Ledger::going_on_from);
         let ledger = ledger.rebalancing_after(env.scenario.rebalance_after);
-        Model { ledger, silent_since: BTreeMap::new(), is_judging: false }
+        Model {
+            ledger,
+            silent_since: BTreeMap::new(),
+            is_judging: false,
+            batch: Vec::new(),
+            next_batch: Time::ZERO,
+        }
     }
 
     pub fn handle(&mut self, event: Event, daemons: &[Daemon], env: &mut Env) {
@@ -57,7 +68,7 @@ impl Model {
                         .then(|| (daemon.here.id, daemon.description.clone())),
                     voter: None,
                 };
-                self.decide(&Command::Start(daemons.iter().zip(blocks).map(berth).collect()), env);
+                self.decide(&[Command::Start(daemons.iter().zip(blocks).map(berth).collect())], env);
                 self.review(env);
             }
             Event::Submit(from, _) if env.network.is_dead(from) => {}
@@ -70,9 +81,20 @@ impl Model {
                     after(RETRY, Event::Submit(from, command), env);
                 }
             }
+            Event::Decide(command @ Command::Propose(_)) if daemons.len() > FEW_MACHINES => {
+                if self.batch.is_empty() {
+                    after(self.next_batch.saturating_sub(env.now), Event::DecideBatch, env);
+                }
+                self.batch.push(command);
+            }
             Event::Decide(command) => {
                 self.is_judging &= !matches!(command, Command::Silence(_));
-                self.decide(&command, env);
+                self.decide(&[command], env);
+            }
+            Event::DecideBatch => {
+                self.next_batch = env.now + PAUSE_PER_MACHINE * daemons.len() as u32;
+                let batch = std::mem::take(&mut self.batch);
+                self.decide(&batch, env);
             }
             Event::Review => self.review(env),
             Event::Inform(to) if env.network.is_dead(to) => {}
@@ -96,10 +118,12 @@ impl Model {
         }
     }
 
-    fn decide(&mut self, command: &Command, env: &mut Env) {
+    fn decide(&mut self, commands: &[Command], env: &mut Env) {
         let before = self.ledger.roster().clone();
-        trace!(env, "decided: {command:?}");
-        self.ledger.apply(env.now.as_millis() as u64, [command]);
+        for command in commands {
+            trace!(env, "decided: {command:?}");
+        }
+        self.ledger.apply(env.now.as_millis() as u64, commands);
         let roster = self.ledger.roster();
         if roster.version > before.version {
             env.observe(Fact::Decided(roster));

@@ -46,10 +46,14 @@ pub struct Load {
     /// Sent in all.
     pub gathers: Flow,
     pub sweeps: Flow,
+    /// How many machines sent or passed on any of those by a detour.
+    pub on_detours: usize,
     /// A second, sent and received.
     pub control_bytes: f64,
     pub control_messages: f64,
     pub peers: u64,
+    /// Over all machines.
+    pub mean_peers: f64,
     pub connections: u64,
     pub checkpoint_bytes_sent: u64,
     pub checkpoint_bytes_received: u64,
@@ -72,11 +76,13 @@ impl Load {
             ],
             gathers: Flow { messages: most(|it| it.gathers.messages), bytes: most(|it| it.gathers.bytes) },
             sweeps: Flow { messages: most(|it| it.sweeps.messages), bytes: most(|it| it.sweeps.bytes) },
+            on_detours: machines.iter().filter(|it| it.detours.messages > 0).count(),
             protocol_bytes: per_payload(|it| it.protocol.bytes),
             protocol_messages: per_payload(|it| it.protocol.messages),
             control_bytes: per_second(|it| it.control_sent.bytes + it.control_received.bytes),
             control_messages: per_second(|it| it.control_sent.messages + it.control_received.messages),
             peers: most(|it| it.peers.len() as u64),
+            mean_peers: all(|it| it.peers.len() as u64) / machines.len().max(1) as f64,
             connections: most(|it| it.connections.len() as u64),
             checkpoint_bytes_sent: most(|it| it.checkpoints_sent),
             checkpoint_bytes_received: most(|it| it.checkpoints_received),
@@ -118,7 +124,7 @@ impl fmt::Display for Repair {
 impl fmt::Display for Load {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Load { protocol_bytes, protocol_messages, control_bytes, control_messages, .. } = self;
-        let Load { peers, connections, ranks_hosted, ranks_replicated, .. } = self;
+        let Load { peers, mean_peers, connections, ranks_hosted, ranks_replicated, .. } = self;
         let [sent, received] =
             [self.checkpoint_bytes_sent, self.checkpoint_bytes_received].map(|it| it >> 20);
         writeln!(
@@ -129,9 +135,13 @@ impl fmt::Display for Load {
         writeln!(f, "    carried      {most:.0} bytes a payload, and {mean:.0} over all machines")?;
         writeln!(f, "    gathers      {} bytes in {} messages", gathers.bytes, gathers.messages)?;
         writeln!(f, "    sweeps       {} bytes in {} messages", sweeps.bytes, sweeps.messages)?;
+        writeln!(f, "    detours      {} machines", self.on_detours)?;
         writeln!(f, "    control      {control_bytes:.0} bytes in {control_messages:.0} messages a second")?;
         writeln!(f, "    checkpoints  {sent} MiB sent, {received} MiB received")?;
-        writeln!(f, "    peers        {peers}, with {connections} connections")?;
+        writeln!(
+            f,
+            "    peers        {peers}, with {connections} connections, and {mean_peers:.1} over all machines"
+        )?;
         writeln!(f, "    ranks        {ranks_hosted} hosted, a replica for {ranks_replicated}")
     }
 }

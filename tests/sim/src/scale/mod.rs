@@ -10,6 +10,7 @@ pub use figures::{Figures, Load, Repair};
 pub use loss::Loss;
 
 use crate::meter::{Meter, Traffic};
+use crate::network::NODE_BITS;
 use crate::workload::{Op, Workload};
 use crate::{CarrySettings, LaneSettings, Layout, Scenario, Sim};
 use regrow_protocol::Copies;
@@ -20,7 +21,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 const REPLICAS: usize = 3;
-const RANKS_PER_MACHINE: u32 = 8;
 const STEP: Duration = Duration::from_millis(500);
 /// Hundreds of these pass before a daemon saves their readings. The first open the lanes, and are learnt.
 const QUICK_STEP: Duration = Duration::from_micros(200);
@@ -32,9 +32,12 @@ const PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Trial {
-    /// Machines that start with 8 ranks each: an even number, from 6
+    /// Machines that start with ranks: an even number, from 6
     #[arg(long, default_value_t = 512)]
     pub machines: usize,
+    /// On each of those
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(2..=256))]
+    pub ranks: u32,
     #[arg(long, default_value_t = 16)]
     pub racks: usize,
     /// Further machines, that start with no ranks
@@ -63,6 +66,9 @@ pub struct Trial {
     /// Read a clock this often in each step, and carry the receipts. The steps then take 200 us, and the calm lasts 20 of them
     #[arg(long, default_value_t = 0)]
     pub readings: usize,
+    /// Model Raft and gossip. Otherwise each machine has its own ledger, and 10,000 of those need over 60 GiB
+    #[arg(long)]
+    pub model_consensus: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -90,10 +96,14 @@ impl Trial {
     }
 
     fn scenario(&self) -> Result<Scenario, String> {
+        if self.machines + self.spares > 1 << NODE_BITS {
+            return Err(format!("at most {} machines can be simulated, with the spares", 1 << NODE_BITS));
+        } else if self.model_consensus && self.lose.contains(&Loss::LeadersRack) {
+            return Err("the model of consensus has no leader whose rack could be lost".into());
+        }
         // Each machine has a strip of a row, and so four other machines for neighbours, or three in a small job.
         let is_fit = |across: &usize| {
-            self.machines.is_multiple_of(*across)
-                && across * across * RANKS_PER_MACHINE as usize >= self.machines
+            self.machines.is_multiple_of(*across) && across * across * self.ranks as usize >= self.machines
         };
         let Some(across) = (2..=self.machines / 3).find(is_fit) else {
             return Err(format!(
@@ -104,7 +114,7 @@ impl Trial {
         // Nobody gets on during a stall, so these steps outlast the losses.
         let busy = Duration::from_secs(self.calm_seconds) + 2 * CHECKPOINT_EVERY * self.lose.len() as u32;
         let steps = (busy.as_millis() / STEP.as_millis()) as u64;
-        let (width, height) = (across as u32 * RANKS_PER_MACHINE, (self.machines / across) as u32);
+        let (width, height) = (across as u32 * self.ranks, (self.machines / across) as u32);
         let mut workload = match self.readings {
             0 => Workload::halo(width, height, steps, &[Op::Compute(STEP)]),
             readings => {
@@ -119,7 +129,7 @@ impl Trial {
             spares: self.spares,
             racks: self.racks.max(1),
             layout: self.layout,
-            real_control: true,
+            real_control: !self.model_consensus,
             copies: if self.shares { Copies::Coded } else { Copies::Whole },
             lanes: (self.readings > 0).then_some(LaneSettings::STEADY),
             carrying: CarrySettings::roomy(Mode::Carry),
