@@ -13,6 +13,7 @@ mod fetching;
 
 use super::gathers::Gathers;
 use super::standstill::{self, Need, Standstill};
+use super::tree::may_have_cold_paths;
 use super::{Context, Manifest, Peer, World};
 use crate::message::{Message, ReceiptLog, Want};
 use crate::receipt::Receipt;
@@ -156,7 +157,7 @@ impl Recovery {
     }
 
     pub fn advance(&mut self, gathers: &Gathers, cx: &mut Context<impl World>) -> Progress {
-        if self.began.is_none() {
+        if self.began.is_none() && may_have_cold_paths(cx.roster) {
             self.warm_new_set(cx);
         }
         if self.asked.is_none_or(|asked| cx.now >= asked + RETRY) {

@@ -32,8 +32,13 @@ pub struct Seat {
     detours: BTreeMap<MachineId, (MachineId, Time)>,
     /// When the first and the latest ping were sent that each neighbour has yet to answer.
     pings: BTreeMap<MachineId, [Time; 2]>,
-    /// When the link to the parent is next used for its own sake. Never in a tree of one level, whose machines are all partners.
-    next_warming: Option<Time>,
+    /// When the link to the parent is next used for its own sake.
+    next_warming: Time,
+}
+
+/// In a small job, gossip alone keeps them in use.
+pub fn may_have_cold_paths(roster: &Roster) -> bool {
+    roster.machines.len() > FAN_OUT + 1
 }
 
 impl Seat {
@@ -57,7 +62,6 @@ impl Seat {
             parent: seat.checked_sub(1).map(|before| tree[before / FAN_OUT]),
             children: tree.iter().copied().skip(seat * FAN_OUT + 1).take(FAN_OUT).collect(),
             relays: tree[seat + 1..].iter().chain(&tree[..seat]).copied().take(FAN_OUT).collect(),
-            next_warming: (tree.len() > FAN_OUT + 1).then_some(Time::ZERO),
             ..Seat::default()
         })
     }
@@ -91,8 +95,10 @@ impl Seat {
 
     /// A recovery needs every link of the tree at once, and only sweeps would use them between rounds.
     pub fn keep_warm(&mut self, cx: &mut Context<impl World>) {
-        if let Some(parent) = self.parent.filter(|_| self.next_warming.is_some_and(|due| cx.now >= due)) {
-            self.next_warming = Some(cx.now + KEEP_WARM);
+        if let Some(parent) =
+            self.parent.filter(|_| cx.now >= self.next_warming && may_have_cold_paths(cx.roster))
+        {
+            self.next_warming = cx.now + KEEP_WARM;
             cx.world.send(Peer::Machine(parent), &Message::Ping, &[]);
         }
     }

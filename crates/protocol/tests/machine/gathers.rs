@@ -211,3 +211,23 @@ fn the_start_of_a_resumed_job_needs_no_gather() {
     let acts = lone.place(0, &[set(3, 1, &[ME, B, C])]);
     assert!(matches!(acts[..], [Act::Archive(_)]), "{acts:?}");
 }
+
+#[test]
+fn a_gather_takes_a_detour_only_to_a_neighbour_that_answers_no_ping() {
+    let mut lone = running(carrying());
+    restart_neighbour(&mut lone);
+    ask(&mut lone, 1, 0);
+    let mut detoured = std::collections::BTreeSet::new();
+    for _ in 0..50 {
+        for act in lone.wait(std::time::Duration::from_millis(100)) {
+            match act {
+                Act::Send(Peer::Machine(to), Message::Ping, _) if to != D => {
+                    lone.hear(to, Message::Pong, &[]);
+                }
+                Act::Send(_, Message::Detour { to, .. }, _) => _ = detoured.insert(to),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(detoured, [D].into());
+}
