@@ -15,8 +15,9 @@ pub const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
 const NEGLIGIBLE: u32 = 200;
 /// The time that a replay takes, as a part of the time that the same steps first took.
 const REPLAY: f64 = 0.7;
-/// A new job counts as watched for this long, with half a loss seen.
-const PRIOR_WATCH: Duration = Duration::from_secs(600);
+/// A new job counts as watched for this long, with half a loss seen. Of those that were tried, this is never far from the best
+/// interval, whether a machine is lost every minute or every six hours. See journal/choosing-the-interval.md.
+const PRIOR_WATCH: Duration = Duration::from_secs(120);
 /// The bytes of a rank's memory for which a checkpoint costs a second, at best.
 const CHECKPOINT_RATE: f64 = (256 << 20) as f64;
 /// The bytes of budget whose first use costs a second. A log asks for a checkpoint when it has touched half.
