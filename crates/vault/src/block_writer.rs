@@ -2,6 +2,7 @@
 
 use crate::Failure;
 use crate::block::Head;
+use crate::buffers::Buffers;
 use crate::direct_writer::DirectWriter;
 use crate::room::is_in_memory;
 use crate::stored_file::Index;
@@ -27,7 +28,7 @@ pub struct BlockWriter<'a> {
 enum Way<'a> {
     /// Only for a file in memory. On a disk, a mapping would turn errors into signals.
     Mapped(InMemory<'a>),
-    Direct(DirectWriter),
+    Direct(DirectWriter<'a>),
     Cached,
 }
 
@@ -39,15 +40,15 @@ struct InMemory<'a> {
     next: u64,
 }
 
-impl BlockWriter<'_> {
+impl<'a> BlockWriter<'a> {
     /// No more than `room` bytes will be written, of which `memory` may wait for a disk.
-    pub fn new(file: &File, room: u64, memory: u64) -> io::Result<BlockWriter<'_>> {
+    pub fn new(file: &'a File, room: u64, buffers: &'a Buffers, memory: u64) -> io::Result<Self> {
         let way = if is_in_memory(file)? {
             let backed = file.metadata()?.blocks() * 512;
             Mapped::new(file.as_fd(), room)
                 .map_or(Way::Cached, |mapped| Way::Mapped(InMemory { mapped, backed, next: 0 }))
         } else if room >= LEAST_DIRECT && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            Way::Direct(DirectWriter::new(file, memory)?)
+            Way::Direct(DirectWriter::new(file, buffers, memory)?)
         } else {
             Way::Cached
         };

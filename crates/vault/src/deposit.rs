@@ -201,7 +201,7 @@ impl Store {
         work: impl FnOnce(&mut BlockWriter) -> Result<(), Failure>,
     ) -> Result<Arc<StoredFile>, Failure> {
         let index = self.buffers.lend(file.room, |memory| {
-            let mut writer = file.writer(memory)?;
+            let mut writer = file.writer(&self.buffers, memory)?;
             work(&mut writer)?;
             writer.finish().map_err(Failure::Write)
         });

@@ -4,8 +4,9 @@
 //! the disk frees them, some rank would always be stopped. So a writer that may have no more pages waits for a *beat* at which
 //! all others fill theirs, and which comes before the disk runs out of work. See journal/storing-checkpoints.md.
 
+use crate::buffers::Buffers;
+use crate::page::{PAGE, Page};
 use crate::stored_file::SECTOR;
-use memmap2::{Advice, MmapMut};
 use regrow_beat::{BEAT, until_next};
 use regrow_huge_pages::HUGE;
 use std::fs::File;
@@ -15,15 +16,11 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-const PAGE: usize = HUGE as usize;
-
 /// The beats are [`BEAT`], halved up to so many times. Writers that choose different ones then still meet at the longer.
 const HALVINGS: u32 = 4;
 
-/// An aligned huge page lies somewhere in it.
-struct Page(MmapMut);
-
-pub struct DirectWriter {
+pub struct DirectWriter<'a> {
+    buffers: &'a Buffers,
     current: Page,
     filled: usize,
     /// How many other pages it may have, and how many of those the thread has.
@@ -35,27 +32,9 @@ pub struct DirectWriter {
     time_per_page: Duration,
 }
 
-impl Page {
-    fn new() -> io::Result<Page> {
-        let page = Page(MmapMut::map_anon(2 * PAGE)?);
-        // Small pages only cost more.
-        let _ = page.0.advise_range(Advice::HugePage, page.start(), PAGE);
-        Ok(page)
-    }
-
-    fn start(&self) -> usize {
-        self.0.as_ptr().addr().wrapping_neg() % PAGE
-    }
-
-    fn bytes(&mut self) -> &mut [u8] {
-        let start = self.start();
-        &mut self.0[start..][..PAGE]
-    }
-}
-
-impl DirectWriter {
+impl<'a> DirectWriter<'a> {
     /// `file` has `O_DIRECT`. It is given two pages even if `memory` is less.
-    pub fn new(file: &File, memory: u64) -> io::Result<DirectWriter> {
+    pub fn new(file: &File, buffers: &'a Buffers, memory: u64) -> io::Result<DirectWriter<'a>> {
         let (file, (to_write, pages), (give_back, written)) = (file.try_clone()?, channel(), channel());
         let write = move |((mut page, len), offset): ((Page, usize), u64)| {
             let began = Instant::now();
@@ -65,8 +44,8 @@ impl DirectWriter {
         let work = move || pages.iter().zip((0..).step_by(PAGE)).all(write);
         thread::Builder::new().name("vault-write".into()).spawn(work)?;
         let others = (memory / HUGE).max(2) as usize - 1;
-        let (current, time_per_page) = (Page::new()?, Duration::ZERO);
-        Ok(DirectWriter { current, filled: 0, others, lent: 0, to_write, written, time_per_page })
+        let (current, time_per_page) = (buffers.page()?, Duration::ZERO);
+        Ok(DirectWriter { buffers, current, filled: 0, others, lent: 0, to_write, written, time_per_page })
     }
 
     /// Lends the place of the next `len` bytes, if that is within one page. They count as written.
@@ -89,13 +68,13 @@ impl DirectWriter {
         self.to_write
             .send((self.current, self.filled.next_multiple_of(SECTOR)))
             .expect("the thread is there");
-        self.written.iter().take(self.lent + 1).try_for_each(|outcome| outcome.map(drop))
+        self.written.iter().take(self.lent + 1).try_for_each(|outcome| outcome.map(|(page, _)| self.buffers.keep(page)))
     }
 
     fn turn_page(&mut self) -> io::Result<()> {
         let next = match self.written.try_recv() {
             Ok(written) => self.take_back(written?),
-            Err(_) if self.lent < self.others => Page::new()?,
+            Err(_) if self.lent < self.others => self.buffers.page()?,
             Err(_) => {
                 let page = self.take_back(self.written.recv().expect("the thread is there")?);
                 let is_in_time = |&beat: &Duration| beat <= self.time_per_page * self.lent as u32;

@@ -21,6 +21,8 @@ pub mod fuzz;
 mod gather;
 mod loan;
 mod message;
+#[expect(unsafe_code, reason = "lets the kernel take idle memory")]
+mod page;
 mod patience;
 mod preparer;
 #[expect(unsafe_code, reason = "sets the scheduling policy")]
