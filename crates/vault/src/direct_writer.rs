@@ -68,7 +68,10 @@ impl<'a> DirectWriter<'a> {
         self.to_write
             .send((self.current, self.filled.next_multiple_of(SECTOR)))
             .expect("the thread is there");
-        self.written.iter().take(self.lent + 1).try_for_each(|outcome| outcome.map(|(page, _)| self.buffers.keep(page)))
+        self.written
+            .iter()
+            .take(self.lent + 1)
+            .try_for_each(|outcome| outcome.map(|(page, _)| self.buffers.keep(page)))
     }
 
     fn turn_page(&mut self) -> io::Result<()> {

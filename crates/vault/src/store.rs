@@ -29,7 +29,7 @@ pub struct Store {
     pub store_dir: StoreDir,
     pub fullness: Fullness,
     pub held: Mutex<HashMap<CopyId, Arc<Synced>>>,
-    /// Each rank's last copy to prove damaged, and why. Whoever asks for it next is told that cause.
+    /// Each rank's last copy to prove damaged, and why. Whoever asks for it is told that cause, until another arrives.
     pub damaged: Mutex<HashMap<Rank, (CopyId, String)>>,
     /// Copies that are no longer held, and whose files are still there.
     pub superseded: Mutex<Vec<(Rank, Arc<Synced>)>>,
@@ -64,6 +64,7 @@ impl Store {
     }
 
     pub fn hold(&self, id: CopyId, copy: Synced) {
+        self.damaged.lock().unwrap().remove(&id.checkpoint.rank);
         let replaced = self.held.lock().unwrap().insert(id, Arc::new(copy));
         self.emit(Event::Arrived(id));
         drop(replaced);

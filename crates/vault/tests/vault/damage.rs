@@ -68,5 +68,9 @@ proptest! {
         other.vault.deposit(ID, blob.clone(), holder.place);
         assert_eq!(holder.arrival(), ID);
         other.assert_fetches(ID, holder.place, &blob);
+
+        holder.vault.remove(ID);
+        holder.vault.fetch(ID, vec![Place::Here.into()]);
+        assert!(matches!(holder.event(), Event::FetchFailed { reason, .. } if !reason.contains("damaged")));
     }
 }
