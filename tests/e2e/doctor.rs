@@ -170,6 +170,16 @@ fn disks_that_are_small_unwritable_shared_or_not_shared_are_named() {
 }
 
 #[test]
+fn a_store_is_sized_for_shares_unless_whole_copies_are_asked_for() {
+    let clinic = Clinic::new();
+    clinic.afflict(1, "mount -o remount,size=20m store");
+    for (copies, need) in [("coded", "checkpoints need 80.0 MiB"), ("whole", "checkpoints need 144.0 MiB")] {
+        let options = format!("{SMALL} {HOSTS} --rank-memory 24MiB --copies {copies}");
+        clinic.assert_finds(&options, &[("FATAL store 10.9.0.1:", need)]);
+    }
+}
+
+#[test]
 fn ports_that_are_taken_or_closed_are_named() {
     let clinic = Clinic::new();
     let drop = |rule| {

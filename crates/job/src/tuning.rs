@@ -228,7 +228,7 @@ impl Room {
     }
 
     /// What all copies or shares of `bytes` of images add up to.
-    fn stored(&self, bytes: u64) -> u64 {
+    pub fn stored(&self, bytes: u64) -> u64 {
         let shares = self.machines.min(self.copies.most_shares(self.k as usize) as u64);
         if shares <= self.k || self.state < Limits::default().least_coded {
             return self.k * bytes;

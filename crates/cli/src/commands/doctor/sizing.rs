@@ -18,6 +18,8 @@ use std::time::Duration;
 /// A rank's share of its daemon, and its own inbox and outbox.
 const OVERHEAD: u64 = 32 << 20;
 const CORES_FOR_A_DAEMON: u64 = 2;
+/// The largest rank that fits is scaled from one of this size, since small ones are not stored as shares.
+const LARGE_RANK: u64 = 1 << 30;
 
 /// The memory of one rank, which is what a checkpoint holds.
 #[derive(Clone, Copy)]
@@ -53,15 +55,19 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
             );
             findings.on(name).warn(Topic::Cpus, text);
         }
-        least_log = least_log.min(log_room(job, state.bytes, ranks, facts));
-        check_memory(job, state.bytes, ranks, name, facts, findings);
+        let room = room(job, state.bytes, ranks, facts);
+        // What a daemon would allow each of its ranks' logs, if all were equally busy.
+        least_log = least_log.min((room.log_pool() / ranks).max(room.least_budget()));
+        check_memory(job, room, name, facts, findings);
+        let large = Room { state: LARGE_RANK, ..room };
+        let largest_within = |bytes: u64, need: u64| (bytes as f64 * LARGE_RANK as f64 / need as f64) as u64;
         if let Some(disk) = facts.store.filter(|_| job.protection) {
-            check_store(job, state, ranks, name, disk, findings);
-            roomiest_rank = roomiest_rank.min(disk.free / (2 * u64::from(job.k) * ranks));
+            check_store(job, state, room, name, disk, findings);
+            roomiest_rank = roomiest_rank.min(largest_within(disk.free, 2 * large.generation()));
         }
         let for_state =
             (facts.memory / ranks).saturating_sub(job.log_memory.unwrap_or(LEAST_LOG_BUDGET) + OVERHEAD);
-        roomiest_rank = roomiest_rank.min(for_state / copies_in_memory(job, facts));
+        roomiest_rank = roomiest_rank.min(largest_within(for_state, in_memory(job, large)));
     }
     [Topic::Cpus, Topic::Memory, Topic::Store].into_iter().for_each(|topic| findings.pass(topic));
     if !state.is_known {
@@ -93,12 +99,12 @@ pub fn check(job: &Description, state: State, machines: &[Machine], findings: &m
     }
 }
 
-/// What a daemon would allow each of its ranks' logs, if all were equally busy.
-fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
+/// As a daemon would find it, before the first checkpoint.
+fn room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> Room {
     let memory = facts.memory.saturating_sub((state + OVERHEAD).saturating_mul(ranks));
     let (store, is_store_in_memory) =
         (facts.store.map(|it| it.free), facts.store.is_some_and(|it| it.is_in_memory));
-    let room = Room {
+    Room {
         memory,
         logs: 0,
         growth: state * ranks,
@@ -110,28 +116,21 @@ fn log_room(job: &Description, state: u64, ranks: u64, facts: &Facts) -> u64 {
         ranks,
         state,
         checkpoints: 0,
-    };
-    (room.log_pool() / ranks).max(room.least_budget())
-}
-
-/// The rank itself, and if the store is in memory, its capture and two generations of checkpoints.
-fn copies_in_memory(job: &Description, facts: &Facts) -> u64 {
-    match facts.store {
-        Some(Disk { is_in_memory: true, .. }) if job.protection => 2 + 2 * u64::from(job.k),
-        _ => 1,
     }
 }
 
-fn check_memory(
-    job: &Description,
-    state: u64,
-    ranks: u64,
-    name: &str,
-    facts: &Facts,
-    findings: &mut Findings,
-) {
-    let least =
-        (copies_in_memory(job, facts) * state + state.min(LEAST_STAGING) + OVERHEAD).saturating_mul(ranks);
+/// The rank itself, and if the store is in memory, its capture and two generations of checkpoints.
+fn in_memory(job: &Description, room: Room) -> u64 {
+    if job.protection && room.is_store_in_memory {
+        2 * (room.state + room.stored(room.state))
+    } else {
+        room.state
+    }
+}
+
+fn check_memory(job: &Description, room: Room, name: &str, facts: &Facts, findings: &mut Findings) {
+    let Room { state, ranks, .. } = room;
+    let least = (in_memory(job, room) + state.min(LEAST_STAGING) + OVERHEAD).saturating_mul(ranks);
     let full = least.saturating_add(job.log_memory.unwrap_or(LEAST_LOG_BUDGET).saturating_mul(ranks));
     let without_overflow = (3 * state + LEAST_LOG_BUDGET).saturating_mul(ranks);
     let (available, ranks) = (ByteSize(facts.memory), count(ranks as usize, "rank"));
@@ -159,11 +158,11 @@ fn check_memory(
     }
 }
 
-fn check_store(job: &Description, state: State, ranks: u64, name: &str, disk: Disk, findings: &mut Findings) {
-    let copies = u64::from(job.k) * ranks;
-    let generation = copies.saturating_mul(state.bytes);
+fn check_store(job: &Description, state: State, room: Room, name: &str, disk: Disk, findings: &mut Findings) {
+    let (ranks, generation) = (room.ranks, room.generation());
     let usually = generation.saturating_mul(2);
-    let tails = copies.saturating_mul(state.bytes + job.first_log_budget());
+    // Where a share has no place, whole copies make up for it.
+    let tails = (room.k * ranks).saturating_mul(state.bytes + job.first_log_budget());
     let at_worst = usually.saturating_add(tails).saturating_add(job.log_spill.saturating_mul(ranks));
     let free = ByteSize(disk.free);
     if disk.free < usually {
