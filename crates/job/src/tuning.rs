@@ -112,6 +112,11 @@ pub fn receipts_per_checkpoint(log_budget: u64) -> u64 {
     log_budget.max(FIRST_LOG_BUDGET) / 32
 }
 
+/// What arriving copies may take of `memory` while they wait for the disk. It is half of the slack that logs leave.
+pub fn buffers_within(memory: u64) -> u64 {
+    memory / 8
+}
+
 /// What a machine has, and what its ranks have yet to take of that. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -248,9 +253,8 @@ impl Room {
         left - (self.ranks.div_ceil(4) * 2 * self.state).min(left / 2)
     }
 
-    /// Arriving copies borrow half of the slack, while they wait for the disk.
     pub fn for_buffers(&self) -> u64 {
-        self.in_memory() / 6
+        buffers_within(self.usable())
     }
 
     /// A quarter is slack, for a program that grows.

@@ -21,7 +21,7 @@ use memory::Store;
 use regrow_control::{JobState, View, What};
 use regrow_job::Cause;
 use regrow_job::tuning::{
-    Interval, IntervalReason, Room, estimated_cost, time_between_losses, worthwhile_log,
+    Interval, IntervalReason, Room, buffers_within, estimated_cost, time_between_losses, worthwhile_log,
 };
 use regrow_protocol::Time;
 use regrow_protocol::machine::Machine;
@@ -43,6 +43,8 @@ pub struct Tuner {
     /// When a rank was last restarted, in milliseconds since the Unix epoch.
     last_restart_ms: u64,
     next_review: Time,
+    /// It is kept apart, so that the first rank to arrive is seen to at once.
+    next_spare_review: Time,
     /// As it was last seen, and the latest look, with the time at which that began.
     store: Option<Store>,
     look_at_store: Option<Pending<Store>>,
@@ -60,6 +62,7 @@ impl Tuner {
             losses: 0,
             last_restart_ms: 0,
             next_review: now,
+            next_spare_review: now,
             store: None,
             look_at_store: None,
             looked: now,
@@ -81,8 +84,10 @@ impl Tuner {
     pub fn tick(&mut self, machine: &mut Machine, state: &mut DaemonState, view: &View, now: Time) {
         let job = state.job.description();
         let (chooses_interval, chooses_logs) = (job.checkpoint_every.is_none(), job.log_memory.is_none());
-        if !job.protection || state.rank_processes.is_empty() {
+        if !job.protection {
             return;
+        } else if state.rank_processes.is_empty() {
+            return self.tick_spare(state, now);
         }
         if let Some(cost) = self.measure(state, view, now) {
             self.learn(cost, state);
@@ -128,6 +133,16 @@ impl Tuner {
         }
         if chooses_logs {
             self.budgets.choose(room, worthwhile_log(self.spent + cost), machine.limits_mut(), state, now);
+        }
+    }
+
+    /// A spare keeps shares too, and a checkpoint's other shares go no faster than its vault takes them in.
+    fn tick_spare(&mut self, state: &DaemonState, now: Time) {
+        if now >= self.next_spare_review {
+            self.next_spare_review = now + REVIEW_EVERY;
+            let (daemons, _) = on_this_computer(state.me, &state.roster);
+            let bytes = buffers_within(available_memory() / daemons.max(1) as u64);
+            state.vault.allow_buffers(bytes, bytes);
         }
     }
 
