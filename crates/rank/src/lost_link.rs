@@ -37,7 +37,9 @@ fn was_to_be_a_rank() -> bool {
         String::from_utf8_lossy(&text).lines().find_map(|it| Some(it.strip_prefix(field)?.trim().to_owned()))
     };
     let link_of = |pid: u32| {
-        let mut entries = std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+        // A link that is open only for reading is another rank's, whose log is lent.
+        let is_own = |it: &std::fs::DirEntry| it.metadata().is_ok_and(|it| !it.permissions().readonly());
+        let mut entries = std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().filter(is_own);
         let is_link = |it: std::path::PathBuf| it.to_string_lossy().starts_with("/memfd:regrow-link");
         entries.find(|it| std::fs::read_link(it.path()).is_ok_and(is_link)).map(|it| it.file_name())
     };

@@ -1,7 +1,7 @@
 //! The daemon's end of the link to one rank.
 
 use crate::holds::{Counts, Moment};
-use crate::lane::Grant;
+use crate::lane::{Grant, LaneMemory, MOST_STREAMS};
 use crate::layout::{Header, INBOX, Mapping, SMALL_PAGE, Setup, VERSION};
 use crate::receipt_ring::{self, Total};
 use crate::record::{Record, Span, delivery_in, piece_label};
@@ -16,10 +16,10 @@ use regrow_protocol::{Mark, Rank};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub struct DaemonEnd {
@@ -32,6 +32,9 @@ pub struct DaemonEnd {
     /// Whether anything has been published that the rank may be waiting for.
     has_news: bool,
     pages: Pages,
+    /// The link's file, open only for reading, and the lane whose receivers have that.
+    readable: File,
+    borrowers: Weak<LaneMemory>,
     /// The rank's count of its uses of files, when it was isolated.
     isolated_at: Option<u64>,
     /// The rank's count of urgent news, at the last look.
@@ -85,6 +88,8 @@ impl DaemonEnd {
         let wake = crate::wake_socket::create()?;
         let end = DaemonEnd {
             ring: RingReader::open(file.as_fd(), setup)?,
+            readable: File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?,
+            borrowers: Weak::new(),
             urgent: 0,
             grants,
             address: Address::of(wake.as_fd())?,
@@ -128,6 +133,13 @@ impl DaemonEnd {
     /// `files` are the lane's memory, and its socket if it has one.
     pub fn grant(&mut self, grant: &Grant, files: &[BorrowedFd]) -> io::Result<()> {
         crate::lane::send_grant(self.grants.as_fd(), grant, files).map(|()| self.announce_lanes())
+    }
+
+    /// Gives the file from which the receivers on the rank's lane within this machine read long pieces. Any earlier such
+    /// lane must have been retired.
+    pub fn lend_log(&mut self, lane: &Arc<LaneMemory>) -> io::Result<File> {
+        self.borrowers = Arc::downgrade(lane);
+        self.readable.try_clone()
     }
 
     /// Makes the rank look for lanes that have been granted or retired.
@@ -218,7 +230,7 @@ impl DaemonEnd {
     /// Gives the memory of free pages back to the kernel, unless the rank is shipping just now. Says whether it did.
     ///
     /// A page that was spilled is free, though the rank may still mean to ship from it. So the rank is first made to
-    /// leave all that it has not shipped to the daemon.
+    /// leave all that it has not shipped to the daemon, and all that it has lent is recalled.
     #[must_use]
     pub fn release(&self, pages: &[u32]) -> bool {
         self.header().from_daemon.releases.fetch_add(1, Relaxed);
@@ -226,6 +238,9 @@ impl DaemonEnd {
         crate::sync::fence(SeqCst);
         if self.header().from_rank.is_shipping.load(Acquire) != 0 {
             return false;
+        }
+        if let Some(lane) = self.borrowers.upgrade() {
+            (0..MOST_STREAMS).map(|index| lane.outlet(index)).for_each(|it| it.recall(it.state().claimed));
         }
         let Pages { mapping, size } = &self.pages;
         let size = *size as usize;

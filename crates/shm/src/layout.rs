@@ -50,7 +50,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow24");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow25");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -26,7 +26,7 @@ use regrow_transport::{Connection, Credentials};
 use rustix::process::Resource;
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 use watch::ReadWatch;
@@ -349,13 +349,13 @@ impl Lane {
         if let Some(socket) = &mut self.socket {
             reply(socket, &self.to)?;
         }
+        let sender =
+            io.rank_process(from.rank).filter(|it| self.socket.is_none() && it.incarnation_id == from);
+        let log = sender.map(|sender| sender.link.lend_log(&self.memory)).transpose()?;
+        let files = Vec::from_iter([file.as_fd()].into_iter().chain(log.as_ref().map(AsFd::as_fd)));
         self.to.iter().enumerate().try_for_each(|(stream, to)| {
-            self.grant(
-                to.rank,
-                Grant { role: Role::Receiver { source: from.rank, stream }, doorbells: doorbells.clone() },
-                file,
-                io,
-            )
+            let role = Role::Receiver { source: from.rank, stream, is_local: log.is_some() };
+            self.grant(to.rank, Grant { role, doorbells: doorbells.clone() }, &files, io)
         })
     }
 
@@ -380,11 +380,11 @@ impl Lane {
         let address =
             |to: &IncarnationId| Some(io.state.rank_processes.get(&to.rank)?.link.address().clone());
         let doorbells = self.to.iter().filter(|_| self.socket.is_none()).filter_map(address).collect();
-        self.grant(self.from.rank, Grant { role: Role::Sender(streams), doorbells }, file, io)
+        self.grant(self.from.rank, Grant { role: Role::Sender(streams), doorbells }, &[file.as_fd()], io)
     }
 
-    fn grant(&self, rank: Rank, grant: Grant, file: &OwnedFd, io: &mut DaemonIo) -> io::Result<()> {
-        let files = Vec::from_iter([file.as_fd()].into_iter().chain(self.socket.as_ref().map(AsFd::as_fd)));
+    fn grant(&self, rank: Rank, grant: Grant, files: &[BorrowedFd], io: &mut DaemonIo) -> io::Result<()> {
+        let files = Vec::from_iter(files.iter().copied().chain(self.socket.as_ref().map(AsFd::as_fd)));
         io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link.grant(&grant, &files)
     }
 

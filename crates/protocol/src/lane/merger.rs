@@ -56,6 +56,12 @@ impl Merger {
         Some(&bytes[bytes.len().saturating_sub(fresh as usize)..])
     }
 
+    /// Whether a piece of this length would be [`Fit::Next`]. If not, [`fit`](Self::fit) does not look at its bytes.
+    pub fn wants(&self, source: Rank, at: u64, len: usize) -> bool {
+        let Source { taken, is_throttled, .. } = *self.source(source);
+        !is_throttled && taken.and_then(|it| it.position.checked_sub(at)).is_some_and(|had| had < len as u64)
+    }
+
     #[inline]
     pub fn fit<'a>(&self, source: Rank, at: u64, bytes: &'a [u8]) -> Fit<'a> {
         let source = self.source(source);

@@ -5,7 +5,7 @@ use super::frame::fold;
 use crate::sync::{AtomicU64, fence};
 use regrow_protocol::Mark;
 use regrow_protocol::machine::OutletState;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 
 const CLOSED: u64 = 1 << 63;
 /// An end shows no greater position, whatever a program writes over it.
@@ -21,7 +21,14 @@ pub struct Outlet {
     by_daemon: AtomicU64,
     /// For the job's figures.
     bytes: AtomicU64,
+    /// No [loan](super::loan) that starts before this may be believed.
+    recalled: Recalled,
 }
+
+/// The receiver reads this often, so it has its own cache line.
+#[derive(Default)]
+#[repr(C, align(64))]
+struct Recalled(AtomicU64);
 
 impl Outlet {
     /// Before the rank knows of it.
@@ -68,6 +75,16 @@ impl Outlet {
     #[inline]
     pub(crate) fn note_shipped(&self) {
         self.shipped.store(self.claimed.load(Relaxed) & !CLOSED, Release);
+    }
+
+    /// Call before any byte that may have been lent, up to `end`, is changed in the log.
+    pub(crate) fn recall(&self, end: u64) {
+        self.recalled.0.fetch_max(end, Relaxed);
+        fence(SeqCst);
+    }
+
+    pub(super) fn recalled(&self) -> u64 {
+        self.recalled.0.load(Relaxed)
     }
 
     pub(super) fn keep_from(&self, position: u64) {

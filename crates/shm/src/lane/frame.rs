@@ -11,6 +11,8 @@
 //! A piece says how many frames of [carried](regrow_protocol::carry) receipts its stream has had, so that it is not taken
 //! if one is missing. Such a frame has [`CARRIED`] for its stream, and a bit for each stream that it is for in place of a position.
 //!
+//! Any other frame that has bytes is a [loan](super::loan), which stands for a piece.
+//!
 //! A frame with no bytes says that its stream goes on in its wide ring. Going the other way, it has the stream's new
 //! credit in place of a position.
 

@@ -27,6 +27,8 @@ pub enum Role {
     Receiver {
         source: Rank,
         stream: usize,
+        /// The source is on this machine, and its log comes in place of a socket.
+        is_local: bool,
     },
     /// It may ask its loggers. It gets an alarm, and a socket to each.
     Asker,
@@ -38,7 +40,7 @@ pub enum Role {
 
 const MOST_FILES: usize = 2 + super::MOST_ASKED;
 
-/// A lane's socket in a rank. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
+/// A lane's socket in a rank, or the log that it has instead. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
 pub struct Socket(RawFd);
 
 impl Socket {
@@ -48,6 +50,11 @@ impl Socket {
             .into_iter()
             .map(|it| free.next().filter(|&number| replace(number, it.as_fd())).map(Socket))
             .collect()
+    }
+
+    #[cfg(all(test, not(loom)))]
+    pub fn leak(file: std::fs::File) -> Socket {
+        Socket(std::os::fd::IntoRawFd::into_raw_fd(file))
     }
 
     pub fn number(&self) -> RawFd {

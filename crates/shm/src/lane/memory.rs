@@ -61,8 +61,8 @@ pub struct Stream {
     /// What all its pieces may cost together, which is zero until the receiver has the lane. A sender on another machine
     /// has been told the second figure.
     credit: Line<[AtomicU64; 2]>,
-    /// Nonzero once frames go to the wide ring.
-    is_wide: Line<AtomicU32>,
+    /// Nonzero once frames go to the wide ring, and nonzero if the receiver can read the sender's log.
+    modes: Line<[AtomicU32; 2]>,
     rings: [Positions; 2],
 }
 
@@ -96,11 +96,15 @@ impl Stream {
 
     #[inline]
     pub(super) fn is_wide(&self) -> bool {
-        self.is_wide.0.load(Relaxed) != 0
+        self.modes.0[0].load(Relaxed) != 0
+    }
+
+    pub(super) fn takes_loans(&self) -> &AtomicU32 {
+        &self.modes.0[1]
     }
 
     pub(super) fn widen(&self) {
-        self.is_wide.0.store(1, Relaxed);
+        self.modes.0[0].store(1, Relaxed);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The real [lanes](regrow_protocol::lane). One lane carries a rank's streams to its busy receivers on one machine.
 //!
 //! ```text
-//!  within a machine    sender's log --copy--> ring --> receiver
+//!  within a machine    sender's log --copy--> ring --> receiver, which reads a long piece from the log itself
 //!
 //!  between machines    sender's log --one write for all--> socket --any receiver that waits--> rings --> receivers
 //!                                   <-------------------- credit --------------------------------------'
@@ -17,6 +17,7 @@ mod frame;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod grant;
+mod loan;
 mod loggers;
 mod memory;
 mod receiving;

@@ -2,6 +2,7 @@
 
 use super::frame::{CARRIED, Frame, HEADER, count_carried};
 use super::grant::Socket;
+use super::loan::{CHARGED, Loan};
 use super::memory::{FIRST_CREDIT, LaneMemory, MOST_STREAMS, RING, WIDE_RING, cost};
 use super::wire::ring::Rings;
 use crate::carrying::Carrying;
@@ -38,6 +39,8 @@ struct Lane {
     credit: u64,
     credit_given: u64,
     connection: Option<Connection>,
+    /// The sender's log, to read [loans](super::loan) from.
+    log: Option<Socket>,
     memory: LaneMemory,
 }
 
@@ -80,7 +83,9 @@ impl IncomingLanes {
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
-        self.lanes.iter().filter_map(|lane| Some(&lane.connection.as_ref()?.socket))
+        self.lanes
+            .iter()
+            .filter_map(|lane| lane.connection.as_ref().map(|it| &it.socket).or(lane.log.as_ref()))
     }
 
     pub fn has_lane_from(&self, source: Rank) -> bool {
@@ -93,6 +98,7 @@ impl IncomingLanes {
         source: Rank,
         index: usize,
         socket: Option<Socket>,
+        log: Option<Socket>,
         doorbells: Vec<Address>,
     ) {
         // SAFETY: the memory is kept beside the rings. This rank reads its own, and writes only in `try_reading`.
@@ -101,6 +107,7 @@ impl IncomingLanes {
         if connection.is_some() {
             self.buffer.resize(LONGEST_READ, 0);
         }
+        memory.stream(index).takes_loans().store(log.is_some().into(), Relaxed);
         let mut lane = Lane {
             source,
             index,
@@ -113,6 +120,7 @@ impl IncomingLanes {
             credit: FIRST_CREDIT,
             credit_given: 0,
             connection,
+            log,
             memory,
         };
         lane.give_credit();
@@ -124,7 +132,15 @@ impl IncomingLanes {
     pub fn discard_after_restore(self) {
         self.lanes
             .into_iter()
-            .for_each(|lane| std::mem::forget((lane.connection.map(|it| it.socket), lane.memory)));
+            .for_each(|lane| std::mem::forget((lane.connection.map(|it| it.socket), lane.log, lane.memory)));
+    }
+
+    /// Frees the descriptors of so many senders' logs. Their lanes are made anew.
+    pub fn close_logs(&mut self, count: usize) {
+        for lane in self.lanes.iter_mut().filter(|lane| lane.log.is_some()).take(count) {
+            lane.log = None;
+            lane.memory.note_broken();
+        }
     }
 
     pub fn drop_retired(&mut self) {
@@ -277,12 +293,17 @@ impl Lane {
                 count_carried(&mut self.carried);
                 self.pass(next, len);
             } else {
-                match merger.fit(self.source, frame.position, frame.bytes) {
-                    _ if frame.carried != self.carried => return Err(Corrupt),
+                let Frame { position, carried, .. } = frame;
+                let (piece, digest, len) = match Loan::in_frame(&frame) {
+                    None => (next - len..next, frame.digest, len),
+                    Some(loan) => (self.borrow(loan, position, merger)?, Some(loan.digest), CHARGED),
+                };
+                match merger.fit(self.source, position, &self.private[piece.clone()]) {
+                    _ if carried != self.carried => return Err(Corrupt),
                     Fit::Stale => self.pass(next, len),
-                    Fit::Next(_, end) if frame.digest != Some(end.digest) => return Err(Corrupt),
-                    Fit::Next(fresh, end) if inlet.commit(end) => {
-                        let fresh = next - fresh.len()..next;
+                    Fit::Next(_, end) if digest != Some(end.digest) => return Err(Corrupt),
+                    Fit::Next(fresh, end) if self.memory.stream(self.index).inlet.commit(end) => {
+                        let fresh = piece.end - fresh.len()..piece.end;
                         merger.advance(self.source, end);
                         self.pass(next, len);
                         return Ok(Some((fresh, end)));
@@ -297,20 +318,42 @@ impl Lane {
         Ok(None)
     }
 
+    /// Gives a lent piece its place in `private`. It is read only if it is wanted now.
+    fn borrow(&mut self, loan: Loan, position: u64, merger: &Merger) -> Result<Range<usize>, Corrupt> {
+        let piece = self.untaken.end..self.untaken.end + loan.len;
+        self.private.resize(piece.end.max(self.private.len()), 0);
+        if merger.wants(self.source, position, loan.len) {
+            loan.read(
+                self.log.as_ref(),
+                (&self.memory, self.index),
+                position,
+                &mut self.private[piece.clone()],
+            )?;
+        }
+        Ok(piece)
+    }
+
     /// Commits the oldest frame in the ring, if it is exactly the next piece, with the start of `room` as its private
     /// copy. Anything else, damage included, is left to [`next_piece`](Self::next_piece).
     fn take_into(&mut self, merger: &mut Merger, room: &mut &mut [u8]) -> Option<Mark> {
         let (mut record, next) = self.ring.peek().ok()??;
         let frame = Frame::split_off(&mut record, MOST_STREAMS).ok()??;
-        let digest = frame.digest.filter(|_| (frame.stream, frame.carried) == (self.index, self.carried))?;
-        let copy = room.split_off_mut(..frame.bytes.len())?;
-        copy.copy_from_slice(frame.bytes);
+        let loan = Loan::in_frame(&frame);
+        let digest = frame.digest.or(loan.map(|loan| loan.digest));
+        let digest = digest.filter(|_| (frame.stream, frame.carried) == (self.index, self.carried))?;
+        let copy = room.split_off_mut(..loan.map_or(frame.bytes.len(), |loan| loan.len))?;
+        match loan {
+            Some(loan) => {
+                loan.read(self.log.as_ref(), (&self.memory, self.index), frame.position, copy).ok()?
+            }
+            None => copy.copy_from_slice(frame.bytes),
+        }
         let Fit::Next(fresh, end) = merger.fit(self.source, frame.position, copy) else { return None };
         let is_sound = fresh.len() == copy.len() && end.digest == digest;
         (is_sound && self.memory.stream(self.index).inlet.commit(end)).then(|| {
             merger.advance(self.source, end);
             self.ring.advance(next);
-            self.pass(self.untaken.end, copy.len());
+            self.pass(self.untaken.end, if loan.is_some() { CHARGED } else { copy.len() });
             end
         })
     }

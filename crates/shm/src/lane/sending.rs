@@ -3,6 +3,7 @@
 use super::batching::Batching;
 use super::frame::{CARRIED, Frame, LONGEST_PIECE, count_carried};
 use super::grant::Socket;
+use super::loan::{CHARGED, Loan, OpenLoan, OpenLoans, SHORTEST_LOAN};
 use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING, cost};
 use super::wire::ring::Rings;
 use super::wire::tcp::Connection;
@@ -14,6 +15,7 @@ use regrow_protocol::Rank;
 use regrow_protocol::carry::Due;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
 use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 /// A batch of this many bytes gains nothing by growing, and its receiver can start on it.
 const FULL_BATCH: usize = 48 << 10;
@@ -63,6 +65,8 @@ struct Stream {
     /// What it has had of the rank's table, and in how many frames.
     cursor: u64,
     carried: u16,
+    /// Once it has had a long message, if its receiver takes loans.
+    loans: Option<OpenLoans>,
 }
 
 struct Lane {
@@ -152,8 +156,11 @@ impl OutgoingLanes {
 
     /// The rank is about to write over this part of its log. It was spilled, if any of it has yet to leave.
     pub fn forget(&mut self, log: Range<usize>) {
-        for lane in self.lanes.iter_mut().filter(|lane| lane.is_busy) {
+        for lane in &mut self.lanes {
             for stream in &mut lane.streams {
+                if let Some(end) = stream.loans.as_mut().and_then(|loans| loans.drop_through(&log)) {
+                    lane.memory.outlet(stream.index).recall(end);
+                }
                 let stale = stream.backlog.pieces.iter().rposition(|piece| log.contains(&piece.place.start));
                 stale.into_iter().for_each(|last| stream.leave_to_daemon(last + 1, &lane.memory));
             }
@@ -191,7 +198,12 @@ impl OutgoingLanes {
     /// Call before a [`LONG_MESSAGE`] is appended.
     pub fn expect_long_message(&mut self, to: Rank) {
         let Some((lane, stream)) = self.routes[to as usize] else { return };
-        let stream = &mut self.lanes[usize::from(lane)].streams[usize::from(stream)];
+        let lane = &mut self.lanes[usize::from(lane)];
+        let stream = &mut lane.streams[usize::from(stream)];
+        let shared = lane.memory.stream(stream.index);
+        if lane.batching.is_none() && shared.takes_loans().load(Relaxed) != 0 {
+            stream.loans.get_or_insert_default().settle(shared.credit().load(Acquire));
+        }
         stream.has_long_message = true;
         if stream.width == Width::Narrow {
             stream.width = Width::MayWiden;
@@ -234,8 +246,12 @@ impl OutgoingLanes {
     /// Ships what has just been appended for `to`, unless it should wait for more. Its message has `left` bytes to go.
     #[inline]
     pub fn ship_latest(&mut self, to: Rank, left: usize, cargo: &mut Cargo) {
-        let Some((lane, _)) = self.routes[to as usize] else { return };
+        let Some((lane, stream)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
+        if left > 0 && lane.streams[usize::from(stream)].has_half_a_loan() {
+            self.is_stirred = true;
+            return;
+        }
         if let Some(batching) = &mut lane.batching {
             self.is_stirred = true;
             let should_wait = if left == 0 {
@@ -330,11 +346,39 @@ impl Stream {
         self.spent + cost <= self.credit.saturating_add(widening)
     }
 
-    /// Claims the next bytes that may leave, and gives their frame. It must have been [prepared](prepare).
+    #[inline(always)]
+    fn would_lend(&self, len: usize) -> bool {
+        len >= SHORTEST_LOAN && self.loans.is_some()
+    }
+
+    /// Each loan costs its receiver a system call, so such a piece should wait for the next part of its message.
+    fn has_half_a_loan(&self) -> bool {
+        self.loans.is_some()
+            && self.backlog.pieces.back().is_some_and(|it| 2 * it.len <= LONGEST_PIECE as u64)
+    }
+
+    /// Like [`claim`](Self::claim), for the bytes that it passes over.
+    fn lend(&mut self, memory: &LaneMemory, cleared: Clearance) -> Option<(u64, Loan)> {
+        let (position, Place { start, digest }, len) = self.due(memory, cleared)?;
+        let may_lend = self.would_lend(len) && self.can_afford(cost(CHARGED));
+        if !may_lend || !memory.outlet(self.index).claim(position, len as u64) {
+            return None;
+        }
+        self.spent += cost(CHARGED);
+        let loans = self.loans.as_mut().expect("it would lend");
+        loans.settle(self.credit);
+        loans.add(OpenLoan { start, end: position + len as u64, spent: self.spent });
+        Some((position, Loan { start, len, digest }))
+    }
+
+    /// Claims the next bytes that may leave, unless they are to be lent, and gives their frame. It must have been [prepared](prepare).
     #[inline(always)]
     fn claim<'a>(&mut self, memory: &LaneMemory, log: &'a Mapping, cleared: Clearance) -> Option<Frame<'a>> {
         let (position, Place { start, digest }, len) = self.due(memory, cleared)?;
-        if !self.can_afford(cost(len)) || !memory.outlet(self.index).claim(position, len as u64) {
+        if self.would_lend(len)
+            || !self.can_afford(cost(len))
+            || !memory.outlet(self.index).claim(position, len as u64)
+        {
             return None;
         }
         self.spent += cost(len);
@@ -459,6 +503,14 @@ impl<W: Wire> AnyWire for W {
                 }
             };
             wire.post(carried.into_iter().chain(std::iter::from_fn(claim)), memory)?;
+            for stream in streams.iter_mut().filter(|it| it.loans.is_some() && *posted >> it.index & 1 == 1) {
+                while let Some((position, loan)) = stream.lend(memory, cleared) {
+                    let loan = loan.encode();
+                    let frame =
+                        Frame { carried: stream.carried, ..Frame::new(stream.index, position, &loan) };
+                    wire.post(std::iter::once(frame), memory)?;
+                }
+            }
         }
         Ok(false)
     }

@@ -86,20 +86,29 @@ impl RankEnd {
         }
     }
 
-    fn add_lane(&mut self, (Grant { role, doorbells }, memory, sockets): lane::Granted) -> Option<()> {
+    fn descriptors(&self) -> impl Iterator<Item = &Socket> + Clone {
+        self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors())
+    }
+
+    fn add_lane(&mut self, (Grant { role, doorbells }, memory, mut sockets): lane::Granted) -> Option<()> {
         if let Role::Marks = role {
             self.carrying.marks = SharedMarks::open(memory.as_fd(), self.setup.ranks).ok();
             return Some(());
         }
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
-        let taken = self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors());
-        let mut sockets = Socket::install(sockets, taken.map(Socket::number))?.into_iter();
+        // The daemon counts only sockets. Logs have the descriptors that those leave.
+        match (self.descriptors().count() + sockets.len()).saturating_sub(lane::MOST_SOCKETS) {
+            1.. if matches!(role, Role::Receiver { is_local: true, .. }) => sockets.clear(),
+            lacking => self.receiving.close_logs(lacking),
+        }
+        let mut sockets = Socket::install(sockets, self.descriptors().map(Socket::number))?.into_iter();
         match role {
             Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), doorbells),
-            Role::Receiver { source, stream } => {
+            Role::Receiver { source, stream, is_local } => {
                 memory.protect_outlets().ok()?;
-                self.receiving.add(memory, source, stream, sockets.next(), doorbells)
+                let (socket, log) = if is_local { (None, sockets.next()) } else { (sockets.next(), None) };
+                self.receiving.add(memory, source, stream, socket, log, doorbells)
             }
             Role::Asker => self.loggers.asking = Some(Box::new(AskingLanes::new(memory, sockets)?)),
             Role::Logger => self.loggers.answering.push(AnsweringLane::new(memory, sockets.next()?)),

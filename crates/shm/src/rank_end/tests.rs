@@ -1,6 +1,6 @@
 use super::RankEnd;
 use crate::DaemonEnd;
-use crate::lane::{IncomingLanes, LaneMemory};
+use crate::lane::{IncomingLanes, LaneMemory, Socket};
 use crate::layout::Setup;
 use crate::record::Record;
 use regrow_protocol::lane::Clearance;
@@ -11,6 +11,7 @@ use regrow_protocol::{Mark, ORIGIN};
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 fn link(incarnation: u32, page_size: u32) -> (DaemonEnd, RankEnd) {
     let setup = Setup { incarnation, ranks: 3, protected: true, page_size, pages: 64, ..Setup::default() };
@@ -29,7 +30,7 @@ struct Pair {
     daemon: DaemonEnd,
     sender: RankEnd,
     receiver: RankEnd,
-    memory: LaneMemory,
+    memory: Arc<LaneMemory>,
     file: File,
     sent: Mark,
     taken: Mark,
@@ -37,6 +38,14 @@ struct Pair {
 
 impl Pair {
     fn new() -> Pair {
+        Pair::with(|_, _| None)
+    }
+
+    fn lending() -> Pair {
+        Pair::with(|daemon, memory| Some(Socket::leak(daemon.lend_log(memory).unwrap())))
+    }
+
+    fn with(log: impl FnOnce(&mut DaemonEnd, &Arc<LaneMemory>) -> Option<Socket>) -> Pair {
         let ((mut daemon, mut sender), (_, mut receiver)) = (link(0, 64 << 10), link(0, 4096));
         let (memory, file) = LaneMemory::create(1).unwrap();
         let open = || LaneMemory::open(file.as_fd(), [].into_iter()).unwrap();
@@ -44,7 +53,8 @@ impl Pair {
         daemon.clear(Clearance { holds: u64::MAX, forecasts: u64::MAX });
         assert!((0..64).all(|page| daemon.give_page(page)));
         sender.sending.add(open(), &[Some((1, ORIGIN))], None, vec![daemon.address().clone()]);
-        receiver.receiving.add(open(), 0, 0, None, Vec::new());
+        let memory = Arc::new(memory);
+        receiver.receiving.add(open(), 0, 0, None, log(&mut daemon, &memory), Vec::new());
         receiver.receiving.merger.trim(0, &[], Mark::START);
         Pair { daemon, sender, receiver, memory, file: file.into(), sent: Mark::START, taken: Mark::START }
     }
@@ -119,6 +129,69 @@ fn pieces_that_are_taken_in_place_are_checked_in_place() {
 }
 
 #[test]
+fn a_lent_message_that_is_longer_than_any_ring_needs_neither_its_sender_nor_a_daemon() {
+    let mut pair = Pair::lending();
+    [3 << 20, 8, 20_000].into_iter().for_each(|len| pair.send(len));
+    assert!(!pair.sender.linger());
+    pair.sender.leave();
+    assert!(!pair.daemon.is_away());
+    assert_eq!(pair.take_all(), pair.sent);
+}
+
+#[test]
+fn a_wild_store_into_a_lent_piece_breaks_the_lane_before_that_is_taken() {
+    let (mut pair, mut room) = (Pair::lending(), vec![0; 4 << 16]);
+    pair.send(room.len());
+    // SAFETY: `log` checks the bounds.
+    unsafe { pair.sender.mapping.log(3 << 16, 1).write(255) };
+    let sound = pair.receiver.take_into(0, &mut room).unwrap();
+    let expected = Vec::from_iter((ORIGIN..ORIGIN + (3 << 16)).map(|at| (at % 251) as u8));
+    assert!(sound == Mark::START.after(&expected) && room.starts_with(&expected));
+    assert!(pair.receiver.take(|_| ()).is_none() && pair.memory.is_broken());
+}
+
+/// All bytes are zeros, so no digest could show that the page has changed hands.
+fn assert_recalled_by(recall: impl FnOnce(&mut Pair)) {
+    let mut pair = Pair::lending();
+    pair.sender.append(1, 1 << 16, |room| {
+        pair.sent = pair.sent.after(room);
+        pair.sent.digest
+    });
+    assert!(pair.receiver.take(|_| ()).is_some());
+    recall(&mut pair);
+    assert_eq!(pair.receiver.take_into(0, &mut [0; 1 << 16]), None);
+    assert!(pair.receiver.take(|_| ()).is_none() && pair.memory.is_broken());
+}
+
+#[test]
+fn a_loan_is_void_once_its_page_is_used_again() {
+    assert_recalled_by(|pair| {
+        assert!(pair.daemon.give_page(0));
+        assert_eq!(pair.sender.append(2, 64 << 16, |_| 0), 64 << 16);
+    });
+}
+
+#[test]
+fn a_loan_is_void_once_its_page_has_lost_its_memory() {
+    assert_recalled_by(|pair| assert!(pair.daemon.release(&[0])));
+}
+
+#[test]
+fn a_loan_is_void_once_its_lane_is_retired() {
+    assert_recalled_by(|pair| pair.memory.retire());
+}
+
+#[test]
+fn loans_go_on_while_the_pages_of_those_that_were_taken_are_used_again() {
+    let mut pair = Pair::lending();
+    for page in (0..64).cycle().take(1000) {
+        pair.send(1 << 16);
+        assert_eq!(pair.take_all(), pair.sent);
+        assert!(pair.daemon.give_page(page));
+    }
+}
+
+#[test]
 fn a_muted_process_leaves_the_outbox_to_the_rank() {
     let (mut daemon, mut rank) = link(0, 4096);
     rank.missed(7);
@@ -146,7 +219,7 @@ fn a_lane_ships_nothing_from_a_page_that_has_lost_its_memory() {
     assert!(daemon.release(&[0]));
 
     let mut receiver = IncomingLanes::new(3);
-    receiver.add(open(), 0, 0, None, Vec::new());
+    receiver.add(open(), 0, 0, None, None, Vec::new());
     sender.ship();
     assert!(!receiver.has_mail());
     assert_eq!(outlet.state().kept_from, ORIGIN + 4096);
