@@ -242,14 +242,20 @@ impl DaemonEnd {
         if let Some(lane) = self.borrowers.upgrade() {
             (0..MOST_STREAMS).map(|index| lane.outlet(index)).for_each(|it| it.recall(it.state().claimed));
         }
+        self.release_unused(pages);
+        true
+    }
+
+    /// The same for pages that hold nothing of the rank's. It may have taken their memory in advance.
+    pub fn release_unused(&self, pages: &[u32]) {
         let Pages { mapping, size } = &self.pages;
         let size = *size as usize;
         // The kernel would round a smaller page up, and empty its neighbours too.
-        for &page in pages.iter().filter(|_| size >= SMALL_PAGE) {
+        for run in pages.chunk_by(|&page, &next| page == next + 1).filter(|_| size >= SMALL_PAGE) {
+            let (start, len) = (run[run.len() - 1] as usize * size, run.len() * size);
             // SAFETY: `log` checks the bounds. The mapping stays, and reads as zeros, which the rank could have written too.
-            unsafe { libc::madvise(mapping.log(page as usize * size, size).cast(), size, libc::MADV_REMOVE) };
+            unsafe { libc::madvise(mapping.log(start, len).cast(), len, libc::MADV_REMOVE) };
         }
-        true
     }
 
     /// Says how long the rank should look for what it waits for, before it sleeps.

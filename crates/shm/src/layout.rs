@@ -43,7 +43,7 @@ pub const SMALL_PAGE: usize = 4 << 10;
 pub const LOG_START: usize = (REPEATS_START + REPEATS).next_multiple_of(HUGE_PAGE);
 
 /// A rank maps its log this far beyond the pages that it has begun. That is more than it is ever given in advance.
-pub const MAPPED_AHEAD: usize = 32 << 20;
+pub const MAPPED_AHEAD: usize = 64 << 20;
 
 /// Away from the program's own mappings, which must land in the same places in every incarnation.
 const ASIDE: usize = 0x2400 << 32;

@@ -4,40 +4,76 @@
 //! The rank does this itself. A thread of the daemon would stop one rank at a time, and each time the whole job. Ranks that
 //! send alike come to the end of a batch in the same step. See journal/log-growth.md.
 
-use crate::layout::{HUGE_PAGE, Mapping};
+use crate::layout::{HUGE_PAGE, MAPPED_AHEAD, Mapping};
 use regrow_huge_pages::Allowance;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-/// A batch is no more than this part of what the log has used, so little is taken that the job never uses.
-const SHARE: usize = 4;
-const LARGEST_BATCH: usize = 8 * HUGE_PAGE;
+/// A smaller log has small pages.
+const SMALL_LOG: usize = 4 * HUGE_PAGE;
+/// For each batch the kernel waits until a thread of its own has run on every busy core, which takes as long as clearing tens of MiB.
+/// So each is twice as large as the last, up to this. A log thus never has more memory ahead of it than it has used.
+const LARGEST_BATCH: usize = MAPPED_AHEAD;
+/// A rank that has waited for this long may be waiting for a neighbour's batch.
+pub const LONG_ENOUGH_TO_GROW: Duration = Duration::from_micros(250);
 
 /// Pages that have never been used are handed out in order.
-#[derive(Default)]
 pub struct LogGrowth {
     /// Nothing before this is to be backed any more.
     done: usize,
+    last_batch: usize,
+    /// The furthest page that the rank has begun.
+    used: usize,
+    /// Whether a few more messages like the latest long one would need the next batch.
+    is_running_out: bool,
+}
+
+impl Default for LogGrowth {
+    fn default() -> LogGrowth {
+        LogGrowth { done: SMALL_LOG, last_batch: HUGE_PAGE, used: 0, is_running_out: false }
+    }
 }
 
 impl LogGrowth {
-    /// The rank is about to write the page that starts at `offset`. The log may use the memory before `budget`.
+    /// The rank is about to write the page that starts at `offset`.
     #[inline]
-    pub fn begin_page(&mut self, mapping: &Mapping, offset: usize, budget: usize) {
-        if let Some(batch) = self.batch_from(offset, budget.min(mapping.log_len()))
-            && !back(mapping, batch)
-        {
-            self.done += self.done / 2;
+    pub fn begin_page(&mut self, mapping: &Mapping, offset: usize, page_size: usize) {
+        self.used = self.used.max(offset);
+        self.grow_from(offset, mapping, page_size);
+    }
+
+    pub fn note_long_message(&mut self, len: usize) {
+        self.is_running_out = (self.used..self.used + 2 * len + HUGE_PAGE).contains(&self.done);
+    }
+
+    /// Ranks that send by turns would take their batches by turns too, while the others wait. This makes them do it together.
+    #[inline]
+    pub fn use_wait(&mut self, mapping: &Mapping, page_size: usize) {
+        if std::mem::take(&mut self.is_running_out) {
+            self.grow_from(self.done, mapping, page_size);
         }
     }
 
     #[inline]
+    fn grow_from(&mut self, offset: usize, mapping: &Mapping, page_size: usize) {
+        let budget = mapping.header().from_daemon.log_pages.load(Relaxed) as usize * page_size;
+        if let Some(batch) = self.batch_from(offset, budget.min(mapping.log_len()))
+            && !back(mapping, batch)
+        {
+            (self.done, self.last_batch) = (self.done + self.done / 2, HUGE_PAGE);
+        }
+    }
+
+    /// The log may use the memory before `budget`.
+    #[inline]
     fn batch_from(&mut self, offset: usize, budget: usize) -> Option<Range<usize>> {
-        if offset < self.done.max(SHARE * HUGE_PAGE) || !offset.is_multiple_of(HUGE_PAGE) {
+        if offset < self.done || !offset.is_multiple_of(HUGE_PAGE) || offset + HUGE_PAGE > budget {
             return None;
         }
-        let len = LARGEST_BATCH.min(1 << (offset / SHARE).ilog2());
-        self.done = (offset + len).min(budget / HUGE_PAGE * HUGE_PAGE).max(offset);
-        Some(offset..self.done).filter(|batch| !batch.is_empty())
+        self.last_batch = LARGEST_BATCH.min(2 * self.last_batch);
+        self.done = (offset + self.last_batch).min(budget / HUGE_PAGE * HUGE_PAGE);
+        Some(offset..self.done)
     }
 }
 
@@ -72,13 +108,13 @@ mod tests {
         for used in (9..300).map(|mib| mib * MIB) {
             let batches = batches(used, usize::MAX);
             assert!(batches.windows(2).all(|pair| pair[0].end == pair[1].start));
-            assert!((used..used + LARGEST_BATCH.min(used / 4)).contains(&batches.last().unwrap().end));
+            assert!((used..used + LARGEST_BATCH.min(used)).contains(&batches.last().unwrap().end));
         }
     }
 
     #[test]
     fn a_log_gets_nothing_ahead_while_it_is_small_or_beyond_its_budget() {
         assert_eq!(batches(8 * MIB, usize::MAX), []);
-        assert_eq!(batches(71 * MIB, 71 * MIB).last(), Some(&(64 * MIB..70 * MIB)));
+        assert_eq!(batches(71 * MIB, 71 * MIB).last(), Some(&(68 * MIB..70 * MIB)));
     }
 }

@@ -235,6 +235,7 @@ impl Log {
         if fewer > self.untouched && !link.release(&free[self.untouched..fewer]) {
             fewer = self.untouched;
         }
+        link.release_unused(&free[..fewer.min(self.untouched)]);
         self.withheld.extend(free.drain(..fewer));
         (self.pages, self.untouched) = (self.pages - fewer, self.untouched.saturating_sub(fewer));
         self.has_plenty = false;

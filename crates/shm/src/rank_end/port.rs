@@ -172,8 +172,7 @@ impl Port for RankEnd {
                 let page = self.empty_pages.pop(|page| u32::from_le_bytes(page.try_into().expect(CORRUPT)));
                 let page = page.expect(CORRUPT)?;
                 map_ahead(&mut self.mapping, &self.setup, page);
-                let budget = self.mapping.header().from_daemon.log_pages.load(Relaxed) as usize * page_size;
-                self.log_growth.begin_page(&self.mapping, page as usize * page_size, budget);
+                self.log_growth.begin_page(&self.mapping, page as usize * page_size, page_size);
                 self.sending.forget(page as usize * page_size..(page as usize + 1) * page_size);
                 Some(page)
             };
@@ -233,6 +232,7 @@ impl Port for RankEnd {
         self.prefetch_room(to, len);
         if has_lane && len >= LONG_MESSAGE {
             self.allow_lingering(appended);
+            self.log_growth.note_long_message(len);
         }
         appended
     }
