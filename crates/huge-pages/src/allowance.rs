@@ -10,28 +10,36 @@ const FAIR_COST: Duration = Duration::from_millis(1);
 /// How far huge pages may run over their fair cost.
 const ALLOWANCE: Duration = Duration::from_millis(8);
 
-/// `None` once huge pages have proved too dear, or not to be had.
-pub struct Allowance(Option<Duration>);
+pub struct Allowance {
+    /// `None` once huge pages have proved too dear, or not to be had.
+    left: Option<Duration>,
+    fair_cost: Duration,
+}
 
 impl Default for Allowance {
     fn default() -> Allowance {
-        Allowance(Some(ALLOWANCE))
+        Allowance::new(FAIR_COST)
     }
 }
 
 impl Allowance {
+    /// For a caller that has measured what a huge page is worth.
+    pub fn new(fair_cost: Duration) -> Allowance {
+        Allowance { left: Some(ALLOWANCE), fair_cost }
+    }
+
     /// Unless it is used up, has `make` try for `len` bytes of huge pages. Says whether they were made.
     pub fn spend(&mut self, len: u64, make: impl FnOnce() -> bool) -> bool {
-        let Some(allowance) = self.0 else { return false };
+        let Some(allowance) = self.left else { return false };
         let since = cpu_time();
         let is_huge = make();
-        let left = (allowance + FAIR_COST * (len / HUGE) as u32).checked_sub(cpu_time() - since);
-        self.0 = left.map(|left| left.min(ALLOWANCE)).filter(|_| is_huge);
+        let left = (allowance + self.fair_cost * (len / HUGE) as u32).checked_sub(cpu_time() - since);
+        self.left = left.map(|left| left.min(ALLOWANCE)).filter(|_| is_huge);
         is_huge
     }
 
     pub fn is_used_up(&self) -> bool {
-        self.0.is_none()
+        self.left.is_none()
     }
 }
 
