@@ -9,7 +9,7 @@
 
 use super::frame::{CARRIED, Frame};
 use super::grant::Socket;
-use super::memory::{FIRST_CREDIT, LaneMemory};
+use super::memory::{FIRST_CREDIT, LaneMemory, RING, WIDE_RING};
 use crate::Corrupt;
 use crate::sync::fence;
 use std::collections::VecDeque;
@@ -20,6 +20,11 @@ use std::sync::atomic::Ordering::SeqCst;
 pub const SHORTEST_LOAN: usize = 16 << 10;
 /// A loan costs as much credit as a piece of this length. That bounds how many the sender has to remember.
 pub const CHARGED: usize = 480;
+
+/// A ring is quicker while it stays in the cache. Reading small pages costs so much that it only beats waiting for room in a ring.
+pub fn is_worth_lending(message: usize, has_huge_pages: bool) -> bool {
+    message >= if has_huge_pages { RING / 2 } else { WIDE_RING }
+}
 
 #[derive(Clone, Copy)]
 pub struct Loan {

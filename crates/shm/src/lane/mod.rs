@@ -30,6 +30,7 @@ pub use ends::{FURTHEST, Outlet};
 pub(crate) use frame::fold;
 pub use grant::{Grant, Role};
 pub(crate) use grant::{Granted, Socket, receive as receive_grant, send as send_grant};
+pub(crate) use loan::is_worth_lending;
 pub(crate) use loggers::{AnsweringLane, AskingLanes};
 pub use loggers::{CopiedAsks, KeptAsks, MOST_ASKED, create_alarm};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};

@@ -65,8 +65,9 @@ struct Stream {
     /// What it has had of the rank's table, and in how many frames.
     cursor: u64,
     carried: u16,
-    /// Once it has had a long message, if its receiver takes loans.
-    loans: Option<OpenLoans>,
+    /// Whether its latest long message is to be lent.
+    lends: bool,
+    loans: OpenLoans,
 }
 
 struct Lane {
@@ -158,7 +159,7 @@ impl OutgoingLanes {
     pub fn forget(&mut self, log: Range<usize>) {
         for lane in &mut self.lanes {
             for stream in &mut lane.streams {
-                if let Some(end) = stream.loans.as_mut().and_then(|loans| loans.drop_through(&log)) {
+                if let Some(end) = stream.loans.drop_through(&log) {
                     lane.memory.outlet(stream.index).recall(end);
                 }
                 let stale = stream.backlog.pieces.iter().rposition(|piece| log.contains(&piece.place.start));
@@ -196,13 +197,14 @@ impl OutgoingLanes {
     }
 
     /// Call before a [`LONG_MESSAGE`] is appended.
-    pub fn expect_long_message(&mut self, to: Rank) {
+    pub fn expect_long_message(&mut self, to: Rank, is_worth_lending: bool) {
         let Some((lane, stream)) = self.routes[to as usize] else { return };
         let lane = &mut self.lanes[usize::from(lane)];
         let stream = &mut lane.streams[usize::from(stream)];
         let shared = lane.memory.stream(stream.index);
-        if lane.batching.is_none() && shared.takes_loans().load(Relaxed) != 0 {
-            stream.loans.get_or_insert_default().settle(shared.credit().load(Acquire));
+        stream.lends = is_worth_lending && lane.batching.is_none() && shared.takes_loans().load(Relaxed) != 0;
+        if stream.lends {
+            stream.loans.settle(shared.credit().load(Acquire));
         }
         stream.has_long_message = true;
         if stream.width == Width::Narrow {
@@ -348,13 +350,12 @@ impl Stream {
 
     #[inline(always)]
     fn would_lend(&self, len: usize) -> bool {
-        len >= SHORTEST_LOAN && self.loans.is_some()
+        len >= SHORTEST_LOAN && self.lends
     }
 
     /// Each loan costs its receiver a system call, so such a piece should wait for the next part of its message.
     fn has_half_a_loan(&self) -> bool {
-        self.loans.is_some()
-            && self.backlog.pieces.back().is_some_and(|it| 2 * it.len <= LONGEST_PIECE as u64)
+        self.lends && self.backlog.pieces.back().is_some_and(|it| 2 * it.len <= LONGEST_PIECE as u64)
     }
 
     /// Like [`claim`](Self::claim), for the bytes that it passes over.
@@ -365,9 +366,8 @@ impl Stream {
             return None;
         }
         self.spent += cost(CHARGED);
-        let loans = self.loans.as_mut().expect("it would lend");
-        loans.settle(self.credit);
-        loans.add(OpenLoan { start, end: position + len as u64, spent: self.spent });
+        self.loans.settle(self.credit);
+        self.loans.add(OpenLoan { start, end: position + len as u64, spent: self.spent });
         Some((position, Loan { start, len, digest }))
     }
 
@@ -503,7 +503,7 @@ impl<W: Wire> AnyWire for W {
                 }
             };
             wire.post(carried.into_iter().chain(std::iter::from_fn(claim)), memory)?;
-            for stream in streams.iter_mut().filter(|it| it.loans.is_some() && *posted >> it.index & 1 == 1) {
+            for stream in streams.iter_mut().filter(|it| it.lends && *posted >> it.index & 1 == 1) {
                 while let Some((position, loan)) = stream.lend(memory, cleared) {
                     let loan = loan.encode();
                     let frame =

@@ -2,7 +2,7 @@
 
 use super::RankEnd;
 use crate::holds::Hold;
-use crate::lane::LONG_MESSAGE;
+use crate::lane::{LONG_MESSAGE, is_worth_lending};
 use crate::layout::{MAPPED_AHEAD, Mapping, RECEIPT_RING, Setup};
 use crate::record::{Record, split_piece};
 use crate::ring::footprint;
@@ -163,7 +163,7 @@ impl Port for RankEnd {
         let page_size = self.setup.page_size as usize;
         let has_lane = self.sending.has_lane_to(to);
         if has_lane && len >= LONG_MESSAGE {
-            self.sending.expect_long_message(to);
+            self.sending.expect_long_message(to, is_worth_lending(len, self.log_growth.has_huge_pages()));
         }
         while appended < len {
             let empty_page = || {

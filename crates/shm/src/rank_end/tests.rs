@@ -140,7 +140,7 @@ fn a_lent_message_that_is_longer_than_any_ring_needs_neither_its_sender_nor_a_da
 
 #[test]
 fn a_wild_store_into_a_lent_piece_breaks_the_lane_before_that_is_taken() {
-    let (mut pair, mut room) = (Pair::lending(), vec![0; 4 << 16]);
+    let (mut pair, mut room) = (Pair::lending(), vec![0; 1 << 20]);
     pair.send(room.len());
     // SAFETY: `log` checks the bounds.
     unsafe { pair.sender.mapping.log(3 << 16, 1).write(255) };
@@ -153,7 +153,7 @@ fn a_wild_store_into_a_lent_piece_breaks_the_lane_before_that_is_taken() {
 /// All bytes are zeros, so no digest could show that the page has changed hands.
 fn assert_recalled_by(recall: impl FnOnce(&mut Pair)) {
     let mut pair = Pair::lending();
-    pair.sender.append(1, 1 << 16, |room| {
+    pair.sender.append(1, 1 << 20, |room| {
         pair.sent = pair.sent.after(room);
         pair.sent.digest
     });
@@ -167,7 +167,7 @@ fn assert_recalled_by(recall: impl FnOnce(&mut Pair)) {
 fn a_loan_is_void_once_its_page_is_used_again() {
     assert_recalled_by(|pair| {
         assert!(pair.daemon.give_page(0));
-        assert_eq!(pair.sender.append(2, 64 << 16, |_| 0), 64 << 16);
+        assert_eq!(pair.sender.append(2, 49 << 16, |_| 0), 49 << 16);
     });
 }
 
@@ -184,10 +184,10 @@ fn a_loan_is_void_once_its_lane_is_retired() {
 #[test]
 fn loans_go_on_while_the_pages_of_those_that_were_taken_are_used_again() {
     let mut pair = Pair::lending();
-    for page in (0..64).cycle().take(1000) {
-        pair.send(1 << 16);
+    for first in (0..64).step_by(16).cycle().take(60) {
+        pair.send(1 << 20);
         assert_eq!(pair.take_all(), pair.sent);
-        assert!(pair.daemon.give_page(page));
+        assert!((first..first + 16).all(|page| pair.daemon.give_page(page)));
     }
 }
 
