@@ -4,7 +4,8 @@
  *     strided     the same, of every other block of 16 words, by a derived datatype
  *     broadcast   from each rank in turn
  *     gather      to each rank in turn
- *     alltoall    the size is that of each block
+ *     allgather   the size is that of each block
+ *     alltoall    likewise
  */
 #include "sizes.h"
 #include <string.h>
@@ -59,6 +60,13 @@ static const uint64_t *gather(struct state *state, int words, int rank) {
     return in;
 }
 
+static const uint64_t *allgather(struct state *state, int words, int rank) {
+    out[0] = state->digest;
+    MPI_Allgather(out, words, MPI_UINT64_T, in, words, MPI_UINT64_T, MPI_COMM_WORLD);
+    state->digest = mix(state->digest + in[0] + in[(size_t)ranks * words - 1]);
+    return in;
+}
+
 static const uint64_t *alltoall(struct state *state, int words, int rank) {
     out[0] = state->digest;
     MPI_Alltoall(out, words, MPI_UINT64_T, in, words, MPI_UINT64_T, MPI_COMM_WORLD);
@@ -76,6 +84,7 @@ static const struct kind {
     {"strided", strided, 2 * NEIGHBOURS, 2 * NEIGHBOURS},
     {"broadcast", broadcast, 1, 1},
     {"gather", gather, 1, 0},
+    {"allgather", allgather, 1, 0},
     {"alltoall", alltoall, 0, 0},
 }, *kind;
 
@@ -96,6 +105,6 @@ static const uint64_t *with_buffers(struct state *state, int words, int rank) {
 int main(int argc, char **argv) {
     for (kind = kinds; argc > 1 && kind < kinds + sizeof kinds / sizeof *kinds; kind++)
         if (!strcmp(argv[1], kind->name)) return time_each_size(argc, argv, kind->name, with_buffers, 1);
-    fputs("The first argument must be halo, strided, broadcast, gather or alltoall.\n", stderr);
+    fputs("The first argument must be halo, strided, broadcast, gather, allgather or alltoall.\n", stderr);
     return 2;
 }

@@ -196,6 +196,10 @@ impl Level {
 }
 
 impl Owners {
+    pub fn has_own_share(&self) -> bool {
+        self.place.is_some()
+    }
+
     /// This member's share of `items`. It must be one of the owners.
     pub fn share(&self, items: usize) -> Range<usize> {
         self.share_at(self.place.expect("a member is in its own groups"), items)

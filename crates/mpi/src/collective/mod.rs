@@ -16,6 +16,7 @@ mod reduce;
 pub mod reductions;
 mod relay;
 mod rooted;
+mod shares;
 mod spread;
 
 pub use all_to_all::exchange_bytes;

@@ -4,12 +4,14 @@ use std::ops::Range;
 
 use super::blocks::Blocks;
 use super::hierarchy::{Hierarchy, Level};
-use super::{Link, powers_of_two_below};
+use super::{Link, powers_of_two_below, shares};
 use crate::datatype::Data;
 use crate::scratch::Scratch;
 
 /// From here on a broadcast is cut into pieces. Whole, some members would send and log it many times.
 const LONG_BROADCAST: usize = 64 << 10;
+/// With shorter blocks on average, an allgather gains less by following the machines than its extra messages cost.
+const LONG_BLOCK: usize = 4 << 10;
 
 /// The binomial tree rooted at member 0, in which each member's descendants follow it.
 pub fn descendants(member: usize, size: usize) -> Range<usize> {
@@ -44,64 +46,29 @@ pub async fn highest<const N: usize>(link: Link<'_>, mut values: [u64; N]) -> [u
     values
 }
 
-/// How a broadcast of `len` bytes is cut up among `size` members.
-#[derive(Clone, Copy)]
-struct Pieces {
-    len: usize,
-    size: usize,
-}
-
-impl Pieces {
-    fn are_used(self) -> bool {
-        self.len >= LONG_BROADCAST && self.size > 4
-    }
-
-    fn boundary(self, member: usize) -> usize {
-        self.len.min(member * self.len.div_ceil(self.size))
-    }
-
-    /// What `member` gets from its parent in the tree.
-    fn handed_to(self, member: usize) -> Range<usize> {
-        let members = descendants(member, self.size);
-        self.boundary(members.start)..self.boundary(members.end)
-    }
-
-    fn hand_down(self, link: Link<'_>, bytes: &[u8]) {
-        children(link.rank(), self.size)
-            .rev()
-            .for_each(|child| link.send(child, &bytes[self.handed_to(child)]));
-    }
+fn is_cut(link: Link<'_>, bytes: &[u8]) -> bool {
+    bytes.len() >= LONG_BROADCAST && link.size() > 4
 }
 
 /// From member 0.
 pub async fn broadcast(link: Link<'_>, bytes: &mut [u8]) {
-    let Some(parent) = parent(link.rank()) else { return broadcast_from_root(link, bytes) };
-    let pieces = Pieces { len: bytes.len(), size: link.size() };
-    if !pieces.are_used() {
-        let (root, link) = (link.rank_of(0), link.rooted_at(0));
-        link.receive(source_of_whole(link, root), bytes).await;
-        return pass_on_whole(link, root, bytes);
+    if link.rank() == 0 {
+        return broadcast_from_root(link, bytes);
     }
-    link.receive(parent, &mut bytes[pieces.handed_to(link.rank())]).await;
-    pieces.hand_down(link, bytes);
-    for round in rounds(link) {
-        if round.to != 0 {
-            round.send(link, bytes, |member| pieces.boundary(member));
-        }
-        round.receive(link, bytes, |member| pieces.boundary(member)).await;
+    let (root, link) = (link.rank_of(0), link.rooted_at(0));
+    if is_cut(link, bytes) {
+        return shares::spread(link, Some(root), bytes).await;
     }
+    link.receive(source_of_whole(link, root), bytes).await;
+    pass_on_whole(link, root, bytes);
 }
 
 /// Member 0's part. It hears nothing, since its buffer may be a constant in read-only memory.
 pub fn broadcast_from_root(link: Link<'_>, bytes: &[u8]) {
-    let pieces = Pieces { len: bytes.len(), size: link.size() };
-    if !pieces.are_used() {
-        return pass_on_whole(link.rooted_at(0), link.rank_of(0), bytes);
+    if is_cut(link, bytes) {
+        return shares::broadcast_from_root(link.rooted_at(0), bytes);
     }
-    pieces.hand_down(link, bytes);
-    for round in rounds(link) {
-        round.send(link, bytes, |member| pieces.boundary(member));
-    }
+    pass_on_whole(link.rooted_at(0), link.rank_of(0), bytes);
 }
 
 /// A short broadcast goes from the root to its cell. At each level the root's part then tells the first member
@@ -170,6 +137,10 @@ impl Round {
 }
 
 async fn share_pieces(link: Link<'_>, bytes: &mut [u8], boundary: impl Fn(usize) -> usize) {
+    let spans_machines = || link.hierarchy().levels.last().is_some_and(|top| !top.is_within_machine);
+    if is_cut(link, bytes) && bytes.len() >= LONG_BLOCK * link.size() && spans_machines() {
+        return shares::allgather(link, bytes, boundary).await;
+    }
     for round in rounds(link) {
         round.send(link, bytes, &boundary);
         round.receive(link, bytes, &boundary).await;
