@@ -306,6 +306,38 @@ fn long_messages_in_wide_rings_outlast_damage_and_a_kill() {
     cluster.stop().assert_passed();
 }
 
+/// The rank reads no file, so these bytes are from its neighbours' logs.
+fn wait_for_loans(job: &mut Job, rank: usize) {
+    let process = job.process_of(rank);
+    let read = || process.read("io").lines().find_map(|it| it.strip_prefix("rchar: ")?.parse::<u64>().ok());
+    let before = read().unwrap();
+    job.wait("loans to be read", |_| read().filter(|&now| now > before + (8 << 20)));
+}
+
+#[test]
+fn lent_messages_outlast_the_death_of_their_sender_and_of_their_receiver() {
+    let options = "-n 3 --machines 1 --log-memory 128MiB --checkpoint-every 1s";
+    let mut job = Job::run(options, &Program::new("long_messages.c", ""));
+    for rank in [0, 1] {
+        wait_for_loans(&mut job, 1);
+        job.wait_for_checkpoints(1).kill_rank(rank).wait_for_recovery();
+    }
+    wait_for_loans(&mut job, 1);
+    job.stop().assert_passed();
+}
+
+/// Rank 0 has far more for rank 1 than its log holds, so it writes over pages that it has lent.
+#[test]
+fn what_was_lent_and_then_spilled_arrives_unchanged() {
+    let mut job = Job::run("-n 2 --machines 1 --log-memory 8MiB", &Program::new("recalled_loans.c", ""));
+    wait_for_loans(&mut job, 1);
+    job.tell("compute");
+    job.wait_until("the log to spill", |now| now.ranks[0].spilled_bytes > 16 << 20);
+    job.tell("return");
+    wait_for_loans(&mut job, 1);
+    job.stop().assert_passed();
+}
+
 #[test]
 fn a_wild_pointer_damages_no_message_of_a_neighbour() {
     Job::run("-n 3 --machines 1", &Program::new("wild_pointer.c", "")).finish().assert_passed();
