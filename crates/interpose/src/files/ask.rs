@@ -57,7 +57,7 @@ impl Session<'_> {
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
         let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
-        let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
+        let (result, len) = self.remember_by(Self::note_finding, asked.question, &mut answer, |session, answer| {
             session.require_all(asked);
             session.refuse_if_missed(call);
             let mut make = || {

@@ -96,7 +96,7 @@ impl Session<'_> {
                 let _lifted = self.go_live();
                 let answer = self.read_live(fd, buffer, start, at);
                 let recorded = if let Source::Receipt = answer.source { answer.result.max(0) } else { 0 };
-                self.recorder.note(Some(question.encode(&answer, &buffer[..recorded as usize])));
+                self.note_finding(question.encode(&answer, &buffer[..recorded as usize]));
                 Some(answer)
             }
         };
