@@ -55,6 +55,7 @@ pub struct Batch {
     pub checkpoint_every: Duration,
     pub has_archives: bool,
     pub is_on_tmpfs: bool,
+    pub is_on_nfs: bool,
     pub is_protected: bool,
     pub faults: Vec<Fault>,
     /// Some of these do not apply. [`Batch::script`] leaves them out.
@@ -80,7 +81,7 @@ impl Batch {
         let events = schedule::draw(&mut rng, ranks, class);
         let mut turns = vec![BTreeMap::<_, Vec<_>>::new(); events.len()];
         for program in 0..programs {
-            for (index, call) in generator::draw(rng.u64(..), &events, class, &features, &settings.without) {
+            for (index, call) in generator::draw(rng.u64(..), &events, class, &features, settings) {
                 turns[index].entry(program).or_default().push(call);
             }
         }
@@ -115,6 +116,7 @@ impl Batch {
             checkpoint_every,
             has_archives,
             is_on_tmpfs,
+            is_on_nfs: settings.nfs,
             is_protected: !settings.unprotected,
             faults: Vec::new(),
             lines,
@@ -129,7 +131,7 @@ impl Batch {
         let mut check = |line: &Line| match &line.call {
             None => Some(Expected::Either),
             Some(Step { program, turn, effect }) => {
-                let model = models.entry(*program).or_insert_with(|| Model::new(self.class));
+                let model = models.entry(*program).or_insert_with(|| Model::new(self.class, self.is_on_nfs));
                 model.apply(*turn, effect, !turn.is_last)
             }
         };

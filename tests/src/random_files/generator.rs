@@ -6,7 +6,7 @@ use super::effects::{
 use super::model::Model;
 use super::schedule::Event;
 use super::tree::{Inode, Node, Tree};
-use super::{Class, Feature};
+use super::{Class, Feature, Settings};
 use fastrand::Rng;
 
 const ODD_NAMES: [Name; 8] = [
@@ -63,7 +63,7 @@ pub fn draw(
     events: &[Event],
     class: Class,
     features: &[Feature],
-    without: &[Feature],
+    settings: &Settings,
 ) -> Vec<(usize, Call)> {
     let mut rng = Rng::with_seed(seed);
     // A program that dwells on a few kinds of call gets further with them than one that has a little of each.
@@ -79,7 +79,7 @@ pub fn draw(
         names.splice(2.., rng.choose_multiple(ODD_NAMES, 3));
     }
 
-    let (mut model, mut calls, mut vacated) = (Model::new(class), Vec::new(), Vec::new());
+    let (mut model, mut calls, mut vacated) = (Model::new(class, settings.nfs), Vec::new(), Vec::new());
     for (index, event) in events.iter().enumerate() {
         let &Event::Turn(turn) = event else { continue };
         if turn.is_last {
@@ -102,7 +102,7 @@ pub fn draw(
                     vacated: &vacated,
                 })?;
                 // A file system that cannot exchange names takes no other flag either.
-                if without.contains(&Feature::Exchange) && call.text.starts_with("renameat2") {
+                if settings.without.contains(&Feature::Exchange) && call.text.starts_with("renameat2") {
                     return None;
                 }
                 model.apply(turn, &call.effect, rng.usize(..10) == 0).map(|_| call)

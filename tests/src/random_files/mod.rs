@@ -90,6 +90,9 @@ pub struct Settings {
     /// Put every job in $TMPDIR. By default most are in /dev/shm, which is faster
     #[arg(long)]
     pub on_disk: bool,
+    /// Leave out what POSIX or Regrow does not promise on NFS, which gives a deleted file a hidden name while it is open
+    #[arg(long)]
+    pub nfs: bool,
     /// Test the tester: run with protection off, and only delay the ranks that would be killed
     #[arg(long)]
     pub unprotected: bool,
@@ -104,6 +107,7 @@ impl Default for Settings {
             faults: 6,
             children: false,
             on_disk: false,
+            nfs: false,
             unprotected: false,
         }
     }
@@ -123,6 +127,7 @@ impl Settings {
             (self.faults != usual.faults).then(|| format!(" --faults {}", self.faults)),
             self.children.then(|| " --children".into()),
             self.on_disk.then(|| " --on-disk".into()),
+            self.nfs.then(|| " --nfs".into()),
             self.unprotected.then(|| " --unprotected".into()),
         ];
         arguments.into_iter().flatten().collect()

@@ -20,18 +20,31 @@ pub enum Expected {
 pub struct Model {
     pub tree: Tree,
     class: Class,
+    is_on_nfs: bool,
     history: Vec<(Turn, Vec<Access>)>,
+    /// The first that has been made in the latest turn.
+    first_new_inode: Inode,
 }
 
 impl Model {
-    pub fn new(class: Class) -> Model {
-        Model { tree: Tree::new(), class, history: Vec::new() }
+    pub fn new(class: Class, is_on_nfs: bool) -> Model {
+        Model { tree: Tree::new(), class, is_on_nfs, history: Vec::new(), first_new_inode: 0 }
     }
 
     /// Makes the call, unless it is barred, or it would fail and must not.
     pub fn apply(&mut self, turn: Turn, effect: &Effect, may_fail: bool) -> Option<Expected> {
-        let mut step =
-            Step { tree: self.tree.clone(), class: self.class, rank: turn.rank, accesses: Vec::new() };
+        if self.history.last().is_none_or(|(latest, _)| *latest != turn) {
+            self.first_new_inode = self.tree.nodes.len();
+        }
+        let Model { class, is_on_nfs, first_new_inode, .. } = *self;
+        let mut step = Step {
+            tree: self.tree.clone(),
+            class,
+            is_on_nfs,
+            first_new_inode,
+            rank: turn.rank,
+            accesses: Vec::new(),
+        };
         let expected = match step.make(effect) {
             Ok(()) if matches!(effect, Effect::Use(uses) if matches!(uses[..], [(_, Use::Enter)])) => {
                 Expected::Success
@@ -58,6 +71,8 @@ impl Model {
 struct Step {
     tree: Tree,
     class: Class,
+    is_on_nfs: bool,
+    first_new_inode: Inode,
     rank: usize,
     accesses: Vec<Access>,
 }
@@ -127,15 +142,24 @@ impl Step {
         self.set_entry(entry, Some(inode))
     }
 
-    fn lose_name(&mut self, inode: Inode) -> Result<(), Stop> {
+    fn lose_name(&mut self, directory: Inode, inode: Inode) -> Result<(), Stop> {
         self.tree.nodes[inode].links -= 1;
         let is_gone = self.tree.nodes[inode].links == 0;
         self.touch(inode, Aspect::Metadata, Mode::Update);
         self.touch(inode, Aspect::Place, Mode::Update);
         self.touch(inode, Aspect::Life, if is_gone { Mode::Write } else { Mode::Update });
         let within = self.tree.working_directories.iter().enumerate().filter(|(_, at)| **at == inode);
-        let mut users = self.tree.holders(inode).map(|holder| holder.0).chain(within.map(|(rank, _)| rank));
-        let is_needed = users.any(|rank| rank != self.rank) || self.tree.nodes[inode].is_input;
+        let users =
+            Vec::from_iter(self.tree.holders(inode).map(|holder| holder.0).chain(within.map(|it| it.0)));
+        let node = &self.tree.nodes[inode];
+        let is_needed = users.iter().any(|&rank| rank != self.rank) || node.is_input;
+        // NFS does not delete an open file, but gives it a hidden name. Only a new scratch file is promised to survive that.
+        if self.is_on_nfs {
+            let is_scratch = is_gone && !is_needed && node.is_file() && inode >= self.first_new_inode;
+            bar_if(!users.is_empty() && !is_scratch)?;
+            self.tree.nodes[directory].has_hidden_name |= !users.is_empty();
+            self.touch(inode, Aspect::Life, Mode::Write);
+        }
         bar_if(is_gone && is_needed && self.class != Class::Gone)
     }
 
@@ -154,6 +178,7 @@ impl Step {
         self.touch(inode, Aspect::Metadata, Mode::Update);
         self.touch(inode, Aspect::Place, Mode::Update);
         let node = &mut self.tree.nodes[inode];
+        bar_if(self.is_on_nfs && node.links == 0)?;
         fail_if(existing.is_some() || node.is_directory() || node.links == 0 && !node.awaits_name)?;
         (node.was_linked, node.awaits_name) = (true, false);
         self.gain_name(entry, inode)
@@ -165,6 +190,7 @@ impl Step {
             self.touch(inode, Aspect::Metadata, Mode::Read);
         }
         let node = &self.tree.nodes[inode];
+        bar_if(node.has_hidden_name)?;
         fail_if(node.is_directory() != is_directory || !node.entries.is_empty())
     }
 
@@ -173,7 +199,7 @@ impl Step {
         let inode = inode.ok_or(Stop::Fails)?;
         self.require_removable(inode, is_directory)?;
         self.set_entry(entry, None)?;
-        self.lose_name(inode)
+        self.lose_name(entry.0, inode)
     }
 
     fn rename(&mut self, from: &Path, to: &Path, flag: &str) -> Result<(), Stop> {
@@ -195,7 +221,7 @@ impl Step {
             Some(other) if exchanges => self.touch(other, Aspect::Place, Mode::Write),
             Some(other) => {
                 self.require_removable(other, self.tree.nodes[moved].is_directory())?;
-                self.lose_name(other)?;
+                self.lose_name(to.0, other)?;
             }
             None => {}
         }
@@ -398,6 +424,11 @@ impl Step {
 
     fn use_inode(&mut self, inode: Inode, how: &Use) -> Result<(), Stop> {
         let node = self.tree.nodes[inode].clone();
+        // These would show the hidden name.
+        bar_if(
+            *how == Use::List && node.has_hidden_name
+                || *how == Use::Stat && self.is_on_nfs && node.links == 0,
+        )?;
         match *how {
             Use::Reach | Use::SetAppend(_) => {}
             Use::Seek => bar_if(!node.is_file())?,

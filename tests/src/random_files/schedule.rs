@@ -11,7 +11,7 @@ const FLAGS: [&str; 6] = ["word", "word", "size", "create", "rename", "directory
 const RACES: [&str; 5] = ["append", "excl", "mkdir", "link", "symlink"];
 
 /// A rank's run of file calls, with its vector clock.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Turn {
     pub rank: usize,
     clock: [u32; MOST_RANKS],

@@ -30,6 +30,8 @@ pub struct Node {
     pub is_write_protected: bool,
     /// It has been mapped, or read while protected. Regrow may then rely on finding it again.
     pub is_input: bool,
+    /// NFS may have an open file in this directory under a name of its own.
+    pub has_hidden_name: bool,
     /// It was protected at such a time, so Regrow may rely on finding it unchanged too.
     pub is_fixed: bool,
 }
@@ -167,6 +169,7 @@ impl Tree {
             awaits_name: false,
             is_write_protected: false,
             is_input: false,
+            has_hidden_name: false,
             is_fixed: false,
         });
         self.nodes.len() - 1
