@@ -5,10 +5,13 @@
  *
  *   halo    Each rank swaps messages with four others, until there is a file named `enough`.
  *   spin    The same, but now and then a rank reads the clock more often than can be carried.
+ *   files   As `halo`, but before each swap a rank reads from a log that its neighbour is writing, and adds to its own.
  *   relay   A message goes from rank 3 through ranks 0, 1 and 2, until `rest`. One more does at `go`. Then as `halo`.
  */
 #include "history.h"
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <time.h>
 
 enum { PEERS = 4, STEPS_IN_A_ROUND = 100, PAUSE_US = 200, LONG_SPIN = 400000 };
@@ -50,6 +53,33 @@ static void read_other_clocks(void) {
     clock_gettime(CLOCK_REALTIME, &now);
     getrusage(RUSAGE_SELF, &usage);
     remember(mix(now.tv_nsec, usage.ru_utime.tv_usec));
+}
+
+static int own_log, next_log;
+static uint64_t logged;
+
+static int open_log(int owner, int flags) {
+    char name[32];
+    sprintf(name, "log.%d", owner);
+    return open(name, flags | O_CREAT, 0600);
+}
+
+/* Timing decides how long the neighbour's log is. */
+static void use_logs(void) {
+    struct stat status;
+    uint64_t last = 0;
+    REQUIRE(!fstat(next_log, &status), "a log has no length");
+    REQUIRE(!status.st_size || pread(next_log, &last, 8, status.st_size - 8) == 8, "a log cannot be read");
+    remember(mix(status.st_size, last));
+    REQUIRE(write(own_log, &history, 8) == 8, "a log cannot be written");
+    logged = mix(logged, history);
+}
+
+static void check_log(void) {
+    FILE *log = fdopen(open_log(rank, O_RDONLY), "r");
+    uint64_t found = 0;
+    for (uint64_t entry; fread(&entry, 8, 1, log);) found = mix(found, entry);
+    REQUIRE(found == logged, "ORPHAN: a rank does not recall writing what is in its log");
 }
 
 /* Returns how many requests it has completed, which may be none. */
@@ -112,14 +142,17 @@ static void relay(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "halo|spin|relay");
+    start(&argc, &argv, 1, "halo|spin|files|relay");
     remember(rank);
     if (!strcmp(argv[1], "relay")) relay();
+    int has_logs = !strcmp(argv[1], "files");
+    if (has_logs) own_log = open_log(rank, O_WRONLY | (rank % 2 ? O_APPEND : 0)), next_log = open_log(along(3), O_RDONLY);
     for (long round = 1; !is_told("enough"); round++) {
         for (int step = 0; step < STEPS_IN_A_ROUND; step++) {
             if (step == rank && !strcmp(argv[1], "spin"))
                 for (int left = LONG_SPIN >> (history >> 16 & 7); left > 0; left--) remember(bits_of(MPI_Wtime()));
             read_other_clocks();
+            if (has_logs) use_logs();
             swap();
             usleep(PAUSE_US);
         }
@@ -133,6 +166,7 @@ int main(int argc, char **argv) {
                      MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         REQUIRE(claimed == heard[i], "ORPHAN: a rank does not recall sending what was received");
     }
+    if (has_logs) check_log();
     print_history(history);
     return pass("observations");
 }

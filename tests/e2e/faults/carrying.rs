@@ -61,6 +61,15 @@ fn observations_outlast_a_machine_and_then_two_that_send_to_each_other() {
 }
 
 #[test]
+fn what_ranks_have_found_in_files_and_written_outlasts_a_rank_and_then_two_machines() {
+    let mut cluster = start(PAIRS, "files");
+    cluster.kill_rank(1);
+    settle(&mut cluster);
+    crash(&mut cluster, &["m1", "m2"]);
+    cluster.end_orphans();
+}
+
+#[test]
 fn observations_outlast_a_machine_when_fewer_than_k_have_ranks() {
     let mut cluster = start("-n 8 --machines 2 --spares 4", "halo");
     crash(&mut cluster, &["m1"]);
