@@ -74,6 +74,11 @@ impl Resolver {
         self.store.pin(path, form, &own.map_or_else(|| self.store.keep(&File::open(original)?, form), Ok)?)
     }
 
+    /// Keeps a file that not every machine need have alike, so that those which do need not race to copy it.
+    pub fn keep(&self, path: &Path) -> io::Result<()> {
+        self.store.keep(&File::open(path)?, Form::Plain).map(drop)
+    }
+
     /// Pins a program before the job starts. Returns the executable that runs, which for a script is another.
     pub fn pin_program(&self, path: &Path) -> io::Result<Option<PathBuf>> {
         let runnable = self.run(Asker { is_starting: true, ..Asker::default() }, path)?;

@@ -66,6 +66,8 @@ pub fn keep_build(job: &JobDir) -> io::Result<()> {
         }
     }
     libraries.iter().try_for_each(|path| resolver.pin(path, Form::Plain, path).map(drop))?;
+    // It is not pinned, since this host may lack libraries that the others have.
+    let _ = resolver.keep("/etc/ld.so.cache".as_ref());
     resolver.finish_pinning()
 }
 
