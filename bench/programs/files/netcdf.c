@@ -1,4 +1,4 @@
-/* Rank 0 writes ten variables in each record of a netCDF file. */
+/* Rank 0 writes ten variables in each record of a netCDF file. `blocks` is classic, with the size of block that NFS reports. */
 #include "record.h"
 #include <netcdf.h>
 #include <stdio.h>
@@ -12,7 +12,8 @@ int main(int argc, char **argv) {
     size_t count = bytes / 4 / VARIABLES;
     float *values = malloc(4 * count);
     if (!rank) {
-        REQUIRE(!nc_create("history.nc", is_way("classic") ? NC_64BIT_OFFSET : NC_NETCDF4, &file));
+        size_t block = is_way("blocks") ? 1 << 20 : NC_SIZEHINT_DEFAULT;
+        REQUIRE(!nc__create("history.nc", is_way("4") ? NC_NETCDF4 : NC_64BIT_OFFSET, 0, &block, &file));
         REQUIRE(!nc_def_dim(file, "time", NC_UNLIMITED, dimensions) && !nc_def_dim(file, "node", count, dimensions + 1));
         for (int i = 0; i < VARIABLES; i++)
             REQUIRE(!nc_def_var(file, (char[]){'a' + i, 0}, NC_FLOAT, 2, dimensions, variables + i));

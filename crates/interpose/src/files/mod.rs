@@ -54,6 +54,7 @@ mod paths;
 pub mod pinned;
 mod read;
 mod read_ahead;
+mod rewritten_blocks;
 mod scratch;
 mod script_locks;
 pub mod semaphores;
@@ -105,6 +106,7 @@ pub struct Files {
     table: Table,
     run: write::Run,
     windows: read_ahead::Windows,
+    rewritten_blocks: rewritten_blocks::RewrittenBlocks,
     kept_reads: kept_reads::KeptReads,
     /// Whether replay has left anything out that has to be seen to when it ends.
     is_detached: bool,
@@ -137,6 +139,7 @@ impl Files {
             table: Table::default(),
             run: write::Run::default(),
             windows: read_ahead::Windows::default(),
+            rewritten_blocks: rewritten_blocks::RewrittenBlocks::default(),
             kept_reads: kept_reads::KeptReads::default(),
             is_detached: false,
             unannounced: Vec::new(),

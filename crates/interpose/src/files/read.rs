@@ -28,6 +28,8 @@ enum Source {
     /// They are these again and again, like zeroes and the fill values of netCDF.
     Pattern([u8; 8]),
     Kept(Piece),
+    /// The rank holds them as it last read or wrote them, and they have this digest.
+    Block(u32),
     /// The file is protected against writing, and they have this digest.
     File(u32),
 }
@@ -101,7 +103,11 @@ impl Session<'_> {
             }
         };
         let files = &mut self.outside.files;
-        let (result, is_cut) = if let Some(Answer { result, is_cut, ahead, is_at_end, .. }) = answer {
+        let (result, is_cut) = if let Some(Answer { result, is_cut, ahead, is_at_end, source }) = answer {
+            if ahead == 0 && matches!(source, Source::Receipt | Source::Kept(_) | Source::Block(_)) {
+                let read = &buffer[..result.max(0) as usize];
+                files.rewritten_blocks.note_read(inode, start, read, buffer.len().min(MOST_READ));
+            }
             let end = if is_at_end { u64::MAX } else { start + result.max(0) as u64 + ahead as u64 };
             files.windows.foresee(files.table.description(fd), end);
             (result, is_cut)
@@ -187,6 +193,12 @@ impl Session<'_> {
             return Some((Source::Window, if is_current { next.len() } else { 0 }, false));
         }
         let is_pattern = is_in_run && repeating(read) == read.len() && (is_short || read.len() >= 512);
+        if !is_pattern
+            && !read.is_empty()
+            && files.rewritten_blocks.find(inode, start, read.len()) == Some(read)
+        {
+            return Some((Source::Block(crc32fast::hash(read)), 0, false));
+        }
         let wanted = match window.next_end(&(start..end)) {
             _ if is_short => None,
             wanted if is_pattern => wanted.or(Some(end + AHEAD.0)),
@@ -219,6 +231,10 @@ impl Session<'_> {
         let bytes = match answer.source {
             Source::Receipt => return,
             Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
+            Source::Block(digest) => match self.outside.files.rewritten_blocks.find(inode, start, len) {
+                Some(held) if crc32fast::hash(held) == digest => return buffer[..len].copy_from_slice(held),
+                _ => self.halt_for_other_bytes(fd),
+            },
             Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),
             Source::File(digest) => self.read_again(fd, start, len + answer.ahead, digest),
             Source::Kept(piece) => self.find_kept_read(piece).unwrap_or_else(|| {

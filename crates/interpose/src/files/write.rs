@@ -299,6 +299,7 @@ impl Session<'_> {
         let files = &mut self.outside.files;
         let (file, run, end) = (&mut files.table[fd], &mut files.run, start + len as u64);
         files.windows.note_write(inode, end);
+        files.rewritten_blocks.note_write(inode, start, &bytes[..len]);
         files.remade.note_write(file.found.at.id, start, &bytes[..len]);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
@@ -398,7 +399,7 @@ impl Session<'_> {
         files.run.since.max(files.table[fd].written.as_ref().map(|it| it.since)).unwrap_or(0)
     }
 
-    fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
+    pub(super) fn halt_for_other_bytes(&mut self, fd: RawFd) -> ! {
         let name = self.outside.files.table[fd].name();
         self.diverge(&format!("what it wrote to {name} differs from the first time"))
     }
