@@ -73,7 +73,9 @@ impl Reasons {
     #[inline]
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
         match occasion.reason() {
-            reason @ (Reason::Poll | Reason::Choice | Reason::File | Reason::Clock) => add(&mut self.observed, reason),
+            reason @ (Reason::Poll | Reason::Choice | Reason::File | Reason::Clock) => {
+                add(&mut self.observed, reason)
+            }
             reason => add(&mut self.pending, reason),
         }
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {

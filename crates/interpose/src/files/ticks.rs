@@ -23,6 +23,9 @@ pub type Tick = u64;
 const MOST_REMEMBERED: usize = 256;
 /// The clock's bytes are given back whenever it has gained so many.
 const HOLE: u64 = 1 << 20;
+const FAN: u32 = 16;
+/// A synced write takes about as long as so many readings.
+const LOOKS_FOR_A_WRITE: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -48,6 +51,13 @@ fn subject(claim: &Claim) -> Key {
         Action::MakeName | Action::RemoveName => key(&(claim.key, claim.range.start)),
         _ => claim.key,
     }
+}
+
+/// When many ranks need a later time at once, one write serves them all. A file server makes writes to one file wait for each
+/// other, and readings not. So at most [`FAN`] ranks write at once, and the others first look whether somebody has.
+fn looks_before_advancing(rank: u32, ranks: u32) -> u32 {
+    let levels = ranks.saturating_sub(1).checked_ilog(FAN).unwrap_or(0);
+    LOOKS_FOR_A_WRITE * levels.saturating_sub(rank.trailing_zeros() / FAN.ilog2())
 }
 
 impl Ticks {
@@ -89,6 +99,11 @@ impl Log {
     /// Returns a time that is later than the latest reading.
     pub(super) fn advance(&mut self) -> Result<Tick> {
         let tick = self.latest_tick()?;
+        for _ in 0..looks_before_advancing(self.rank, self.ranks) {
+            if self.tick()? > tick {
+                return self.latest_tick();
+            }
+        }
         self.with_file(Kept::Clock, |log, file| {
             rustix::fs::seek(file, SeekFrom::Start(tick))?;
             log.write(file, &[0])?;
