@@ -1,6 +1,6 @@
 /* Files that are read and written a block at a time. Each way checks itself, and goes on until there is a file `stop`.
  *
- * usage: blocks count|input|answer|stray|own|locked */
+ * usage: blocks count|header|input|answer|stray|own|locked */
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -32,6 +32,24 @@ static void count(long round) {
         REQUIRE(lseek(file, index * BYTES, SEEK_SET) >= 0 && write(file, block, BYTES) == BYTES, "cannot write");
     }
     close(file);
+}
+
+/* Like netCDF, it reads the whole of a large first block for each record, and writes that back. */
+static void header(long round) {
+    enum { RECORDS = 8, LEN = 1 << 15 };
+    static uint64_t words[LEN];
+    int file = open(name, O_RDWR | O_CREAT, 0666);
+    for (long record = round * RECORDS; record < (round + 1) * RECORDS; record++) {
+        REQUIRE(pread(file, words, sizeof words, 0) == (record ? 8 * LEN : 0), "the header has the wrong length");
+        for (int word = 0; word < LEN; word++) {
+            REQUIRE(!record || words[word] == value(record, 0, word), "the header of record %ld is wrong", record);
+            words[word] = value(record + 1, 0, word);
+        }
+        REQUIRE(pwrite(file, words, sizeof words, 0) == 8 * LEN, "cannot write");
+        memset(words, 0, sizeof words);
+    }
+    close(file);
+    usleep(20000);
 }
 
 /* Each word of `input` is its own index. Rank 0 reads it at once, and the others a block at a time. */
@@ -101,6 +119,7 @@ int main(int argc, char **argv) {
     if (!strcmp(way, "locked")) locked();
     for (long round = 0; !is_told("stop"); round++) {
         if (!strcmp(way, "count")) count(round);
+        else if (!strcmp(way, "header")) header(round);
         else if (!strcmp(way, "answer")) answer(round);
         else if (!strcmp(way, "own") && round < 5) own(round);
         else usleep(2000);
