@@ -102,7 +102,8 @@ pub extern "C" fn after_fork() {
     guest::forget();
     let Some(_lock) = OWNER_LOCK.try_take() else { return IS_TORN.store(true, Relaxed) };
     // SAFETY: this thread holds the lock.
-    let runtime = unsafe { &*RUNTIME.0.get() };
+    let runtime = unsafe { &mut *RUNTIME.0.get() };
+    runtime.iter_mut().filter_map(|it| it.link.daemon()).for_each(|daemon| daemon.close_logs_in_child());
     IS_RANKS_CHILD.store(runtime.as_ref().is_some_and(|runtime| runtime.has_joined), Relaxed);
     let is_linked = runtime.as_ref().is_some_and(|runtime| matches!(runtime.link, Link::Daemon(_)));
     SHARES_LINK.store(is_linked && is_ranks_child(), Relaxed);

@@ -329,13 +329,21 @@ fn lent_messages_outlast_the_death_of_their_sender_and_of_their_receiver() {
 /// Rank 0 has far more for rank 1 than its log holds, so it writes over pages that it has lent.
 #[test]
 fn what_was_lent_and_then_spilled_arrives_unchanged() {
-    let mut job = Job::run("-n 2 --machines 1 --log-memory 8MiB", &Program::new("recalled_loans.c", ""));
+    let mut job = Job::run("-n 2 --machines 1 --log-memory 8MiB", &Program::new("loans.c", "spill"));
     wait_for_loans(&mut job, 1);
     job.tell("compute");
     job.wait_until("the log to spill", |now| now.ranks[0].spilled_bytes > 16 << 20);
     job.tell("return");
     wait_for_loans(&mut job, 1);
     job.stop().assert_passed();
+}
+
+#[test]
+fn a_child_of_a_rank_keeps_no_log_of_a_neighbour_in_memory() {
+    let mut job = Job::run("-n 2 --machines 1 --log-memory 64MiB", &Program::new("loans.c", "fork"));
+    wait_for_loans(&mut job, 1);
+    job.tell("compute");
+    job.finish().assert_passed();
 }
 
 #[test]

@@ -135,12 +135,9 @@ impl IncomingLanes {
             .for_each(|lane| std::mem::forget((lane.connection.map(|it| it.socket), lane.log, lane.memory)));
     }
 
-    /// Frees the descriptors of so many senders' logs. Their lanes are made anew.
-    pub fn close_logs(&mut self, count: usize) {
-        for lane in self.lanes.iter_mut().filter(|lane| lane.log.is_some()).take(count) {
-            lane.log = None;
-            lane.memory.note_broken();
-        }
+    /// Closes one sender's log at each step, and gives its lane.
+    pub fn close_logs(&mut self) -> impl Iterator<Item = &LaneMemory> {
+        self.lanes.iter_mut().filter_map(|lane| lane.log.take().map(|_| &lane.memory))
     }
 
     pub fn drop_retired(&mut self) {

@@ -86,6 +86,11 @@ impl RankEnd {
         }
     }
 
+    /// Call in a child of `fork`, which would otherwise keep the memory of neighbours' logs after they have died.
+    pub fn close_logs_in_child(&mut self) {
+        self.receiving.close_logs().for_each(drop);
+    }
+
     fn descriptors(&self) -> impl Iterator<Item = &Socket> + Clone {
         self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors())
     }
@@ -97,10 +102,10 @@ impl RankEnd {
         }
         let others = self.sending.memories().chain(self.receiving.memories()).chain(self.loggers.memories());
         let memory = LaneMemory::open(memory.as_fd(), others).ok()?;
-        // The daemon counts only sockets. Logs have the descriptors that those leave.
+        // The daemon counts only sockets. Logs have the descriptors that those leave, and a lane that loses its log is made anew.
         match (self.descriptors().count() + sockets.len()).saturating_sub(lane::MOST_SOCKETS) {
             1.. if matches!(role, Role::Receiver { is_local: true, .. }) => sockets.clear(),
-            lacking => self.receiving.close_logs(lacking),
+            lacking => self.receiving.close_logs().take(lacking).for_each(LaneMemory::note_broken),
         }
         let mut sockets = Socket::install(sockets, self.descriptors().map(Socket::number))?.into_iter();
         match role {
