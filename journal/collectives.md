@@ -29,11 +29,11 @@ For P ranks and n bytes. The rounds and bytes are calculated.
 | Collective | Short | Long | Changes at |
 |---|---|---|---|
 | Barrier | [by levels](#the-shape-of-the-machines), 8 groups at a time | | |
-| Bcast | by levels; one copy to every 8 ranks of a machine | scatter, then allgather; nobody logs more than 2n | 64 KiB |
+| Bcast | by levels; one copy to every 8 ranks of a machine | shares, level by level, so each byte reaches a machine once; nobody logs much more than 2n | 64 KiB |
 | Reduce | by levels, towards the root | shares, level by level; 2n | 16 KiB |
 | Allreduce, Reduce_scatter | by levels, with whole operands | likewise | 1 KiB |
 | Scan, Exscan | doubling; n log P | the same | |
-| Allgather(v) | Bruck's, in place; log P rounds, n bytes | the same | |
+| Allgather(v) | Bruck's, in place; log P rounds, n bytes | like a long Bcast, if there are several machines | 64 KiB, and 4 KiB a block |
 | Gather(v), Scatter(v) | bundles along a binomial tree | directly; a gather's root hears from 16 at a time | 1 KiB a block |
 | Alltoall | Bruck's, 8 ways; log8 P rounds | pairwise, 16 receives at a time | P bytes a block, from 256 to 1,024 |
 | Alltoallv, Alltoallw | [likewise](many-peers.md), among more than 64 ranks | pairwise, skipping empty blocks | likewise, block by block |
@@ -104,7 +104,7 @@ of a rank's work on the bytes, and the rest was copies and checksums.
 
 - Only members that are consecutive in a communicator count as sharing a machine. One that interleaves machines gains nothing.
 - What a member sends to several others is logged once for each.
-- A long `Bcast`, `Scan`, `Allgather` and the others do not follow the machines.
+- `Scan`, `Alltoall`, gathers and a short `Allgather` do not follow the machines.
 - Between the groups of an intercommunicator, gather, scatter and allgather are linear.
 - `Comm_split` gathers 8 bytes from every rank on every rank: 32 KiB at 4,096.
 - The tests run at up to 67 ranks. `bench/programs/patterns.c` has checked the commonest collectives at 4,096.

@@ -28,3 +28,28 @@ reads processor time with one system call, which `timers` gains from too. The tw
 `named` gained nothing, and spent 21 s outside its loop where it had spent 12 to 18. With no checkpoint it takes about 1.1. With default settings the five stores share
 one disk, to which each checkpoint writes 15 GiB. On another computer, whose disk was also too small, `regrow status` put the delay down to waits for room in the sender log.
 Earlier figures had the stores on tmpfs, which hid this.
+
+## Larger batches, and when to give up
+
+New memory is the largest cost of long messages in a short job. These are median microseconds to get a MiB of a shared file and copy into it, from a small program on a virtual Zen 5.
+
+| | Load of about 120 | Load of about 500, two runs |
+|---|--:|--:|
+| a fault for each page | 889 | 1134, 924 |
+| `MADV_POPULATE_WRITE`, 64 KiB at a time | 886 | 1128, 912 |
+| `pwrite`, and then mapping that | 652 | 899, 703 |
+| `MADV_COLLAPSE`, 2 MiB at a time | 350 | 5828, 7450, on memory that the host seems not to have had |
+| `MADV_COLLAPSE`, 16 MiB at a time | 146 | 703, 774, of which 190 and 174 on the processor |
+| pages that it has already | 41 | 41, 48 |
+
+Each call waits for other cores, and the longer the busier they are. So batches now double up to 64 MiB. A budget that shrinks gives back what was taken ahead.
+A rank that is about to need a batch for its long messages also takes it in any wait of 250 us, since it is probably waiting for a neighbour's. Neither change was timed by itself.
+
+A log used to give up huge pages once they cost over 500 us for a MiB, which is half of what small ones cost. It now times one fault in 16, and pays up to one and a half times their price.
+On a virtual machine whose host must supply each page, a huge one cost 3 ms for a MiB, against about 1 for small ones that had been used before. There the log still takes small pages,
+and a halo of long messages takes 4 to 8 times as long as under Open MPI until the log has grown.
+
+| Not built | Why |
+|---|---|
+| `pwrite` for small pages | it would save a quarter of a cost that is paid once |
+| Asking for checkpoints early, to keep a log small | a log grows by hundreds of MiB before one is durable. By calculation it would gain under a second in a job |

@@ -1,8 +1,8 @@
 # Long messages
 
 **Decision:** each end sums a byte once, into the stream's digest, and that one sum checks both the frame and the message. A stream that long messages
-overrun moves to a wider ring, and its sender stays in the call while they leave. Long messages take about a third less time than before.
-**They miss the targets,** which were 1.15 of Open MPI's time for a ping-pong and 1.35 for a halo and an allreduce.
+overrun moves to a wider ring, and its sender stays in the call while they leave. Within a machine the longest are read straight from the sender's log.
+**While logs grow, and between machines, long messages miss the targets,** which were 1.15 of Open MPI's time for a ping-pong and 1.35 for a halo and an allreduce.
 
 ## The problem
 
@@ -54,14 +54,45 @@ The receiver has to keep the stream's digest, against which a restarted sender i
 With only that, daemons still showed high in the profile of a halo of 4 MiB messages. A receiver that is itself copying 4 MiB takes nothing for over 2 ms,
 and then its sender's daemon took over. That time now grows with the backlog.
 
-## Not built
+## Loans
 
-Within a machine the receiver could read the sender's log, and between machines `sendfile` could send from it. Each saves the sender's second copy, and only they could come near the targets.
-But a page may be spilled and used again while it is lent. The digest would catch all but one in 2^32 of those, and that is no ground for a design.
-The daemon would have to learn what is lent, and keep it. `sendfile` also raises `SIGPIPE` in the program.
+Within a machine a frame can say where a piece lies in the sender's log, and the receiver reads it from there (`shm/src/lane/loan.rs`). That saves the sender's second copy, and it need not stay.
+This was first rejected, since a page may be spilled and used again while it is lent. The digest would catch all but one in 2^32 of those, and that is no ground for a design.
+
+| Option | Verdict |
+|---|---|
+| The daemon keeps what is lent | not built. A receiver that computes would stop a sender whose log is small |
+| **Whoever changes a lent page recalls the loan first, and the receiver looks for that after it has read** | chosen. A recalled loan breaks the lane, which may happen anyway |
+| The receiver maps the log | 45 us for a MiB. But each log would count in the resident size of every neighbour, by which some schedulers kill |
+| **It uses `pread`, on a descriptor that cannot write** | chosen. 65 us for a MiB from huge pages, and 155 to 270 from small ones |
+| `sendfile` between machines | not built. What is in a socket cannot be recalled, and it raises `SIGPIPE` in the program |
+
+These are microseconds within one machine, on the busy Zen 5, in two runs by turns with every message lent, or none. Huge pages were forced.
+Each is the lower quartile of the repeats, which leaves out both the noise and the log's growth. So they show a log that has its memory.
+
+| | | 20 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|---|---|---|---|---|---|
+| Ping-pong | Open MPI | 6.4 | 13.2 | 43 | 173 | 804 |
+| | rings | 4.7, 4.3 | 9.7, 9.6 | 32, 33 | 116, 127 | 521, 515 |
+| | loans | 5.9, 5.3 | 11.2, 10.5 | 29, 27 | 108, 100 | 490, 418 |
+| Halo of 4 ranks | Open MPI | 25 | 50 | 170 | 925 | 7948 |
+| | rings | 27, 24 | 68, 62 | 248, 241 | 1502, 1465 | 14240, 14459 |
+| | loans | 25, 25 | 62, 63 | 210, 202 | 1713, 1111 | 7035, 7981 |
+| Allreduce of 4 | Open MPI | 27 | 47 | 130 | 499 | 2797 |
+| | rings | 16, 20 | 33, 41 | 104, 118 | 456, 551 | 2827, 3045 |
+| | loans | 16, 18 | 35, 39 | 102, 133 | 416, 586 | 3321, 3142 |
+
+The guess that one copy less must always win was wrong. Up to 64 KiB a ring stays in the cache, and from small pages a ping-pong was 30% slower with loans.
+So a message is lent from 128 KiB, or from 1 MiB if the log has small pages.
+
+Between machines, timed likewise, 1 MiB took 1.66 of Open MPI's time in a ping-pong, and 1.32 in a halo. The sender's log and its write share one core.
+Writes of 56 or 240 KiB in place of 112, and parts of 32 KiB, moved that by no more than the noise, in one run each.
+
+A receiver keeps a dead sender's log in memory until its next MPI call.
 
 ## Results
 
+[Performance](../docs/performance.md#messages-by-size) has the figures with loans. Those here are from before.
 These are times over Open MPI's from `bench/messages`, on the quiet Zen 3 with default settings, one run each. The logs were growing throughout.
 The changes were not timed apart. `5x4` is five machines of four ranks.
 
