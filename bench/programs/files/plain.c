@@ -50,7 +50,7 @@ static void shared(void) {
 static void reopened(void) {
     for (int record = 0; record < records; record++) {
         struct stat status;
-        int file = open("../input", O_RDONLY);
+        int file = open(is_way("protected") ? "../input.protected" : "../input", O_RDONLY);
         REQUIRE(!fstat(file, &status));
         REQUIRE(pread(file, values, bytes, (record * ranks + rank) % (status.st_size / bytes) * bytes) == bytes);
         close(file);
@@ -78,7 +78,7 @@ int main(int argc, char **argv) {
     else if (is_way("append")) text("a");
     else if (is_way("new") || is_way("replace")) whole_files(is_way("replace"));
     else if (is_way("shared")) shared();
-    else if (is_way("reopen")) reopened();
+    else if (is_way("reopen") || is_way("protected")) reopened();
     else REQUIRE(is_way("scan")), scanned();
     finish();
 }
