@@ -74,6 +74,22 @@ Two mistakes of our own showed there. A rank that was waiting to be killed at it
 waits at its last line. And a program whose `chdir` had wrongly failed went on to climb out of its directory by `..`, and made files
 beside it. A rank now gives a program up when a call fails that it relies on, and the trees lie eight directories deep.
 
+## On NFS
+
+In the [emulated computer](emulated-computer.md), six of the first 13 jobs failed. None reported a wrong file. NFS does not delete a file that is open, but renames it to `.nfs` and a number.
+
+| Failure | Jobs | Cause |
+|---|--:|---|
+| An `ordered` job halted, for a deleted file that it had open | 4 | that is the documented limit on a file server, and the class did not know it |
+| The model did not foresee the reference's `ENOTEMPTY` | 1 | a hidden name keeps its directory from being removed |
+| `fstat` of a scratch file showed one link, and none after a restore | 1 | the copy has no hidden name |
+
+| Option | Verdict |
+|---|---|
+| Treat every deleted file as the rank's memory | another machine may have it open, and its writes would be lost unseen |
+| Excuse that halt where the model shows its cause | written, and dropped. A halt hides all else, and the other two failures remain |
+| **Have the model turn down what would show the hidden name, and change no verdict** | chosen, as `--nfs` |
+
 ## When a job is given up
 
 A job used to be given up 120 s after its last fault. That measured the disk: under heavy load, seed 1258 took 460 s and was right. Now the
