@@ -172,8 +172,13 @@ impl CheckpointReplicator {
             return PATIENCE + self.took.map_or(untimed, |took| took * 2);
         };
         let is_timed = self.took.is_some() || stored.holders.len() * 2 > code.shares.len();
-        let patience = PATIENCE + if is_timed { self.took().max(code.slowest) * 2 } else { untimed };
-        if stored.stage == Stage::Durable { patience * PATIENCE_WITH_REPAIR } else { patience }
+        let expected = if is_timed { self.took().max(code.slowest) * 2 } else { untimed };
+        match stored.stage {
+            Stage::Durable => (PATIENCE + expected) * PATIENCE_WITH_REPAIR,
+            // Until one vault has delivered, all are slower than last time, and a stand-in would only add to their work.
+            _ if stored.holders.is_empty() => PATIENCE + expected.max(untimed),
+            _ => PATIENCE + expected,
+        }
     }
 
     fn is_awaited(&self, to: &Holder, stored: &Stored, now: Time, patience: Duration) -> bool {
