@@ -1,5 +1,6 @@
 //! A huge page of the daemon's own memory, which a disk reads or fills directly.
 
+use crate::stored_file::aligned;
 use memmap2::{Advice, MmapMut, UncheckedAdvice};
 use regrow_huge_pages::HUGE;
 use std::io;
@@ -28,5 +29,22 @@ impl Page {
     pub fn discard(&mut self) -> io::Result<()> {
         // SAFETY: nothing borrows the bytes, and those that are written later keep their values.
         unsafe { self.0.unchecked_advise(UncheckedAdvice::Free) }
+    }
+}
+
+/// Aligned memory for direct reads. A long one costs a third as much in a huge page, which short ones would waste.
+#[derive(Default)]
+pub struct ReadBuffer {
+    small: Vec<u8>,
+    huge: Option<Page>,
+}
+
+impl ReadBuffer {
+    pub fn bytes(&mut self, len: usize) -> &mut [u8] {
+        if len > PAGE / 2 && self.huge.is_none() {
+            self.huge = Page::new().ok();
+        }
+        let in_page = self.huge.as_mut().and_then(|page| page.bytes().get_mut(..len));
+        in_page.unwrap_or_else(|| aligned(&mut self.small, len))
     }
 }

@@ -9,6 +9,7 @@
 use crate::Failure;
 use crate::block::BLOCK;
 use crate::copy::Synced;
+use crate::page::{PAGE, ReadBuffer};
 use crate::store::Store;
 use crate::stored_file::StoredFile;
 use regrow_beat::{BEAT, next_beat};
@@ -20,8 +21,9 @@ use std::time::{Duration, Instant};
 const BURST: usize = (16 << 20) / BLOCK;
 const LEAST_PASS: Duration = Duration::from_secs(5);
 const CHECK_NAMES_EVERY: Duration = Duration::from_secs(2);
-/// The blocks that are read at once. No copy is kept open in between, so its file can be used again as soon as it is superseded.
-const SLICE: usize = 8;
+/// The blocks that are read at once, which fit in a huge page wherever they start.
+/// No copy is kept open in between, so its file can be used again as soon as it is superseded.
+const SLICE: usize = PAGE / BLOCK - 1;
 
 /// Since when the scrubber has been waiting for the disk, if it is.
 #[derive(Default)]
@@ -46,7 +48,7 @@ struct Scrubber<'a> {
     /// The blocks read since the last beat.
     read: usize,
     next_beat: Instant,
-    buffer: Vec<u8>,
+    buffer: ReadBuffer,
 }
 
 /// Returns once the vault has closed.
@@ -56,7 +58,7 @@ pub fn scrub(store: &Store) {
         names_checked: Instant::now(),
         read: 0,
         next_beat: next_beat(),
-        buffer: Vec::new(),
+        buffer: ReadBuffer::default(),
     };
     let mut began = Instant::now();
     while scrubber.rest_until(began + LEAST_PASS) {
@@ -68,7 +70,7 @@ pub fn scrub(store: &Store) {
                 scrubber.read_segments(id);
             }
         }
-        scrubber.buffer = Vec::new();
+        scrubber.buffer = ReadBuffer::default();
     }
 }
 

@@ -6,6 +6,7 @@
 
 use crate::Failure;
 use crate::block::Head;
+use crate::page::ReadBuffer;
 use crate::store_dir::Name;
 use regrow_compress::at_least;
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -97,7 +98,7 @@ impl StoredFile {
 
     /// Checks these blocks as the disk has them, and says how many of them there are.
     /// The page cache is neither trusted nor disturbed, where the file system allows that.
-    pub fn check_on_disk(&self, numbers: Range<usize>, buffer: &mut Vec<u8>) -> Result<usize, Failure> {
+    pub fn check_on_disk(&self, numbers: Range<usize>, buffer: &mut ReadBuffer) -> Result<usize, Failure> {
         let numbers = numbers.start..numbers.end.min(self.index.blocks());
         if numbers.is_empty() {
             return Ok(0);
@@ -105,7 +106,7 @@ impl StoredFile {
         let first = self.index.start(numbers.start) / SECTOR as u64 * SECTOR as u64;
         let place = |number| (self.index.start(number) - first) as usize;
         let (file, len) = (self.open()?, place(numbers.end));
-        let aligned = aligned(buffer, len.next_multiple_of(SECTOR));
+        let aligned = buffer.bytes(len.next_multiple_of(SECTOR));
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         let is_read = match file.read_at(aligned, first) {
             Ok(read) => read >= len,
