@@ -2,8 +2,7 @@
 
 use crate::Failure;
 use crate::block::Head;
-use crate::buffers::Buffers;
-use crate::direct_writer::DirectWriter;
+use crate::direct_writer::{DirectWriter, Means};
 use crate::room::is_in_memory;
 use crate::stored_file::Index;
 use regrow_compress::at_least;
@@ -41,14 +40,14 @@ struct InMemory<'a> {
 }
 
 impl<'a> BlockWriter<'a> {
-    /// No more than `room` bytes will be written, of which `memory` may wait for a disk.
-    pub fn new(file: &'a File, room: u64, buffers: &'a Buffers, memory: u64) -> io::Result<Self> {
+    /// No more than `room` bytes will be written.
+    pub fn new(file: &'a File, room: u64, means: Means<'a>) -> io::Result<Self> {
         let way = if is_in_memory(file)? {
             let backed = file.metadata()?.blocks() * 512;
             Mapped::new(file.as_fd(), room)
                 .map_or(Way::Cached, |mapped| Way::Mapped(InMemory { mapped, backed, next: 0 }))
         } else if room >= LEAST_DIRECT && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
-            Way::Direct(DirectWriter::new(file, buffers, memory)?)
+            Way::Direct(DirectWriter::new(file, means)?)
         } else {
             Way::Cached
         };

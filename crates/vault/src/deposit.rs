@@ -4,6 +4,7 @@ use crate::block::{Blocks, Digest, Shape};
 use crate::block_writer::BlockWriter;
 use crate::code::ShareOf;
 use crate::copy::{Entry, Synced};
+use crate::direct_writer::Means;
 use crate::loan::Loan;
 use crate::message::{Arriving, Channel, Message};
 use crate::priority::Priority;
@@ -201,7 +202,7 @@ impl Store {
         work: impl FnOnce(&mut BlockWriter) -> Result<(), Failure>,
     ) -> Result<Arc<StoredFile>, Failure> {
         let index = self.buffers.lend(file.room, |memory| {
-            let mut writer = file.writer(&self.buffers, memory)?;
+            let mut writer = file.writer(Means { buffers: &self.buffers, memory, threads: &self.writers })?;
             work(&mut writer)?;
             writer.finish().map_err(Failure::Write)
         });

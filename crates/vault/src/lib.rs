@@ -40,6 +40,7 @@ mod throttle;
 mod unchanged;
 mod vault;
 mod window;
+mod write_queue;
 
 pub use checksums::Checksums;
 pub use patience::{Progress, with_patience};

@@ -8,6 +8,7 @@ use crate::fullness::Fullness;
 use crate::message::{Channel, Message};
 use crate::scrub::Waiting;
 use crate::store_dir::StoreDir;
+use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
 use crate::{Event, Failure, Traffic};
 use regrow_protocol::{CopyId, MachineId, Rank};
@@ -42,6 +43,7 @@ pub struct Store {
     pub traffic: Mutex<Traffic>,
     pub throttles: Throttles,
     pub buffers: Buffers,
+    pub writers: Arc<ThreadPool>,
     pub credentials: Credentials,
     pub patience: Duration,
     pub on_event: Box<dyn Fn(Event) + Send + Sync>,

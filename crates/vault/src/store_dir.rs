@@ -2,7 +2,7 @@
 
 use crate::Failure;
 use crate::block_writer::BlockWriter;
-use crate::buffers::Buffers;
+use crate::direct_writer::Means;
 use crate::recycled_files::RecycledFiles;
 use crate::room::reserve;
 use crate::stored_file::{Index, StoredFile};
@@ -275,8 +275,8 @@ pub struct Partial<'a> {
 }
 
 impl Partial<'_> {
-    pub fn writer<'a>(&'a self, buffers: &'a Buffers, memory: u64) -> Result<BlockWriter<'a>, Failure> {
-        BlockWriter::new(&self.file, self.room, buffers, memory).map_err(Failure::Write)
+    pub fn writer<'a>(&'a self, means: Means<'a>) -> Result<BlockWriter<'a>, Failure> {
+        BlockWriter::new(&self.file, self.room, means).map_err(Failure::Write)
     }
 
     /// Puts what its writer has written on the disk, and then its name.

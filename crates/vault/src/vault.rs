@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Transfers of one kind to or from one machine at a time. More would only share the same disk.
 const STREAMS: usize = 4;
+/// Enough to keep a disk busy while one waits for a core.
+const WRITERS: usize = 3;
 
 /// Only [`open`](Self::open) and [`close`](Self::close) ever wait for a disk or a peer.
 #[derive(Clone)]
@@ -111,6 +113,7 @@ impl Vault {
                 traffic: Mutex::default(),
                 throttles: Throttles::default(),
                 buffers: Default::default(),
+                writers: ThreadPool::new("vault-write", Priority::Background, WRITERS),
                 credentials,
                 patience,
                 on_event: Box::new(on_event),
