@@ -63,6 +63,30 @@ is left, grows again, and then serves a replay.
 **A wrong guess.** A log was thought to follow a smaller budget within seconds. In that test's first form the sender was 4 GiB ahead of its receiver,
 which is all that it may spill, and its log still held 390 MiB under a budget of 232. Nothing may be dropped, so such a log shrinks at its receiver's pace.
 
+## The prior
+
+With a prior of ten minutes, ranks of 256 MiB took their first checkpoint after a minute, and a loss before that replayed all of the job so far.
+These figures are *simulated*, in steps of a second. Losses come at random, a checkpoint costs C = 0.8 s and is durable after 4 C, and a loss costs 3.4 s, 0.6 C, and 0.66 of the work since the durable one.
+Each is the mean time lost, in percent of the work. The last column is a fixed interval by Young's formula, for somebody who knows the rate.
+
+| Work | A loss every | Prior of 10 min | **2 min** | 1 min, and a floor of 10 s | Rate known |
+|---|---|--:|--:|--:|--:|
+| 3 min | minute | 29.5 | 26.0 | 24.6 | 23.8 |
+| | run, exactly once | 14.9 | 11.3 | 11.8 | 10.6 |
+| | 10 min | 5.5 | 5.2 | 5.5 | 5.1 |
+| | 6 h | 1.4 | 2.3 | 2.7 | 0.1 |
+| 20 min | minute | 25.7 | 24.7 | 24.2 | 23.9 |
+| | 10 min | 5.5 | 5.3 | 5.4 | 5.0 |
+| | 6 h | 1.2 | 1.6 | 1.8 | 0.6 |
+| 2 h | minute | 24.7 | 24.5 | 24.4 | 24.3 |
+| | 10 min | 5.2 | 5.4 | 5.3 | 5.2 |
+| | 6 h | 1.0 | 1.1 | 1.1 | 0.7 |
+
+**Two minutes is never more than 2.2 points from the last column, where ten was 5.7.** With C = 3 s those are 3.2 and 6.4. A short job that loses nothing pays about one point more than it did.
+After two hours the prior no longer matters, and the rule is as good as knowing the rate. So only a cheaper checkpoint helps a long job, and only by its square root.
+
+Where checkpoints are cheap, the floor of 30 s decides. With C = 0.2 s, a floor of 10 s takes a run of three minutes with one loss from 8.3 to 6.4, and a run with none from 0.7 to 1.5. The floor was left, since most jobs are of the second kind.
+
 ## The rules, as built
 
 **The interval** follows the *cost* C of a checkpoint: its pause, and the progress that the ranks lose while it is stored. Until one has been timed,
@@ -74,7 +98,7 @@ C is taken to be a second for each 256 MiB of a rank. With M the expected time b
 | 200 C, or 30 s if that is more | fewer checkpoints would gain under 0.5%, and lengthen each stall |
 | 5 minutes | a loss stalls the job for up to about one interval |
 
-M is the job's age and ten minutes, divided by the losses seen and a half. Each machine chooses for itself, and the shortest interval calls the round.
+M is the job's age and two minutes, divided by the losses seen and a half. Each machine chooses for itself, and the shortest interval calls the round.
 A filling log brings a checkpoint sooner. So do receipts of a 32nd of the log's budget, or 32 MiB if that is more.
 
 **A log's budget** starts at 16 times the rank's size, between 1 and 16 GiB, and takes memory only as it fills. It grows by 4 GiB for each second that checkpoints have cost,

@@ -108,3 +108,33 @@ Detection was left alone. Only 0.4 s of it is not the timeout, and that is what 
 A restarted rank changes no file for 2.5 s. That is now counted from the seal, so the fetch overlaps it as replay does, and the rest is counted as time lost.
 Loggers could instead say when they last heard the predecessor, which after a silence would leave no wait. That was not built: a replica set that has just been
 retired may have heard it later, and the gain is only for failures that leave under 2 s to replay.
+
+## With default settings
+
+**Problem.** A run of three minutes with one loss took 22 s longer than under Open MPI, though its steps were no slower. And one replay had seemed to take as long as the first run.
+`bench/timeline` gave these, in one run each, with 20 ranks of 256 MiB on 20 cores of a 32-core virtual machine. Its host was busy in the first.
+
+| Seconds | `--steps 300000 --loss 26`, at b089a400 | `--steps 210000 --loss 38 --checkpoint-every 20`, under `perf` |
+|---|--:|--:|
+| Start and exit | 1.0 | 1.1 |
+| Silence and verdict | 3.5 | 3.4 |
+| Fetch and restore | 0.1, with no checkpoint | 0.9 |
+| Replay | 19.5, of 25 | 13.2, of 15.5 |
+| Slow steps just after it, most likely the checkpoint that had come due | 2.4 | 2.1 |
+| One other checkpoint | 1.9 | 2.4 |
+
+**So the length of the replay is most of it, and its speed little.** The program's own arithmetic is about 0.55 of a first run, and these replays took 0.78 and 0.85.
+The length follows from the interval, [whose prior was changed](choosing-the-interval.md#the-prior). Detection was left: all but 0.4 s of it is the timeout that keeps a machine that has paused.
+
+What is above the arithmetic was then timed within the four replaying ranks, on five cores of a busy computer:
+
+| | |
+|---|---|
+| A usual step | 105 to 113 us of arithmetic, 9 of sends and 9 to 21 of receiving. That is 0.6 to 0.7 of a first run |
+| The slowest of four | the ranks still wait for each other in every step, and on that computer one of them was nearly always 25 us late |
+| Two ranks on one core, though there was one for each | in a fifth of the steps, which then took 341 us in place of 197 |
+| A new log's pages | up to 33 ms for a batch, where a log in its second interval needs none |
+| Survivors' payloads | waits of 2 to 7 ms in every 700 to 1,400 steps, which is about a window's worth |
+
+None of these was mended. Survivors do not spin: none had 0.04% of a profile. In the second run above, the vaults also used 22 CPU seconds beside the replay, to rebuild and store shares.
+Repairs read four times as much as the fetch does, and at the same time. Holding them back would shorten the restore, but lengthen the time with less redundancy, and was not built.

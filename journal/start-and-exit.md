@@ -55,3 +55,6 @@ A resume still waits the whole 2.5 s if the job was not stopped, if its director
 
 What is left is that the bytes go to the store and then to the archive, and come back through the store and a file in memory. Writing a stop's archive straight from the captures
 would save one synced write, and reading it back. It was not built, since a loss during a stop would then need a path of its own.
+
+Once machines without ranks [had buffers](storing-checkpoints.md#after-the-burst), one run each on a busy computer gave 1.88 and 0.81 s before, and 1.79 and 0.58 s after. That is within its noise.
+The stop still writes and syncs 2.67 images, of which the archive needs one.
