@@ -234,7 +234,9 @@ impl Room {
 
     /// What all copies or shares of `bytes` of images add up to.
     pub fn stored(&self, bytes: u64) -> u64 {
-        let shares = self.machines.min(self.copies.most_shares(self.k as usize) as u64);
+        // Beyond 2k-1 machines, one is left to stand in.
+        let vaults = self.machines - u64::from(self.machines >= 2 * self.k);
+        let shares = vaults.min(self.copies.most_shares(self.k as usize) as u64);
         if shares <= self.k || self.state < Limits::default().least_coded {
             return self.k * bytes;
         }
@@ -357,7 +359,14 @@ mod tests {
         assert_eq!(Room { store: Some(generations + 10 * GIB), ..room }.log_pool(), 49 * GIB);
         let room = Room { store: Some(generations + GIB), ..room };
         assert_eq!(room.log_pool(), 8 * GIB);
-        assert_eq!(Room { copies: Copies::Coded, ..room }.store_left(), Some(generations / 2 + GIB));
+        assert_eq!(
+            Room { copies: Copies::Coded, machines: 7, ..room }.store_left(),
+            Some(generations / 2 + GIB)
+        );
+        assert_eq!(
+            [5, 6, 7, 9, 99].map(|machines| Room { copies: Copies::Coded, machines, ..room }.stored(12)),
+            [20, 20, 18, 16, 16]
+        );
     }
 
     #[test]
