@@ -26,7 +26,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | Entry | Decision |
 |---|---|
 | [The data path](data-path.md) | the daemon's own path, which was the only one at first; prepared pages |
-| [Long messages](long-messages.md) | one sum at each end, wider rings, and a sender that stays to ship; why the log keeps them from the targets |
+| [Long messages](long-messages.md) | one sum at each end, wider rings, a sender that stays to ship, and a receiver that reads the sender's log; why the log keeps them from the targets |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
 | [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
 | [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
