@@ -209,3 +209,34 @@ for each stripe, and which is now kept (`vault/src/caching_engine.rs`).
 The vault's tests failed in 4 of 60 runs on a busy computer. In three a superseded file was not recycled in time, so the deleter now gives readers 2 s, and a rank's deposit waits for
 a recycling that is under way. Those tests then passed 400 times of 400. An independent review names the costs, which have not been timed: that wait occupies the only deleter,
 and ranks share 32 locks, so a slow deletion can delay another rank's deposit.
+
+## After the burst
+
+**Problem.** With a spare, as a job that expects losses has, a checkpoint cost 2 s and more, and not 0.9.
+
+| Found | Change |
+|---|---|
+| A spare keeps shares too, but only machines with ranks were allowed buffers. So it took shares in at its disk's pace, and the window held every other share to that | It gets an eighth of its free memory |
+| Making, compacting and clearing the buffers' huge pages was about a third of the vaults' CPU time, at every checkpoint | They are kept, under `MADV_FREE`, so that the kernel can still have them |
+| A thread woke for each 2 MiB that the disk took, long after the deposits. That was 0.4 to 0.6 CPU seconds, and a stop of one rank is a stop of all | Writes of up to 16 MiB, on three threads for each vault, which its files take in turns |
+| Scrubbing read 1 MiB at a time into small pages | Nearly 2 MiB, into a huge one |
+| A slow disk took 12 s over a checkpoint that had taken 3. The next one made digests again, which suggests that all ranks had begun to code it anew for a stand-in | While no vault has its share, they get as long as an untimed deposit does |
+
+Five ranks of 100 MiB with no spare, on five cores of a busy computer, at a raised priority. Each row is one run, and the time lost is read from the steps in each tenth of a second:
+
+| | Seconds lost at three checkpoints | CPU ms: writes, scrubbing |
+|---|---|---|
+| Before | 0.60, 0.33, 0.27 | |
+| Buffers kept | 0.63, 0.30, 0.20 | |
+| The same, later | 0.51, 0.35, 0.23 | 105, 74 |
+| With longer writes and reads | 0.59, 0.27, 0.19 | 77, 67 |
+
+So keeping the buffers gains about a quarter, from the third checkpoint on. The gain of the last row is within the noise.
+
+**The roofline** is still 0.33 s for 20 ranks of 256 MiB. On a 32-core machine without AVX-512, a first checkpoint took 13 CPU seconds in the vaults:
+copies 3.2, digests 1.3, checksums 0.9, clearing pages 0.9 and coding 0.4, and the rest was spread thinly. That alone is 0.65 s of 20 cores, and the job lost 2.1 to 2.5 s.
+
+**Ranks of 1 GiB.** Twenty of them write 33 GiB at each checkpoint, and five machines on one computer share a disk. The one there took about 0.7 GiB/s once it was busy, which makes 48 s (calculated).
+With a checkpoint due every 16 s, 41 s of steps took 103 s, of which a loss took 25, with 4.0 s for the restore, and the exit 8. That build had the first two changes above.
+With four times the buffers and no loss, the job was cut off unfinished at 70 s, so buffers are not the limit. Default settings were not timed.
+Even at the roofline, of 1.3 s a checkpoint, a loss in every ten minutes costs such ranks 6% (calculated). So they match plain MPI only if their steps are that much faster.
