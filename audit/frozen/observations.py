@@ -25,7 +25,7 @@ from harness import (
 )
 from scenarios import FAULTS, KILLS, a_while, hunt, resume, scenario, storm
 
-SIGNALS, PROGRAM, VARIABLE = range(1 << 30, (1 << 30) + 3)
+SIGNALS, PROGRAM, VARIABLE, DIRECTORY, BUILD = range(1 << 30, (1 << 30) + 5)
 PIECES = 64
 
 # The letters are those of `communicate` and `collect` in observers.c.
@@ -67,7 +67,7 @@ class Observers(Job):
         facts = super().read_record()
         sessions = {int(pid): int(session) for _, pid, session in (path.name.split(".") for path in self.record.iterdir())}
         facts["wrong"] = [complaint for complaint in facts["wrong"] if complaint[0] != "orphan"]
-        for rank, pid, sender in facts["orphan"]:
+        for rank, pid, sender, _ in facts["orphan"]:
             senders = {sessions[life.pid] for life in self.lives if life.rank == int(sender)}
             if not any(sessions[int(pid)] in struck and senders & struck for struck in self.struck_together):
                 facts["wrong"].append(["orphan", f"rank {rank}, process {pid}, got a message that rank {sender} later sent otherwise, and their machines did not fail together"])

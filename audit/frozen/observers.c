@@ -3,13 +3,14 @@
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <signal.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <unistd.h>
 #include "client.h"
 
 enum { PEERS = 4, PADDING = 1 << 14, PIECES = 64 };
 enum Channel { USUAL, EXTRA };
-enum Fact { SIGNALS = 1 << 30, PROGRAM, VARIABLE }; /* the numbers of READ events that are about no file */
+enum Fact { SIGNALS = 1 << 30, PROGRAM, VARIABLE, DIRECTORY, BUILD }; /* the numbers of READ events that are about no file */
 
 typedef struct { uint64_t number, clocks[CLOCKS], polls, hash, more; double cell; uint64_t padding[PADDING]; } Message;
 enum { WORDS = sizeof(Message) / 8 };
@@ -20,6 +21,7 @@ static double cell; /* depends on the number of steps alone */
 static Message out[PEERS], in[PEERS];
 static MPI_Comm comms[2];
 static volatile sig_atomic_t signals;
+static volatile char build[] = "BUILD=0"; /* a copy with another digit is another program */
 
 static int due(long every) { return every && step % every == 0; }
 
@@ -72,7 +74,7 @@ static void collect(char how, int count, const int *from, MPI_Status *statuses) 
             MPI_Iprobe(is_wild ? MPI_ANY_SOURCE : from[done], tag, comms[USUAL], &got, some);
             if (got) MPI_Recv(&in[done], WORDS, MPI_UINT64_T, some->MPI_SOURCE, tag, comms[USUAL], some);
         }
-        for (int i = 0; i < got; i++) statuses[which[i]] = some[i], take(&in[which[i]], &some[i], USUAL);
+        for (int i = 0; i < got; i++) statuses[which[i]] = some[i], choice(which[i] + 16 * got), take(&in[which[i]], &some[i], USUAL);
     }
 }
 
@@ -113,9 +115,25 @@ static int collect_one(char how, int from) {
     return status.MPI_SOURCE;
 }
 
+/* The holder of the token looks at a common file, counts on in it, and sometimes replaces it. A wrong finding records a state that the judge refuses. */
+static void pass_baton(void) {
+    static uint64_t laps;
+    uint64_t turn = laps++ * size + world, count = 0;
+    struct stat about = {0};
+    int is_wrong = !stat("baton", &about) != (turn > 0), file = open("baton", O_RDWR | O_CREAT, 0644);
+    choice(about.st_mtim.tv_nsec);
+    is_wrong |= pread(file, &count, 8, 0) != about.st_size || count++ != turn;
+    if (turn % 7 == 3) is_wrong |= close(file) || unlink("baton") || (file = open("baton", O_WRONLY | O_CREAT | O_EXCL, 0644)) < 0;
+    is_wrong |= pwrite(file, &count, 8, 0) != 8 || close(file);
+    is_wrong |= turn % 2 ? rmdir("flag") : mkdir("flag", 0755);
+    is_wrong |= !access("flag", F_OK) == turn % 2;
+    if (is_wrong) note(STATE, 0, 0, turn, count);
+}
+
 /* One message goes round, so each rank depends on ranks that it never hears from. */
-static void token(char how) {
+static void token(char how, int has_baton) {
     if (world) collect_one(how, world - 1);
+    if (has_baton) pass_baton();
     send_one((world + 1) % size);
     if (!world) collect_one(how, size - 1);
 }
@@ -132,7 +150,8 @@ static void communicate(char shape, char how) {
     case 'h': return exchange(how, 4, (int[]){1, -1, row, -row});
     case 'r': return exchange(how, 2, (int[]){1, -1});
     case 'o': return exchange(how, 1, (int[]){1});
-    case 't': return token(how);
+    case 't': case 'b': return token(how, shape == 'b');
+    case 'f': return choice(access("flag", F_OK)), exchange(how, 2, (int[]){1, -1});
     case 'm': return master(how);
     }
 }
@@ -203,11 +222,14 @@ int main(int count, char **arguments) {
     if (frame_every) MPI_File_close(&file);
     int *program, has_program;
     uint64_t answer;
+    struct stat part;
     memcpy(&answer, &cell, 8);
     MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, &program, &has_program);
     note(READ, 0, 0, SIGNALS, signals);
     note(READ, 0, 0, PROGRAM, has_program ? *program : -1);
     note(READ, 0, 0, VARIABLE, getenv("PART") ? atoi(getenv("PART")) : 0);
+    note(READ, 0, 0, DIRECTORY, stat("part", &part) ? 0 : part.st_size);
+    note(READ, 0, 0, BUILD, build[6] - '0');
     note(ANSWER, 0, 0, step, answer);
     note(STATE, 0, 0, 0, state_digest(&state));
     note(END, 0, 0, 0, state.hash);

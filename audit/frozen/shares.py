@@ -40,9 +40,9 @@ def freeze_at(job: Job, names: list[str], stage: str | None, seconds: float = 8)
 class Coded(Job):
     """A job whose ranks are large enough for shares."""
 
-    def __init__(self, t: Trial, layouts: list[tuple[int, str]] = LAYOUTS, settings: str = "--checkpoint-every 2s") -> None:
+    def __init__(self, t: Trial, layouts: list[tuple[int, str]] = LAYOUTS, settings: str = "--checkpoint-every 2s", sick_disks: bool = False) -> None:
         ranks, layout = t.random.choice(layouts)
-        super().__init__(t, ranks, f"{layout} --wait-for-machines 40s {settings}", LARGE_RANKS)
+        super().__init__(t, ranks, f"{layout} --wait-for-machines 40s {settings}", LARGE_RANKS, sick_disks=sick_disks)
         self.context = f"[-n {ranks} {layout} {settings}] "
 
     def holdings(self, rank: int) -> dict[str, int]:
@@ -97,8 +97,7 @@ def shares_lose_racks(t: Trial) -> None:
     job = Coded(t, RACKS)
     for stage in t.random.sample(STAGES, len(STAGES)):
         job.await_shares()
-        rack = job.racks[t.random.choice(job.up(busy=True))]
-        names = [name for name in job.up() if job.racks[name] == rack]
+        names = rack_of(job, t.random.choice(job.up(busy=True)))
         freeze_at(job, names, stage)
         job.recover(job.kill(*names, silently=t.random.random() < 0.3))
         sleep(2)  # as in `racks`: `can_lose` does not say when copies have reached the rack that returned
@@ -223,6 +222,58 @@ def shares_harmed_unnoticed(t: Trial) -> None:
     job.kill(job.host(rank))("empty")
     hunt(job, 5)
     job.finish("P5 P90", may_halt=True)
+
+
+def rack_of(job: Job, name: str) -> list[str]:
+    return [other for other in job.up() if job.racks[other] == job.racks[name]]
+
+
+def share_on(job: Coded, rank: int, name: str) -> Path:
+    return max((path for path in job.files(rank) if path.parent.name == name), key=lambda path: path.stat().st_size)
+
+
+@scenario(70, random=True)
+def stale_shares(t: Trial) -> None:
+    """A share gets the sound bytes of an older checkpoint's, of its sibling or of another rank's, just as its rank's machine dies.
+    At last that happens as a rack dies, which is too much, so the job halts or is right."""
+    job = Coded(t, RACKS[:2], LASTING)
+    for kind in "older", "sibling", "foreign", "rack":
+        lasting_shares(job)
+        older = {(rank, name): share_on(job, rank, name).read_bytes() for rank in range(job.ranks) for name in job.holdings(rank)}
+        rank = lasting_shares(job)
+        dying = rack_of(job, job.host(rank)) if kind == "rack" else [job.host(rank)]
+        name, sibling = t.random.sample([name for name in job.holdings(rank) if name not in dying and (rank, name) in older], 2)
+        other = (rank + 1) % job.ranks
+        source = {"sibling": (rank, sibling), "foreign": (other, min(job.holdings(other)))}.get(kind)
+        job.strike(f"swap a share: {kind}", [])
+        share_on(job, rank, name).write_bytes(share_on(job, *source).read_bytes() if source else older[rank, name])
+        if kind != "rack":
+            job.recover(job.kill(*dying))
+    job.kill(*dying)("empty")
+    hunt(job, 5)
+    job.finish("P5 P90", may_halt=True)
+
+
+@scenario(70, random=True)
+def slow_shares(t: Trial) -> None:
+    """A holder's store hangs as shares are written or fetched, and two other machines die, or another rack. It answers again some seconds later."""
+    for layouts in LAYOUTS, RACKS:
+        job = Coded(t, layouts, sick_disks=True)
+        for head_start in 0, t.random.uniform(2, 6):
+            job.await_shares()
+            first = job.host(rank := t.random.randrange(job.ranks))
+            holders = [name for name in job.holdings(rank) if name != first]
+            dying = rack_of(job, first) if layouts is RACKS else [first, t.random.choice(holders)]
+            job.sick.add(slow := t.random.choice([name for name in holders if name not in dying]))
+            mend = job.ail("hang", f"/store/{slow}/")
+            sleep(head_start)
+            cure = job.kill(*dying)
+            sleep(t.random.uniform(1, 6))
+            mend()
+            job.recover(cure)
+            sleep(2)  # as in `shares_lose_racks`
+        job.end("P30")
+        job.close()
 
 
 @scenario(25, recovers=False)

@@ -22,6 +22,25 @@ def long_messages(t: Trial) -> None:
     job.finish("P98")
 
 
+@scenario(40, random=True)
+def long_messages_within_machines(t: Trial) -> None:
+    """Small logs spill and use their pages again, while a neighbour that has yet to read a long message is paused. Its sender is often killed meanwhile."""
+    settings = t.random.choice(["--log-memory 4MiB", "--log-memory 8MiB", "--log-memory 32MiB --checkpoint-every 500ms"])
+    job, end = Job(t, 6, f"--machines 2 --spares 3 --wait-for-machines 40s --log-spill 64MiB {settings}", {**BULK, "mix": "L"}), now() + 25
+    job.context = f"[{settings}] "
+    while now() < end:
+        job.settle()
+        sleep(t.random.uniform(0.3, 1))
+        wake = job.pause_rank(receiver := t.random.choice([1, 2, 4, 5]))
+        sleep(t.random.uniform(0, 0.5))
+        if t.random.random() < 0.7:
+            job.kill_rank(receiver - 1)
+        sleep(t.random.choice([0, 0.1, 1]) * t.random.random())
+        wake()
+    job.settle()
+    job.finish("P15 P98")
+
+
 @scenario(70, random=True)
 def large_logs(t: Trial) -> None:
     """With over 64 MiB in the logs, a machine dies during a round, so that the others discard their captures. Then one of those dies too."""
