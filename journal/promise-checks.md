@@ -496,3 +496,29 @@ No new scenario found a fault in Regrow. They were not tried against deliberate 
 - `racks` (seed 502000) met an undone message between two ranks of the rack that was cut off. P76 allows that, and the older scenarios report it against P1 and P10.
 - `observers-wake-late` (seed 502000) saw no record for 6.7 s. A rank was replaying the 1,959,267 polls that it had missed during an earlier outage. The check is unchanged.
 - `user-signals` (seed 500000) was the checker's mistake. A rank moved just before the end, and the judge took its predecessor for the last. It now follows the move, and `moves-at-the-end` is bad without that.
+
+## 1b8a8b88 and two later builds, before release 0.2.0
+
+The checker wrote none of Regrow's code. **No run gave a wrong answer or hung, and no survivor was restarted.** The whole pass took 15 minutes on four busy cores, before the checker was changed.
+
+    audit/frozen/check build --seed 600000 --minutes 0 --jobs 4
+
+| Commit | Seeds | Runs | Bad | What ran |
+|---|---|--:|--:|---|
+| **1b8a8b88** | 600000 | 121 | 5 | all the old scenarios: 169 jobs, 1,170 faults and 12,732,487 messages |
+| 1b8a8b88 | 600000, 601000 | 7 | 0 | the new ones for coupled programs, receipts, stale and slow shares, and `files-on-nfs3` |
+| ad30dd90, with loans | 602000 | 6 | 0 | long messages, large logs, shares and 24 machines |
+| 7df1f67e, which carries the receipts of file calls | 603000 to 604000 | 20 | 0 | `findings-in-files` 19 times, and `frames-on-nfs4` |
+
+`lost-with-a-mapping` and `lost-after-the-program` halted, which breaks P2 and P7. `sent-before-saved`, `racks` and `storm-other-k` break P10.
+
+**The last two were also reported against P1, and that was the judge's mistake.** It blamed P1 for any message that was undone, without asking why. P1's receipts are those of deliveries.
+The judge now compares the dead sender with its rank's history, and names the first event that differs. `racks` was repeated with that seed to get a record, and was bad again.
+All five of its undone streams lay within a rack that had failed, and each sender first differed in a reading of a clock. `storm-other-k` did not recur, so its cause is only inferred from its load.
+Such a run is still bad, for P10. Any other cause counts against P1, now also in the scenarios that excuse undone messages.
+P1 would be broken if the order in which `MPI_Waitany` returns named receives counted as a delivery's receipt, since that is carried too.
+
+With two loggers, each of seven kinds of wildcard stopped ranks that carry readings, and the same ranks went on without wildcards. All 17 new forgeries were caught, and the old 15.
+
+Two new scenarios were at first undecided by mistakes of their own: the emulated user could not read the build, and `forged-observers` lacked a file and then used one job directory twice.
+Three emulators at once on four cores took 1.5 s a step, so two were ended: `files-on-nfs4` and `frames-on-nfs3` have not yet run to their end.
