@@ -12,13 +12,14 @@
 //! | `resolver` | decides what a path stands for |
 //! | `aliases`, `bindings` | keep the libraries of the MPI that a program was built against out of its ranks |
 //! | `mapped` | says which copy of a library a process has already |
-//! | `server`, `client` | carry the questions of a rank's processes to their daemon |
+//! | `server`, `acceptors`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
 //! | `unwatched` | says which programs run without Regrow's library, and marks their computers |
 //!
 //! The loader still sees the original paths, so `$ORIGIN`, `dladdr` and the order of its search are as ever.
 #![deny(unsafe_code)]
 
+mod acceptors;
 mod aliases;
 mod bindings;
 mod client;

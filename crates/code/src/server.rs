@@ -67,23 +67,12 @@ pub fn serve(resolver: Resolver) -> io::Result<OwnedFd> {
             let _ = writer.store.write_absent();
         }
     })?;
-    thread::Builder::new().name("code".into()).spawn(move || {
-        loop {
-            let Ok(connection) = rustix::net::accept_with(&listener, SocketFlags::CLOEXEC) else {
-                thread::sleep(Duration::from_millis(10));
-                continue;
-            };
-            let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
-            if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid()) {
-                let (resolver, pid) = (resolver.clone(), peer.pid.as_raw_nonzero().get() as u32);
-                let (connection, answered) = (Arc::new(connection), answered.clone());
-                let answer =
-                    move || converse(&resolver, &connection, pid).inspect(|()| _ = answered.try_send(()));
-                // With no thread to spare, it is better to keep others waiting than to give no answer.
-                if thread::Builder::new().spawn(answer.clone()).is_err() {
-                    let _ = answer();
-                }
-            }
+    crate::acceptors::serve(listener, move |connection| {
+        let peer = rustix::net::sockopt::socket_peercred(&connection).ok();
+        if let Some(peer) = peer.filter(|peer| peer.uid == rustix::process::geteuid())
+            && converse(&resolver, &connection, peer.pid.as_raw_nonzero().get() as u32).is_ok()
+        {
+            let _ = answered.try_send(());
         }
     })?;
     Ok(door)
