@@ -116,6 +116,16 @@ pub enum Want {
 
 pub struct Board<F>(pub F);
 
+/// What a daemon looks for at each tick.
+pub struct Glance {
+    pub wants_lease: bool,
+    pub has_passing_fence: bool,
+    /// The number of the latest fence that the script has asked its daemon to save as a receipt, or zero.
+    pub wanted_fence: u32,
+    pub is_own_disk_in_use: bool,
+    pub is_terminated: bool,
+}
+
 impl Board<BorrowedFd<'static>> {
     /// `None` in a process that no daemon started, or that has not been handed the board.
     pub fn inherited() -> Option<Self> {
@@ -177,9 +187,18 @@ impl<F: AsFd> Board<F> {
         self.word(at!(has_checkpoint)) != 0
     }
 
-    /// The number of the latest fence that the script has asked its daemon to save as a receipt, or zero.
-    pub fn wanted_fence(&self) -> u32 {
-        self.word(at!(wanted_fence))
+    /// It takes one system call.
+    pub fn glance(&self) -> Glance {
+        let mut words = [[0; 4]; at!(systems) as usize / 4];
+        let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), 0);
+        let word = |at: u64| u32::from_ne_bytes(words[at as usize / 4]);
+        Glance {
+            wants_lease: word(at!(wants_lease)) != 0,
+            has_passing_fence: word(at!(has_passing_fence)) != 0,
+            wanted_fence: word(at!(wanted_fence)),
+            is_own_disk_in_use: word(at!(is_own_disk_in_use)) != 0,
+            is_terminated: word(at!(is_terminated)) != 0,
+        }
     }
 
     pub fn want_fence(&self, number: u32) {

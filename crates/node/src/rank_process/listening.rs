@@ -49,25 +49,27 @@ impl RankProcess {
         let is_stirred = std::mem::take(&mut self.stirred);
         self.has_unread |= is_stirred;
         let Some(process) = &mut self.process else { return };
-        let is_look_due = now >= self.next_look_at_board;
-        if is_look_due {
+        let glance = (now >= self.next_look_at_board).then(|| self.board.glance());
+        if let Some(glance) = &glance {
             self.next_look_at_board = now + TICK / 2;
-            news.events.extend(self.board.take_wish_for_lease().then_some(RankEvent::HelperWantsLease));
-            if self.board.take_passing_fence() {
+            if glance.wants_lease && self.board.take_wish_for_lease() {
+                news.events.push(RankEvent::HelperWantsLease);
+            }
+            if glance.has_passing_fence && self.board.take_passing_fence() {
                 self.passing_fence = PassingFence::Taken;
                 news.events.push(RankEvent::Inserted(Receipt::Fence));
             }
-            let wanted = self.board.wanted_fence();
-            if wanted > self.fence {
-                self.fence = wanted;
+            if glance.wanted_fence > self.fence {
+                self.fence = glance.wanted_fence;
                 news.events.extend([RankEvent::Inserted(Receipt::Fence), RankEvent::Effect]);
             }
         }
         // Death is looked for first, so that everything the process did is read after it.
         let (death, lost_inner) =
             if is_stirred { (process.reap(), process.has_lost_inner()) } else { (None, false) };
-        if is_look_due || death.is_some() {
-            match (self.board.is_own_disk_in_use(), IS_OWN_DISK_IN_USE.load(Relaxed)) {
+        let glance = if death.is_some() { Some(self.board.glance()) } else { glance };
+        if let Some(glance) = &glance {
+            match (glance.is_own_disk_in_use, IS_OWN_DISK_IN_USE.load(Relaxed)) {
                 (true, false) => IS_OWN_DISK_IN_USE.store(true, Relaxed),
                 (false, true) => self.board.note_own_disk_in_use(),
                 _ => {}
@@ -80,7 +82,8 @@ impl RankProcess {
         {
             self.board.note_terminated();
         }
-        if (is_look_due || death.is_some()) && !self.is_terminated && self.board.is_terminated() {
+        let may_be_terminated = death.is_some() || glance.is_some_and(|it| it.is_terminated);
+        if may_be_terminated && !self.is_terminated && self.board.is_terminated() {
             self.is_terminated = true;
             news.proposals.push(Proposal::Terminated { incarnation_id: self.incarnation_id });
         }
