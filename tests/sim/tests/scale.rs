@@ -17,6 +17,7 @@ fn trial(spares: usize, lose: &[Loss]) -> Trial {
         link_mib_s: 100,
         cold_ms: 0,
         readings: 0,
+        calm_steps: 20,
         model_consensus: false,
         seed: 0,
     }

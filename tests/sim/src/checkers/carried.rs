@@ -14,8 +14,8 @@ use regrow_protocol::{Destination, IncarnationId, MachineId, ORIGIN, Rank};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-/// A past with more origins than this forgets what is safe. Otherwise a large job's would each name every rank.
-const MOST_ORIGINS: usize = 64;
+/// In a job of more ranks, a past forgets what is safe. Otherwise each would name every rank.
+const FEW_RANKS: u32 = 64;
 
 /// Where the receipts of each incarnation end that something depends on.
 type Past = Rc<BTreeMap<IncarnationId, u64>>;
@@ -67,15 +67,18 @@ impl Carried {
                 self.count_hops(from, &past, copies);
                 let life = self.of(by);
                 check_has(life.home, &past, copies, || format!("{by:?} took a payload of {from:?}"))?;
-                merge(&mut life.past, &past, copies);
+                merge(&mut life.past, &past, copies, common);
                 if common.is_current(by) {
                     self.check_inherited(&past, common, || format!("{by:?}"))?;
                 }
             }
             Fact::Kept { machine, stretches, is_complete: true } => {
                 for stretch @ &Stretch { origin, .. } in stretches {
-                    let past = past_at(&self.lives[&origin].receipts, stretch.end());
-                    check_has(machine, &past, copies, || format!("{machine:?} kept receipts of {origin:?}"))?;
+                    let pieces = &mut self.of(origin).receipts;
+                    let at = pieces.partition_point(|&(reached, _)| reached < stretch.end());
+                    let Some((_, past)) = pieces.get_mut(at) else { continue };
+                    forget_safe(past, copies, common);
+                    check_has(machine, past, copies, || format!("{machine:?} kept receipts of {origin:?}"))?;
                 }
             }
             Fact::Acknowledged { logger, incarnation_id: of, end } if end > 0 => {
@@ -144,7 +147,7 @@ impl Carried {
         let mut past = Past::default();
         for (origin, [end, most]) in copies.inheritance(heir) {
             if end > 0 {
-                merge(&mut past, &past_at(&self.lives[&origin].receipts, end), copies);
+                merge(&mut past, &past_at(&self.lives[&origin].receipts, end), copies, common);
                 Rc::make_mut(&mut past).insert(origin, end);
             }
             if common.is_current(heir) {
@@ -222,13 +225,18 @@ fn without(rank: Rank, past: &Past) -> Past {
     )
 }
 
-fn merge(past: &mut Past, more: &Past, copies: &Copies) {
+fn merge(past: &mut Past, more: &Past, copies: &Copies, common: &Common) {
     for (&origin, &end) in more.iter() {
         if past.get(&origin).is_none_or(|&known| known < end) {
             Rc::make_mut(past).insert(origin, end);
         }
     }
-    if past.len() > MOST_ORIGINS {
-        Rc::make_mut(past).retain(|&origin, end| *end > copies.safe(origin));
+    forget_safe(past, copies, common);
+}
+
+fn forget_safe(past: &mut Past, copies: &Copies, common: &Common) {
+    let is_unsafe = |&(&origin, &end): &(&IncarnationId, &u64)| end > copies.safe(origin);
+    if common.scenario.workload.ranks() > FEW_RANKS && !past.iter().all(|it| is_unsafe(&it)) {
+        *past = Rc::new(past.iter().filter(is_unsafe).map(|(&origin, &end)| (origin, end)).collect());
     }
 }

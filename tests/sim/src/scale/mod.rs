@@ -17,14 +17,13 @@ use regrow_protocol::Copies;
 use regrow_protocol::carry::Mode;
 use regrow_protocol::machine::Limits;
 use regrow_protocol::roster::{End, Roster};
-use std::ops::Range;
 use std::time::Duration;
 
 const REPLICAS: usize = 3;
 const STEP: Duration = Duration::from_millis(500);
 /// Hundreds of these pass before a daemon saves their readings. The first open the lanes, and are learnt.
 const QUICK_STEP: Duration = Duration::from_micros(200);
-const METERED_STEPS: Range<u64> = 25..45;
+const FIRST_STEPS: u64 = 25;
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// How often the job is looked at, and so how exact its times are.
 const GLANCE: Duration = Duration::from_millis(50);
@@ -36,7 +35,7 @@ pub struct Trial {
     #[arg(long, default_value_t = 512)]
     pub machines: usize,
     /// On each of those
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(2..=256))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=256))]
     pub ranks: u32,
     #[arg(long, default_value_t = 16)]
     pub racks: usize,
@@ -63,9 +62,12 @@ pub struct Trial {
     /// The longest delay of a packet to a peer that has been sent nothing for 30 s
     #[arg(long, default_value_t = 0)]
     pub cold_ms: u64,
-    /// Read a clock this often in each step, and carry the receipts. The steps then take 200 us, and the calm lasts 20 of them
+    /// Read a clock this often in each step, and carry the receipts. The steps then take 200 us
     #[arg(long, default_value_t = 0)]
     pub readings: usize,
+    /// With readings, the calm is this many steps. They take most of the simulator's time
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    pub calm_steps: u64,
     /// Model Raft and gossip. Otherwise each machine has its own ledger, and 10,000 of those need over 60 GiB
     #[arg(long)]
     pub model_consensus: bool,
@@ -82,10 +84,16 @@ impl Trial {
         sim.take_traffic();
         let start =
             sim.wait_for(|sim| sim.daemons.iter().all(|daemon| daemon.machine.roster().version > 0))?;
-        let calm =
-            if self.readings > 0 { sim.meter_quick_steps()? } else { sim.meter_calm(self.calm_seconds)? };
+        let calm = if self.readings > 0 {
+            sim.meter_quick_steps(self.calm_steps)?
+        } else {
+            sim.meter_calm(self.calm_seconds)?
+        };
 
-        let repairs = self.lose.iter().map(|&loss| sim.suffer(loss)).collect::<Result<_, _>>()?;
+        // The largest jobs take many minutes.
+        let losses = self.lose.iter().inspect(|loss| eprintln!("now losing: {loss:?}"));
+        let repairs = losses.map(|&loss| sim.suffer(loss)).collect::<Result<_, _>>()?;
+        eprintln!("now running to the end");
         sim.nemesis.healed = Some(sim.env.now);
         let outcome = sim.run();
         match (outcome.violation, outcome.end) {
@@ -119,7 +127,7 @@ impl Trial {
             0 => Workload::halo(width, height, steps, &[Op::Compute(STEP)]),
             readings => {
                 let work = [vec![Op::Compute(QUICK_STEP)], vec![Op::Reading; readings]].concat();
-                Workload::halo(width, height, METERED_STEPS.end + 8, &work)
+                Workload::halo(width, height, FIRST_STEPS + self.calm_steps + 8, &work)
             }
         };
         workload.linger(0);
@@ -162,11 +170,11 @@ impl Sim {
         Ok(Load::new(&self.take_traffic(), self.roster(), calm - calm / 4))
     }
 
-    fn meter_quick_steps(&mut self) -> Result<Load, String> {
-        self.wait_for_step(METERED_STEPS.start)?;
+    fn meter_quick_steps(&mut self, steps: u64) -> Result<Load, String> {
+        self.wait_for_step(FIRST_STEPS)?;
         let began = self.env.now;
         self.take_traffic();
-        self.wait_for_step(METERED_STEPS.end)?;
+        self.wait_for_step(FIRST_STEPS + steps)?;
         Ok(Load::new(&self.take_traffic(), self.roster(), self.env.now - began))
     }
 
