@@ -100,6 +100,8 @@ pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
 /// So many of those, from the first, are ended by a checkpoint that begins after them.
 pub const PASSING_FENCE_KINDS: usize = 4;
+/// Those before the first table.
+const GLANCED_WORDS: usize = at!(systems) as usize / 4;
 const FAMILIES: u64 = 1024;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
@@ -189,7 +191,7 @@ impl<F: AsFd> Board<F> {
 
     /// It takes one system call.
     pub fn glance(&self) -> Glance {
-        let mut words = [[0; 4]; at!(systems) as usize / 4];
+        let mut words = [[0; 4]; GLANCED_WORDS];
         let _ = rustix::io::pread(&self.0, words.as_flattened_mut(), 0);
         let word = |at: u64| u32::from_ne_bytes(words[at as usize / 4]);
         Glance {
