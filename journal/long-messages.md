@@ -90,9 +90,28 @@ Writes of 56 or 240 KiB in place of 112, and parts of 32 KiB, moved that by no m
 
 A receiver keeps a dead sender's log in memory until its next MPI call.
 
+These are all runs of `bench/messages` over Open MPI's, by turns, before and after loans, [larger batches](log-growth.md#larger-batches-and-when-to-give-up) and
+[collectives that follow the machines](collectives.md#algorithms). The logs were growing. The host was overloaded in the last run before, and in the last two after.
+Between machines no gain is established for a ping-pong or a halo, so the larger batches did less than was hoped.
+
+| | 8 B | 1 KiB | 8 KiB | 64 KiB | 256 KiB | 1 MiB | 4 MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Ping-pong within a machine | 2.70 9.62 2.92 | 2.96 10.33 2.91 | 1.06 1.36 0.71 | 1.55 3.35 0.94 | 1.81 3.72 1.04 | 1.80 4.05 1.15 | 1.96 4.42 1.44 |
+| after | 2.34 4.55 7.65 | 2.69 3.10 10.40 | 1.08 0.78 1.92 | 1.42 0.67 2.79 | 1.00 1.16 2.11 | 1.00 0.97 2.20 | 1.28 1.46 3.08 |
+| Ping-pong between two | 1.25 1.62 1.04 | 1.02 1.71 0.87 | 1.14 1.68 0.77 | 1.01 1.55 0.65 | 1.59 2.48 0.91 | 1.83 3.64 1.33 | 2.46 3.17 1.79 |
+| after | 1.14 1.25 1.87 | 1.14 1.38 1.46 | 1.17 0.74 1.28 | 0.92 0.68 1.32 | 1.30 0.89 2.00 | 1.61 2.07 2.54 | 2.10 2.26 2.33 |
+| Halo, four ranks on one machine | 5.19 3.94 4.75 | 3.52 2.81 2.97 | 1.64 1.08 1.22 | 2.82 3.31 3.18 | 4.23 4.04 3.22 | 5.14 6.18 4.67 | 2.05 2.43 2.07 |
+| after | 9.87 3.27 4.69 | 9.49 2.74 3.03 | 1.60 0.97 0.97 | 3.90 3.02 3.22 | 3.50 2.23 2.49 | 3.13 2.90 3.01 | 1.65 1.38 1.58 |
+| Halo, 20 on five | 1.30 1.40 0.78 | 1.44 1.71 1.38 | 1.54 1.49 1.36 | 1.78 1.72 1.25 | 2.88 2.70 2.46 | 2.70 3.51 2.82 | 2.13 2.47 2.27 |
+| after | 1.52 8.19 1.00 | 1.65 2.82 1.25 | 1.90 14.85 1.09 | 1.67 1.96 1.33 | 2.62 1.50 2.30 | 3.35 2.82 2.80 | 2.20 1.21 2.75 |
+| Broadcast, likewise | 0.37 0.38 0.43 | 0.54 0.56 0.61 | 0.90 0.82 0.91 | 1.32 1.18 9.88 | 1.34 1.23 5.41 | 1.86 1.59 3.53 |  |
+| after | 0.39 0.15 0.35 | 0.52 0.39 0.56 | 0.82 1.50 0.98 | 0.78 0.82 0.65 | 0.90 0.99 1.65 | 1.09 0.76 1.44 |  |
+| Allgather | 1.16 1.08 1.83 | 1.35 1.27 1.24 | 1.34 1.16 1.11 | 1.59 1.47 1.33 | 1.25 1.26 1.28 | 1.38 1.45 1.75 |  |
+| after | 1.19 4.28 1.75 | 1.96 12.96 3.07 | 1.21 3.15 1.42 | 1.28 1.32 1.20 | 1.03 0.92 0.97 | 1.27 0.97 1.28 |  |
+
 ## Results
 
-[Performance](../docs/performance.md#messages-by-size) has the figures with loans. Those here are from before.
+All of these are from before loans.
 These are times over Open MPI's from `bench/messages`, on the quiet Zen 3 with default settings, one run each. The logs were growing throughout.
 The changes were not timed apart. `5x4` is five machines of four ranks.
 
