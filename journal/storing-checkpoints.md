@@ -233,6 +233,9 @@ Five ranks of 100 MiB with no spare, on five cores of a busy computer, at a rais
 
 So keeping the buffers gains about a quarter, from the third checkpoint on. The gain of the last row is within the noise.
 
+**The gain in a whole job is not established.** The first two changes had one run against b089a400 on a quiet computer with a slow disk, with 20 ranks and a spare:
+`bench/timeline build --steps 140000 --checkpoint-every 8 --log-memory 1G`. Slow steps lost 10.7 s in place of 13.8, but the first checkpoint 2.5 s in place of 2.1, and both runs took 45 s.
+
 **The roofline** is still 0.33 s for 20 ranks of 256 MiB. On a 32-core machine without AVX-512, a first checkpoint took 13 CPU seconds in the vaults:
 copies 3.2, digests 1.3, checksums 0.9, clearing pages 0.9 and coding 0.4, and the rest was spread thinly. That alone is 0.65 s of 20 cores, and the job lost 2.1 to 2.5 s.
 
