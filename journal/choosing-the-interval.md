@@ -63,6 +63,9 @@ is left, grows again, and then serves a replay.
 **A wrong guess.** A log was thought to follow a smaller budget within seconds. In that test's first form the sender was 4 GiB ahead of its receiver,
 which is all that it may spill, and its log still held 390 MiB under a budget of 232. Nothing may be dropped, so such a log shrinks at its receiver's pace.
 
+**A fault in the measure** showed on five real machines, where one daemon said that a checkpoint cost 31 ms, though its pause alone was 0.9 s. A pause that outlasted a tick ended its sample before anything was stored.
+The storing that followed then had no calm time to compare with, and counted in full. A sample now lasts for as long as the pause grows. That has a test, and was not run on those machines again.
+
 ## The prior
 
 With a prior of ten minutes, ranks of 256 MiB took their first checkpoint after a minute, and a loss before that replayed all of the job so far.

@@ -26,8 +26,9 @@ impl CostMeter {
     /// Gives the cost when a checkpoint has just become durable.
     pub fn read(&mut self, now: Progress, is_storing: bool) -> Option<Duration> {
         // A small checkpoint can be captured and stored between two readings. Only its pause shows it then.
+        // A large one pauses for many readings before anything is stored.
         let has_paused = self.paused.replace(now.paused).is_some_and(|before| before < now.paused);
-        if is_storing || has_paused && self.storing_since.is_none() {
+        if is_storing || has_paused {
             self.storing_since.get_or_insert(now);
             return None;
         }
@@ -44,7 +45,10 @@ impl CostMeter {
             made if made < expected => storing.mul_f64(1.0 - made / expected),
             _ => Duration::ZERO,
         };
-        Some((now.paused.saturating_sub(before.paused) + lost).min(calm + storing))
+        // The deliveries that were lost include those of the pause, from its first reading on.
+        let (early, late) =
+            (began.paused.saturating_sub(before.paused), now.paused.saturating_sub(began.paused));
+        Some((early + lost.max(late)).min(calm + storing))
     }
 }
 
@@ -60,6 +64,20 @@ mod tests {
             meter.read(Progress { at: ms(at), deliveries: 0, paused: ms(paused) }, false)
         });
         assert_eq!(Vec::from_iter(costs), [ms(2)]);
+    }
+
+    #[test]
+    fn a_pause_of_many_readings_and_the_storing_after_it_are_one_cost() {
+        let (mut meter, ms) = (CostMeter::default(), Duration::from_millis);
+        let mut read = |at, deliveries, paused, is_storing| {
+            meter.read(Progress { at: ms(at), deliveries, paused: ms(paused) }, is_storing)
+        };
+        assert_eq!(read(0, 0, 0, false), None);
+        for paused in (100..=900).step_by(100) {
+            assert_eq!(read(31_900 + paused, 3200, paused, false), None);
+        }
+        assert_eq!(read(33_000, 3200, 900, true), None);
+        assert_eq!(read(36_000, 3400, 900, false), Some(ms(2100)));
     }
 
     /// The cost in ms of a pause of 100 ms and 4 s of storing, given the deliveries in the time before and meanwhile.
