@@ -8,9 +8,10 @@
 //!
 //! Both positions only grow, and wrap by remainder. Records start at multiples of 8, and are never
 //! split: where one does not fit before the end, a marker sends the reader back to the start.
+//! A writer may also [rewind](Writer::rewind) a ring that is empty, which needs no marker and so costs no room.
 
 use crate::sync::{self, AtomicU64};
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const PREFIX: usize = 8;
 const WRAP: u64 = u64::MAX;
@@ -24,9 +25,17 @@ pub struct Corrupt;
 pub struct Position(AtomicU64);
 
 #[derive(Default)]
+#[repr(C, align(128))]
+struct FromWriter {
+    written: AtomicU64,
+    /// Where the ring was last rewound. That position stands for the next one at the ring's start.
+    rewound: AtomicU64,
+}
+
+#[derive(Default)]
 #[repr(C)]
 pub struct Positions {
-    written: Position,
+    from_writer: FromWriter,
     read: Position,
 }
 
@@ -63,7 +72,7 @@ impl Ring {
     }
 
     pub fn writer(self) -> Writer {
-        Writer { ring: self, written: self.written().load(Acquire), read: self.read().load(Acquire) }
+        Writer { ring: self, written: self.written().load(Acquire), read: self.reader_position() }
     }
 
     pub fn reader(self) -> Reader {
@@ -73,7 +82,24 @@ impl Ring {
 
     fn written(&self) -> &AtomicU64 {
         // SAFETY: promised to `new`.
-        unsafe { &(*self.positions).written.0 }
+        unsafe { &(*self.positions).from_writer.written }
+    }
+
+    fn rewound(&self) -> &AtomicU64 {
+        // SAFETY: promised to `new`.
+        unsafe { &(*self.positions).from_writer.rewound }
+    }
+
+    /// Where the record that follows `position` is.
+    #[inline]
+    fn after_rewind(&self, position: u64) -> u64 {
+        let rest_of_lap = position.wrapping_neg() & (self.capacity as u64 - 1);
+        position.wrapping_add(if position == self.rewound().load(Relaxed) { rest_of_lap } else { 0 })
+    }
+
+    /// For a writer.
+    fn reader_position(&self) -> u64 {
+        self.after_rewind(self.read().load(Acquire))
     }
 
     fn read(&self) -> &AtomicU64 {
@@ -107,7 +133,7 @@ impl Writer {
         let end = self.written + (skipped + size) as u64;
         let fits = |read: u64| end.wrapping_sub(read) <= self.ring.capacity as u64;
         if !fits(self.read) {
-            self.read = self.ring.read().load(Acquire);
+            self.read = self.ring.reader_position();
             if !fits(self.read) {
                 return false;
             }
@@ -133,6 +159,18 @@ impl Writer {
         true
     }
 
+    /// Goes back to the start, if that is `distance` behind or more and all has been read. A push must follow.
+    /// The first lap is always whole, so that a later backlog finds every page there.
+    #[inline]
+    pub fn rewind(&mut self, distance: usize) {
+        let (_, to_end) = self.ring.locate(self.written);
+        let is_due = self.ring.capacity - to_end >= distance && self.written >= self.ring.capacity as u64;
+        if is_due && self.ring.read().load(Acquire) == self.written {
+            self.ring.rewound().store(self.written, Relaxed);
+            self.written = self.ring.after_rewind(self.written);
+        }
+    }
+
     /// Goes on from where another writer has left off, which must have finished.
     pub fn resume(&mut self) {
         self.written = self.ring.written().load(Acquire);
@@ -140,7 +178,7 @@ impl Writer {
 
     /// The room that unread records take.
     pub fn unread(&self) -> u64 {
-        self.written.wrapping_sub(self.ring.read().load(Acquire))
+        self.written.wrapping_sub(self.ring.reader_position())
     }
 }
 
@@ -148,6 +186,9 @@ impl Reader {
     /// Looks at the writer's position, and says whether there is anything to read.
     pub fn refresh(&mut self) -> bool {
         self.written = self.ring.written().load(Acquire);
+        if self.read != self.written {
+            self.read = self.ring.after_rewind(self.read);
+        }
         self.read != self.written
     }
 

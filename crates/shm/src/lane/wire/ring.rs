@@ -8,6 +8,10 @@ use crate::ring::Writer;
 use crate::{Address, fd};
 use std::sync::atomic::Ordering::Acquire;
 
+/// A stream whose receiver keeps up uses about this much of its narrow ring. A whole lap takes so many steps that each page would
+/// by then have left the caches, and the TLBs of all ranks that touch it.
+const USUAL_SPAN: usize = 6 << 10;
+
 /// For each stream, its narrow and its wide ring, and how to wake its receiver.
 pub struct Rings(Vec<([Writer; 2], Address)>);
 
@@ -52,7 +56,11 @@ impl Rings {
         for index in each(frame.streams()) {
             let shared = memory.stream(index);
             if skipped >> index & 1 == 0 {
-                let ring = &mut self.0[index].0[usize::from(shared.is_wide())];
+                let is_wide = shared.is_wide();
+                let ring = &mut self.0[index].0[usize::from(is_wide)];
+                if !is_wide {
+                    ring.rewind(USUAL_SPAN);
+                }
                 ring.push([header, frame.bytes]).then_some(()).ok_or(Broken)?;
             }
             if frame.is_widening() {
