@@ -19,8 +19,8 @@ use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const LONGEST_READ: usize = 192 << 10;
-/// A lane that has brought a frame of this length gets a buffer of its own, which saves its frames two copies.
-const LONG_FRAME: usize = 8 << 10;
+/// A lane that has brought this much at once gets a buffer of its own, which saves its frames a copy.
+const LONG_READ: usize = 8 << 10;
 
 struct Lane {
     source: Rank,
@@ -359,28 +359,27 @@ impl Lane {
     #[inline]
     fn copy_from_ring(&mut self) -> Result<bool, Corrupt> {
         let copied = self.ring.pop(|record| {
-            if self.private.len() < record.len() {
-                self.private.resize(record.len(), 0);
-            }
-            self.private[..record.len()].copy_from_slice(record);
+            copy_to(&mut self.private, record);
             self.untaken = 0..record.len();
         })?;
         Ok(copied.is_some())
     }
 
-    /// Moves what the socket has into the rings. It fails when the connection has just ended.
+    /// Moves what the socket has into the rings, or for this rank straight into `private`. It fails when the connection has just ended.
     fn read_socket(&mut self, common: &mut [u8]) -> Result<(), Corrupt> {
         let Lane { connection: Some(connection), memory, index, ring, private, untaken, .. } = self else {
             return Ok(());
         };
-        let is_private = private.len() >= LONG_FRAME && Range::is_empty(untaken);
-        if is_private {
+        let has_taken_all = Range::is_empty(untaken);
+        let (buffer, copy) = if has_taken_all && private.len() >= LONG_READ {
             private.resize(LONGEST_READ, 0);
-        }
-        let buffer = if is_private { private } else { common };
+            (&mut private[..], None)
+        } else {
+            (common, Some(private))
+        };
         memory.try_reading(buffer, |buffer, unfinished| {
-            // While this rank has the lock, nobody adds to its ring.
-            let keeps_own = is_private && !ring.refresh();
+            // While this rank has the lock, nobody adds to its ring. Short frames first give that its pages.
+            let keeps_own = has_taken_all && (copy.is_none() || ring.has_lapped()) && !ring.refresh();
             let Ok(rest) = connection.read(memory, *index, keeps_own, buffer, unfinished) else {
                 // Whatever follows a bad frame fails its check, or is a piece with a true position.
                 memory.note_broken();
@@ -389,6 +388,7 @@ impl Lane {
             };
             if keeps_own {
                 *untaken = 0..rest.start;
+                copy.into_iter().for_each(|private| copy_to(private, &buffer[..rest.start]));
             }
             rest
         });
@@ -441,6 +441,13 @@ impl Lane {
             }
         });
     }
+}
+
+/// The buffer never shrinks.
+#[inline]
+fn copy_to(private: &mut Vec<u8>, frames: &[u8]) {
+    private.resize(private.len().max(frames.len()), 0);
+    private[..frames.len()].copy_from_slice(frames);
 }
 
 impl Connection {

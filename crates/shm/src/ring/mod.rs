@@ -235,6 +235,10 @@ impl Reader {
         self.ring.read().store(to, Release);
     }
 
+    pub fn has_lapped(&self) -> bool {
+        self.read >= self.ring.capacity as u64
+    }
+
     /// The room that the records take which the last `refresh` saw.
     pub fn unread(&self) -> u64 {
         self.written.wrapping_sub(self.read)
