@@ -21,6 +21,8 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 const LONGEST_READ: usize = 192 << 10;
 /// A lane that has brought this much at once gets a buffer of its own, which saves its frames a copy.
 const LONG_READ: usize = 8 << 10;
+/// Beyond this the processor fetches ahead by itself.
+const MOST_PREFETCHED: u64 = 2 << 10;
 
 struct Lane {
     source: Rank,
@@ -185,6 +187,7 @@ impl IncomingLanes {
             if !lane.has_mail() {
                 continue;
             }
+            lane.ring.prefetch(MOST_PREFETCHED);
             match lane.next_piece(&mut self.merger, carrying) {
                 Ok(Some((fresh, end))) => {
                     let bytes = &lane.private[fresh];
@@ -260,6 +263,7 @@ impl IncomingLanes {
 impl Lane {
     #[inline]
     fn has_mail(&mut self) -> bool {
+        self.ring.prefetch(0);
         !self.is_blocked && (!self.untaken.is_empty() || self.ring.refresh())
     }
 

@@ -11,10 +11,12 @@
 //! A writer may also [rewind](Writer::rewind) a ring that is empty, which needs no marker and so costs no room.
 
 use crate::sync::{self, AtomicU64};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const PREFIX: usize = 8;
 const WRAP: u64 = u64::MAX;
+const CACHE_LINE: usize = 64;
 
 /// The other side has overwritten the shared memory with nonsense.
 #[derive(Debug, PartialEq, Eq)]
@@ -233,6 +235,17 @@ impl Reader {
     pub fn advance(&mut self, to: u64) {
         self.read = to;
         self.ring.read().store(to, Release);
+    }
+
+    /// Starts to fetch the next record's first line, and up to `most` bytes of what the last `refresh` saw.
+    /// Lines that another core has written then arrive together, rather than each when it is missed.
+    #[inline]
+    pub fn prefetch(&self, most: u64) {
+        let (next, _) = self.ring.locate(self.read);
+        for offset in (0..=self.unread().min(most) as usize).step_by(CACHE_LINE) {
+            // SAFETY: a prefetch never faults.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(next.wrapping_add(offset).cast()) };
+        }
     }
 
     pub fn has_lapped(&self) -> bool {
