@@ -2,6 +2,7 @@
 
 **Decision:** all routine work falls on the same moments of the calendar (`crates/beat`), and forecasts are renewed so early that they wake no daemon.
 That took a quarter off the halo's slowest steps. **No gain in its mean step is established,** and a dozen other changes gained nothing.
+Three [later changes to the rings](#rings-that-stay-warm) gain about 3 us a step in small jobs.
 
 ## The problem
 
@@ -90,3 +91,44 @@ The guess behind the second was that the scheduler never leaves two ranks on one
 
 **Ranks stay [unbound](binding.md).** On one computer, bound ranks were quicker in five pairs of five, by 6 to 14%, but that build took its huge pages all at once. On another, the halo took 213, 229 and 212 us bound,
 against 212, 228 and 210 before any change, and `timers` 1,315, 1,266 and 1,222 against 1,306, 1,269 and 1,189.
+
+## Rings that stay warm
+
+These runs had five cores of a busy computer, and an incremental build, which inlines less than a release. Changes were switched every 20 or 50 steps.
+Figures are microseconds more for each step, in the mean of the quickest 60 or 90%, in two runs. Two variants that are the same differ by up to 0.7.
+A run of 20 ranks showed nothing, since its host took a sixth of the cores. Its median steps were 193 to 227 us, 193 to 199 with protection off, and 207 to 217 under Open MPI.
+
+| Change | 4 ranks as 2 machines | 5 as 2, all to all | 5 as 5 |
+|---|---|---|---|
+| the step itself | 149, 146 | 137, 138 | 147, 146 |
+| **an empty ring is rewound after 6 KiB** | -1.2, -1.4 | 0.2, -1.8 | -1.1, -1.4 |
+| **a socket's reader skips its own ring** | -1.4, -1.8 | 0.4, 0.1 | -0.4, -0.5 |
+| **a receiver prefetches the frames that it is about to take** | 0.7, -1.1 | -0.4, -1.6 | -0.3, -0.1 |
+| one fence for a carried frame and its payload | 0.7, 0.1 | -0.5, -1.4 | -0.6, -0.2 |
+| no fences at all, which is unsound | -0.3, -0.5 | | |
+| prefetching the rings that a read will fill | -0.2, -0.2 | -0.6, -0.6 | -0.1, 2.4 |
+| `epoll` in place of `ppoll` | 1.0, 1.1 | 0.3, 0.3 | 0.9, 0.4 |
+| not reading a socket that a neighbour has read since the poll | 1.1, -0.6 | -0.8, -0.7 | -0.1, 0.4 |
+| reading without a poll, after a send | | -0.5, -0.6 | -0.1, 1.0 |
+| peeking, so that the acknowledgement comes after the rings are filled | | -0.2, -1.2 | 0.3, 0.6 |
+| leaving out `MPI_Wtime` | -3.5, -2.7 | | |
+
+The three in bold were kept. With the first two, the median step of `timers` on five machines went from 988 and 1,101 us to 925 and 1,038. Open MPI's was 775 and 855.
+That is one pair of runs with `perf` and one without. Open MPI sent next to no bare acknowledgements there, and Regrow's took 3 us of each exchange.
+
+**The first two begin only after a ring's first lap.** That lap gives the ring all its pages, as it always did. Without it a stream would take some 240 KiB less memory,
+but the fault tests know that a lane is in use by those pages, and waited for ever.
+
+In a ping-pong within a machine, 8 B took 750 to 1,170 ns one way, and 1 KiB 1,460 to 1,630. Open MPI took 160 or 400, and 270 or 830, probably by where the host had put the two cores.
+
+| Change; ns less, in four runs | 8 B | 1 KiB |
+|---|---|---|
+| **prefetching what is about to be taken** | 35, 19, -6, 15 | 40, 104, 102, 68 |
+| **prefetching the next frame's first line at each look** | 63, 51, 0, 36 | 12, 63, 61, 54 |
+| two readings of the clock fewer in each wait | -5, 0, 17, 12 | 13, 17, 22, 30 |
+| not wiping the program's stack, which replay needs | 12, 15, 10, 9 | 11, 20, 11, 18 |
+
+The rest is spread over some sixty functions, none with a tenth of it. Link-time optimisation with one codegen unit took about 80 ns off the incremental build's 8 B,
+and the library alone then took nearly four minutes to build. It stays off.
+
+A wrong guess: that huge pages for the program's heap would shorten its own work. One rank's median step was 114 to 116 us, with them or without.
