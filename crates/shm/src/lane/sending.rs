@@ -16,6 +16,7 @@ use regrow_protocol::carry::Due;
 use regrow_protocol::lane::{Backlog, Clearance, Piece};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::time::Duration;
 
 /// A batch of this many bytes gains nothing by growing, and its receiver can start on it.
 const FULL_BATCH: usize = 48 << 10;
@@ -93,6 +94,8 @@ pub struct OutgoingLanes {
     page_size: usize,
     /// Whether any lane may be busy, or have a batch to end.
     is_stirred: bool,
+    /// Batching's clock stands still during writes. Otherwise those on one lane would keep another from seeing a burst.
+    time_in_writes: Duration,
 }
 
 impl OutgoingLanes {
@@ -104,6 +107,7 @@ impl OutgoingLanes {
             appended: vec![0; ranks],
             page_size: page_size as usize,
             is_stirred: false,
+            time_in_writes: Duration::ZERO,
         }
     }
 
@@ -254,22 +258,22 @@ impl OutgoingLanes {
             self.is_stirred = true;
             return;
         }
-        if let Some(batching) = &mut lane.batching {
-            self.is_stirred = true;
-            let should_wait = if left == 0 {
-                batching.should_wait(to, crate::clock()) && lane.batched < FULL_BATCH
-            } else {
-                batching.note_part(crate::clock);
-                lane.batched < FULL_WRITE || left < FULL_BATCH
-            };
-            if should_wait {
-                return;
-            }
-        }
-        lane.ship(cargo);
-        self.is_stirred |= lane.is_busy;
-        if let Some(batching) = &mut lane.batching {
-            batching.note_written(crate::clock());
+        let Some(batching) = &mut lane.batching else {
+            lane.ship(cargo);
+            return self.is_stirred |= lane.is_busy;
+        };
+        self.is_stirred = true;
+        let now = crate::clock() - self.time_in_writes;
+        let should_wait = if left == 0 {
+            batching.should_wait(to, now) && lane.batched < FULL_BATCH
+        } else {
+            batching.note_part(now);
+            lane.batched < FULL_WRITE || left < FULL_BATCH
+        };
+        if !should_wait {
+            batching.note_written();
+            lane.ship(cargo);
+            self.time_in_writes = crate::clock() - now;
         }
     }
 
@@ -279,9 +283,10 @@ impl OutgoingLanes {
         if !std::mem::take(&mut self.is_stirred) {
             return;
         }
+        let mut now = None;
         for lane in &mut self.lanes {
             if let Some(batching) = &mut lane.batching {
-                batching.end(crate::clock);
+                batching.end(|| *now.get_or_insert_with(|| crate::clock() - self.time_in_writes));
             }
             if lane.is_busy {
                 lane.ship(cargo);
