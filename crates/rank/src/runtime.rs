@@ -362,7 +362,10 @@ impl Runtime {
     pub fn ask(&mut self, query: Query) -> Result<Answer, Interrupted> {
         if let Some(daemon) = self.link.daemon().filter(|_| !query.blocking) {
             daemon.ship();
-            daemon.read_sockets();
+            // Receipts answer the next poll too, and it waits for any message that they name.
+            if !self.has_replayed_miss {
+                daemon.read_sockets();
+            }
         }
         let is_choice = query.blocking && query.probe.is_none();
         if is_choice {

@@ -7,6 +7,8 @@ pub struct ReplayLog {
     bytes: Vec<u8>,
     /// Where the next receipt to replay starts.
     head: Cursor,
+    /// That receipt and the start of the next. Every call looks at it, and a run of misses is millions of calls.
+    decoded: Option<(Receipt, Cursor)>,
     /// No receipt between `head` and here concerns the current call or a later one.
     scout: Cursor,
     /// Likewise, for the tally of the current send or a later one.
@@ -22,7 +24,8 @@ pub struct Cursor {
 
 impl ReplayLog {
     pub fn new(bytes: Vec<u8>, base: Call) -> ReplayLog {
-        ReplayLog { bytes, head: Cursor { offset: 0, base }, ..ReplayLog::default() }
+        let head = Cursor { offset: 0, base };
+        ReplayLog { decoded: decode(&bytes, head), bytes, head, ..ReplayLog::default() }
     }
 
     pub fn remaining(&self) -> usize {
@@ -30,13 +33,19 @@ impl ReplayLog {
     }
 
     pub fn head(&self) -> Option<Receipt> {
-        self.at(self.head).map(|(receipt, _)| receipt)
+        self.decoded.as_ref().map(|(receipt, _)| receipt.clone())
+    }
+
+    /// Whether the next receipt is of a run of misses that goes on beyond `call`.
+    #[inline]
+    pub fn misses_beyond(&self, call: Call) -> bool {
+        matches!(self.decoded, Some((Receipt::Missed { through }, _)) if through > call)
     }
 
     /// Returns the base of the next short receipt.
     pub fn pop(&mut self) -> Call {
-        let (_, next) = self.at(self.head).expect("only a receipt that was seen is popped");
-        self.head = next;
+        let (_, next) = self.decoded.take().expect("only a receipt that was seen is popped");
+        (self.head, self.decoded) = (next, decode(&self.bytes, next));
         if self.remaining() == 0 {
             *self = ReplayLog::default();
         }
@@ -94,8 +103,13 @@ impl ReplayLog {
         }
     }
 
-    fn at(&self, Cursor { offset, mut base }: Cursor) -> Option<(Receipt, Cursor)> {
-        let (receipt, rest) = Receipt::decode(&self.bytes[offset..])?;
-        Some((receipt.expand(&mut base), Cursor { offset: self.bytes.len() - rest.len(), base }))
+    #[inline]
+    fn at(&self, cursor: Cursor) -> Option<(Receipt, Cursor)> {
+        if cursor == self.head { self.decoded.clone() } else { decode(&self.bytes, cursor) }
     }
+}
+
+fn decode(bytes: &[u8], Cursor { offset, mut base }: Cursor) -> Option<(Receipt, Cursor)> {
+    let (receipt, rest) = Receipt::decode(&bytes[offset..])?;
+    Some((receipt.expand(&mut base), Cursor { offset: bytes.len() - rest.len(), base }))
 }

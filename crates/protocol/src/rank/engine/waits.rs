@@ -72,6 +72,11 @@ impl<B: Buffer> Engine<B> {
 
     /// Answers a query, without using up its requests.
     pub fn poll_query(&mut self, port: &mut impl Port, query: Query) -> Result<Answer, Stall> {
+        // Nothing else can be replayed before the last of the run.
+        if !query.blocking && self.replay_log.misses_beyond(self.call) && self.acknowledgements.is_empty() {
+            self.told_of_miss = self.call;
+            return Ok(Answer::Missed);
+        }
         let in_order = self.in_order(query);
         let answer = match self.replay_query(port, query, in_order)? {
             Some(answer) => answer,
