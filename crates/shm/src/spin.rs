@@ -63,6 +63,13 @@ impl Spin {
         }
     }
 
+    /// The look that ended at `now` had work to do, so its length says nothing about the cores.
+    #[inline]
+    pub fn note_work(&mut self, began: Duration, now: Duration) {
+        self.waits += u32::from(self.looked < began && now >= self.crowded_until + GRACE);
+        self.looked = now;
+    }
+
     #[inline]
     fn note(&mut self, gap: Duration, now: Duration) {
         let gap = gap.min(SAMPLE / CROWDED / 3);

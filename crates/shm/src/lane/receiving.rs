@@ -170,6 +170,12 @@ impl IncomingLanes {
         others.filter(|(_, it)| self.is_poll_refused || !it.revents().is_empty()).map(|(index, _)| index)
     }
 
+    /// Whether any socket had something then, if only for another rank.
+    #[inline]
+    pub fn found_socket_ready(&self) -> bool {
+        self.polled.iter().any(|it| !it.revents().is_empty())
+    }
+
     #[inline]
     pub fn note_report(&mut self, report: &Report) {
         if self.merger.note_report(report) {

@@ -151,6 +151,9 @@ impl RankEnd {
             if now - began >= crate::log_growth::LONG_ENOUGH_TO_GROW {
                 self.log_growth.use_wait(&self.mapping, self.setup.page_size as usize);
             }
+            if serves_lanes && self.receiving.found_socket_ready() {
+                self.spin.note_work(began, now);
+            }
             match self.spin.pause(began, now, spin) {
                 Pause::Spin => std::hint::spin_loop(),
                 Pause::Yield => rustix::thread::sched_yield(),
