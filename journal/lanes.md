@@ -65,6 +65,7 @@ their pages from being spilled. The ring was kept. With it, 8 B take 0.62 to 0.7
 A write costs about 10 us, so the sends of a step to one machine should share one. But nothing of Regrow's runs after `MPI_Isend` has returned,
 and the program may compute for an hour. So a send waits for the next only if sends like it have always been followed at once. If that proves wrong, the daemon
 ships it at its next tick, up to 100 ms later, and that kind of send needs 16 times the evidence from then on.
+[A balance](irregular-traffic.md) has since replaced that rule.
 
 ## What was left once the daemon was off the path
 

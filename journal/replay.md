@@ -138,3 +138,20 @@ What is above the arithmetic was then timed within the four replaying ranks, on 
 
 None of these was mended. Survivors do not spin: none had 0.04% of a profile. In the second run above, the vaults also used 22 CPU seconds beside the replay, to rebuild and store shares.
 Repairs read four times as much as the fetch does, and at the same time. Holding them back would shorten the restore, but lengthen the time with less redundancy, and was not built.
+
+## Loops of polls
+
+A rank that spins on a poll misses about 600,000 times a second, and replay has to return from each of those calls. Each decoded its receipt three times, and polled the lanes' sockets.
+Now the next receipt is kept decoded, and a poll within a run of misses looks at nothing else. The two were timed only together.
+
+Here a rank spins for 600 us in each of 3,000 steps, and is then killed. These are seconds until it has done 100 more steps, in single runs on a loaded computer. The first run took 2.1 to 3.2 s.
+
+| The loop | Millions of polls | Before | After |
+|---|--:|--:|--:|
+| `MPI_Wait`, which is the limit | 0 | 0.15 | |
+| `MPI_Test` | 1.5, 1.4 | 0.59 | 0.26 |
+| `MPI_Iprobe` | 1.7, 2.2 | 0.65 | 0.45 |
+| `MPI_Test`, with a second thread | 1.2, 1.3 | 0.53 | 0.42 |
+| `MPI_Test` and `MPI_Wtime` | 1.0 to 1.3 | 0.91 | 0.75, 0.96 |
+
+No gain is established for the last, where each reading is a receipt. Making a live poll linger would leave fewer to replay. It was not built, since it would slow a program that does a little work between its polls many times over.
