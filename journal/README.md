@@ -29,6 +29,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Long messages](long-messages.md) | one sum at each end, wider rings, a sender that stays to ship, and a receiver that reads the sender's log; why the log keeps them from the targets |
 | [Logger lanes](logger-lanes.md) | a rank that is often held asks waiting ranks on its loggers, for as long as they are quicker than the daemons |
 | [Lanes over libfabric](libfabric.md) | the provider lives in a proxy process, which needs a core; what an endpoint brings into a rank |
+| [Traffic that does not repeat](irregular-traffic.md) | sends share a write wherever that has saved more time than it has cost |
 | [The step between checkpoints](steady-step.md) | where its microseconds go, and why all routine work falls on the same moments |
 | [Memory for a growing log](log-growth.md) | ranks take huge pages for their logs and staging themselves, all in the same step |
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
