@@ -90,6 +90,9 @@ In the [emulated computer](emulated-computer.md), six of the first 13 jobs faile
 | Excuse that halt where the model shows its cause | written, and dropped. A halt hides all else, and the other two failures remain |
 | **Have the model turn down what would show the hidden name, and change no verdict** | chosen, as `--nfs` |
 
+That leaves the halt itself untested on NFS. With it, eleven jobs on NFS 4.2 were right. In a later run of eight, one was given up before its first fault, while three emulators and other jobs shared three cores.
+Its daemons took three minutes to come up. That run was not repeated.
+
 ## When a job is given up
 
 A job used to be given up 120 s after its last fault. That measured the disk: under heavy load, seed 1258 took 460 s and was right. Now the

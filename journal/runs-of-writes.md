@@ -104,3 +104,54 @@ At the start, the loader's search cost a dozen requests for each path that it tr
 A trace of one machine's 450 requests, the mount's included, showed about 80 for the directories in those paths, 50 for pins, and 48 for reading an unstripped `libmpi`. The launcher's pins are now read as one file.
 With the directories joined into one name as well, 344 were left. That was taken out again: tools look for a library's own path in `/proc/PID/maps`, and 71 tests showed that ours do too.
 The launcher does not pin `/etc/ld.so.cache`, which would save about 40 more, because a login host may lack libraries that the others have.
+
+## One write of the clock for many ranks
+
+Ranks that share a file, or that each lock one as netCDF-4 does, still all advanced the clock. But a rank needs only that the time has moved on since its reading, whoever moves it.
+
+| Option | Verdict |
+|---|---|
+| Sleep for a time that depends on the rank, and look again | ranks that take turns would each sleep in vain |
+| No advance for a lock | a change by the job that came before the lock would excuse an outsider's |
+| **16 ranks write at once. The next 240 first read twice more, and the others four times** | chosen. Readings take longer just when many ranks are at it |
+
+With 48 ranks on three clients of NFS 4.2, `plain shared 5 1000` wrote the clock 500 times before and 113 after (one run each, counted by the kernel's `nfs_initiate_write`). It was not tried on more ranks.
+A rank that nobody else serves still writes it, so the aim of no such file is missed.
+
+Two more ways to save requests were weighed, and not built. To reuse the reading that ended one change for the next saves one or two of a replaced file's 29, and the second would halt more of the programs that take turns through files.
+To run every machine from copies in its own store would save some 200 at the start, but [a store is a worse place for code](kept-code.md).
+The launcher now keeps `/etc/ld.so.cache` without pinning it. A trace had shown a machine waiting 2 s for another's copy, and then making two of its own. No fall in requests was shown: they vary with the load, from 344 before to 400 after on a much busier computer.
+
+## Blocks that are read back
+
+A wrong guess: that a file server's large blocks make classic netCDF cheap. It reads its first block again for each record, and its last twice. With blocks of 1 MiB, `strace` showed
+1 MiB going to the loggers for each record, and 2.7 MB to `JOB/reads`. The row `netcdf-classic-blocks` now has such blocks on any disk.
+
+| Option | Verdict |
+|---|---|
+| Keep the first block in `JOB/reads` too | a synced MiB for each record |
+| Hold a copy of the latest writes | another pass over all output, and a large record pushes the header out |
+| **Hold what has been read of a file that is also written, and apply the writes to that** | chosen. It copies only what would have been recorded |
+
+With blocks of 8 KiB the cost is in the calls. The profile is flat: Regrow takes about 1.6 µs of each in user space, of which saving the registers is the largest part, at a fifth.
+
+## Carrying what a file call has found
+
+The send after a look at a file, or after a finished change, waited for the loggers. Such a receipt is like a clock's, so those of up to 1 KiB are now [carried](carrying.md).
+A change still waits until all receipts are safe, those that its rank has been passed included. So if the end of a change is lost, no other change depends on it, and the successor settles its doubt as it always has.
+
+The announcement of a change, a lock, and anything of a child's are not carried. Nor is an incarnation's first finding, since its daemon must see that.
+
+Milliseconds in three runs by turns, on a quiet 32-core virtual machine. The later build has other changes too.
+
+| Row | Mostly shows | MPICH | b089a400 | 1614afc6 |
+|---|---|--:|--:|--:|
+| `netcdf-classic-blocks` | blocks that are read back | 119 | 201-502 | 172-180 |
+| `input-protected` | carrying | 29 | 243-325 | 175-246 |
+| `input-small` | carrying | 29 | 366-471 | 280-396 |
+| `slabs-read`, on four ranks | carrying | 34 | 89-234 | 83-97 |
+| `stdio-line` | carrying | 6 | 152-172 | 174-212 |
+| `append-line` | carrying | 6 | 142-175 | 154-199 |
+| `netcdf-classic` | | 188 | 429-592 | 434-594 |
+
+A wrong guess: that carrying would halve the cost of a small record. It gained nothing there, and `stdio-line` lost a quarter, which is not explained.
