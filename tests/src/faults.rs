@@ -120,10 +120,11 @@ impl Job {
     }
 
     pub fn resume_machines(&mut self) -> &mut Job {
+        // Afterwards a job that was waiting only for these may end at once.
+        self.assert_in_mid_run();
         for process in std::mem::take(&mut self.paused) {
             process.signal(Signal::CONT);
         }
-        self.assert_in_mid_run();
         self
     }
 
