@@ -15,7 +15,7 @@ use crate::syscall::{Syscall, borrow};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
 use regrow_undo::inputs::Input;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -248,8 +248,10 @@ impl Session<'_> {
 
     /// Live, while the rank has its lock on `fd`.
     pub(super) fn see(&mut self, fd: RawFd) -> Option<Seen> {
-        let (moment, version) =
-            (Moment { tick: self.new_tick(), time: calendar(), earlier_leg: None }, version(borrow(fd))?);
+        let moment = Moment { tick: self.new_tick(), time: calendar(), earlier_leg: None };
+        // NFS's cache may lack what other ranks have written beside a locked range. Their claims are from before the moment.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        let version = version_of(&rustix::fs::statx(borrow(fd), "", flags, StatxFlags::BASIC_STATS).ok()?);
         let is_proof = version.0 == 0 || time_of(version).is_proof();
         let digest = (!is_proof).then(|| digest(fd, version.0)).flatten();
         self.renew_locks(fd);
