@@ -67,9 +67,4 @@ fn a_large_job_that_loses_a_rack_gives_no_survivor_more_than_one_new_partner() {
     });
     job.time("the exits", exits.map(Command::Propose));
     assert_eq!(job.end().code, 0);
-    {
-        use std::hash::*;
-        let mut h = DefaultHasher::new();
-        job.0.hash(&mut h);
-    }
 }
