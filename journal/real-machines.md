@@ -136,3 +136,73 @@ kernel, and a round trip takes microseconds.
    64 machines of 8 cores give each rank a core, and have eight racks, full replica sets and trees of more than one level.
 3. Does a job of over 4,096 ranks on 1,000 machines survive the loss of one, of two and of a rack, with default settings? On one computer
    that many daemons need a longer failure timeout. One core each is enough to answer it.
+
+The machines were virtual (AMD EPYC where we looked), with round trips of 1 to 2 ms through a tunnel that runs on their own cores. **The pace varied
+by a factor of two or more within a run, with protection off too.** All jobs had default settings and no shared file system. The trials are those of
+`bench/scale`, and stalls are the longest gaps between rank 0's progress lines.
+
+### Five machines of 8 cores
+
+Commit b089a400, 40 ranks of 256 MiB. `estuary` is the uneven code with timers, and `noise` the halo benchmark. These are seconds of steps, by turns:
+
+| | On | Off | MPICH | On over off | On over MPICH |
+|---|---|---|---|--:|--:|
+| `estuary`, 60,000 steps | 168, 191, 148 | 132, 179, 107 | 246, 253, 205 | 1.27, 1.07, 1.38 | 0.68, 0.76, 0.72 |
+| `estuary`, 5,000 steps, no checkpoint | 9.3 | 11.5 | 23.6 | 0.81 | 0.40 |
+| `noise`, 5,000 steps, no checkpoint | 9.9 | 11.7 | | 0.85 | |
+| `noise`, 60,000 steps, with no reference for its answer | 124 | | | | |
+
+So the targets of 1.10 and 0.60 are missed. The short runs no longer show a cost of reading clocks, which was 2 to 3.5 times. The long runs
+were meant to have several checkpoints, but Regrow chose long intervals, and only one became durable in each.
+
+The checkpoint of noise sent 344 MiB a rank, or 1.34 images. That run took 8.7 s more than its usual pace explains, and the daemons put the cost at 7.5 s.
+For `estuary` their first figures were 2.9 and 3.7 s in two runs, and it sent 89 MiB a rank on the median machine. The changing pace hides that
+cost from the outside. In two of its three runs, a capture sent 150 MiB, and we do not know why. A rank's longest pause was 1.0 to 1.5 s.
+
+| Run | Fault | Declared lost | Caught up | Stall | Redundancy back |
+|---|---|--:|--:|--:|--:|
+| `estuary-losses`, 192 s, three spares | a silent machine at 70 s | 3.5 | 11.9 | 12.2 | 11.9 |
+| | another at 140 s | 3.5 | 16.2 | 17.6 | 26.9 |
+| `noise-by-hand`, 320 s, six machines in three racks and two spares | a machine's packets dropped | 3.5 | 10.7 | 11.4 | 10.7 |
+| | then a rack's, as that machine returned | 3.4 | 25.7 | 26.1 | **97.3** |
+
+Both answers were right. The second was compared with `sequential.c` afterwards, because its run without faults never began: one machine took no part,
+probably since the cut had broken the script's own connection to it.
+
+**A bug: the daemons sometimes took a checkpoint to cost 31 or 49 ms,** where its pause alone was 0.9 s and other machines measured 4 to 9 s. The shortest
+interval calls the round, so one such sample asked for a round every 15 s. A pause of more than one tick ended the sample. That was mended before the run on 500.
+
+### 64 machines of 8 cores
+
+Commit 1614afc6, 512 ranks of 256 MiB in eight racks, 9,000 steps of `estuary`. There was time for one turn only. All four runs printed the same answer.
+
+| On, with one checkpoint | Off | MPICH | On, losing a machine at 20 s and a rack of eight at 40 s |
+|--:|--:|--:|--:|
+| 82.2 s | 69.2 s | 110.8 s | 175.1 s |
+
+That is 1.19 of protection off and 0.74 of MPICH, both within the range of five machines. So no growth shows, but these runs could not see one of 0.05.
+
+The machine stalled the job for 5.9 s. The rack stalled it for 43 s: no checkpoint was durable yet, and its 64 ranks replayed no faster than they first ran.
+`status` took 0.05 s, and 1.4 s at worst. The run had the bug above, and eight checkpoints.
+
+**The run with losses failed its check that no survivor restarts.** Regrow found a sound machine to run at 60% of the others' speed, and
+[moved its ranks](../docs/rebalancing.md#slow-machines) to a spare, which took 19.7 s. A rehearsal of the next trial came through its first two faults, and was cut short in the third for lack of time.
+
+### 500 machines of 2 cores
+
+1,000 could not be had. Commit 919235b8, 4,800 ranks of 32 MiB on 480 machines in 30 racks, and 20 spares. The halo benchmark ran flat out,
+at 360 messages a second a rank, stalls included. A first run of 1,500 steps with no fault was right, and took its first step after 3.0 s. Then, in 9,000 steps and 200 s:
+
+| Silent | At | Declared lost | Stall | Redundancy back |
+|--:|--:|--:|--:|--:|
+| 1 | 55 s | 3.3 | 10.9 | 11.0 |
+| 2 | 110 s | 3.5 | 14.3 | 15.4 |
+| 16 | 165 s | 3.6 | 19.7 | 20.9 |
+
+The answer was that of `sequential.c`, and no healthy machine was declared lost. Three targets were missed:
+
+- **This run failed the same check.** Again a machine ran at 60%, and its ten ranks were moved, which took 16.2 s.
+- The one machine's ranks were restored after 6.7 s and replayed for 4.3, so the stall was the replay and 6.6 s, against 6.
+- `status` took 0.26 s at the median, and 2.3 s at worst, against 2.
+
+A move for slowness is documented, and happens once a day at most. The check is older than it, and was left as it is. Neither run shows whether the move gained anything.
