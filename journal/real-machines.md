@@ -153,10 +153,10 @@ Commit b089a400, 40 ranks of 256 MiB. `estuary` is the uneven code with timers, 
 | `noise`, 60,000 steps, with no reference for its answer | 124 | | | | |
 
 So the targets of 1.10 and 0.60 are missed. The short runs no longer show a cost of reading clocks, which was 2 to 3.5 times. The long runs
-were meant to have several checkpoints, but Regrow chose long intervals, and only one became durable in each.
+were meant to have several checkpoints, but Regrow chose long intervals, and only one became durable in each. A job's age counts from the packing of the kit, so the later turns chose 188 s where the first chose 106.
 
 The checkpoint of noise sent 344 MiB a rank, or 1.34 images. That run took 8.7 s more than its usual pace explains, and the daemons put the cost at 7.5 s.
-For `estuary` their first figures were 2.9 and 3.7 s in two runs, and it sent 89 MiB a rank on the median machine. The changing pace hides that
+For `estuary` their figures were 2.7 to 3.8 s in four runs, and it sent 89 MiB a rank on the median machine. The changing pace hides that
 cost from the outside. In two of its three runs, a capture sent 150 MiB, and we do not know why. A rank's longest pause was 1.0 to 1.5 s.
 
 | Run | Fault | Declared lost | Caught up | Stall | Redundancy back |
