@@ -137,7 +137,7 @@ With blocks of 8 KiB the cost is in the calls. The profile is flat: Regrow takes
 
 ## Carrying what a file call has found
 
-The send after a look at a file, or after a finished change, waited for the loggers. Such a receipt is like a clock's, so those of up to 1 KiB are now [carried](carrying.md).
+The send after a look at a file, or after a finished change, waited for the loggers. Such a receipt is like a clock's, so those of up to 1 KiB were [carried](carrying.md), in fe667924. **That was undone.**
 A change still waits until all receipts are safe, those that its rank has been passed included. So if the end of a change is lost, no other change depends on it, and the successor settles its doubt as it always has.
 
 The announcement of a change, a lock, and anything of a child's are not carried. Nor is an incarnation's first finding, since its daemon must see that.
@@ -155,3 +155,4 @@ Milliseconds in three runs by turns, on a quiet 32-core virtual machine. The lat
 | `netcdf-classic` | | 188 | 429-592 | 434-594 |
 
 A wrong guess: that carrying would halve the cost of a small record. It gained nothing there, and `stdio-line` lost a quarter, which is not explained.
+So it gained a fifth on small inputs and nothing on output, and let messages depend on unsaved receipts of files. That was not worth the guarantee.

@@ -53,8 +53,8 @@ fn sends_with_no_lane_that_follow_a_clock_are_counted() {
 }
 
 #[test]
-fn no_send_on_a_lane_is_held_for_a_clock_a_choice_or_a_file() {
-    for cause in ["clock", "choice", "file"] {
+fn no_send_on_a_lane_is_held_for_a_clock_or_a_choice() {
+    for cause in ["clock", "choice"] {
         let mut job = Job::run(OPTIONS, &Program::new("late.c", cause));
         let mut latest_hold = job.status().ranks.remove(LATE);
         job.wait("300 deliveries with no hold", |job| {

@@ -7,9 +7,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
 
-/// A longer answer would soon hold a send anyway, and its daemon had better hear of it at once.
-const MOST_CARRIED: usize = 1 << 10;
-
 /// The rank's sequence of receipts, and its line to the user. It takes no checkpoint.
 pub trait Recorder {
     /// Starts a numbered call. If that is live, it must be ended by `note` or `pass`.
@@ -36,9 +33,6 @@ pub trait Recorder {
 
     /// `None` means "nothing new", which costs no receipt of its own.
     fn note(&mut self, outcome: Option<Outcome>);
-
-    /// The same as an *observation*, which a send on a lane takes along instead of waiting until it is saved.
-    fn observe(&mut self, outcome: Outcome);
 
     /// Like noting `None`, for a call that would answer the same if it were made again.
     fn pass(&mut self);
@@ -126,43 +120,12 @@ impl Session<'_> {
         buffer: &mut [u8],
         find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
     ) -> T {
-        self.remember_by(|session, outcome| session.recorder.note(Some(outcome)), question, buffer, find)
-    }
-
-    /// [`remember`](Self::remember) for a [finding](Self::note_finding).
-    pub(crate) fn remember_finding<T: Serialize + DeserializeOwned>(
-        &mut self,
-        question: Question,
-        find: impl FnOnce(&mut Self) -> T,
-    ) -> T {
-        self.remember_by(Self::note_finding, question, &mut [], |session, _| (find(session), 0))
-    }
-
-    /// Ends a live call that has looked at a file, or finished a change. Like a clock's reading, that matters only to those
-    /// who hear from the rank, and to its next change, which waits for the lease.
-    ///
-    /// The daemon does not read observations, and learns from an incarnation's first finding that no predecessor has printed more.
-    pub(crate) fn note_finding(&mut self, outcome: Outcome) {
-        let is_short = matches!(&outcome, Outcome::Bytes(bytes) if bytes.len() <= MOST_CARRIED);
-        match std::mem::replace(&mut self.outside.files.has_noted_finding, true) && is_short {
-            true => self.recorder.observe(outcome),
-            false => self.recorder.note(Some(outcome)),
-        }
-    }
-
-    pub(crate) fn remember_by<T: Serialize + DeserializeOwned>(
-        &mut self,
-        note: fn(&mut Self, Outcome),
-        question: Question,
-        buffer: &mut [u8],
-        find: impl FnOnce(&mut Self, &mut [u8]) -> (T, usize),
-    ) -> T {
         self.outside.files.note_news();
         match self.recorder.recall() {
             Recalled::Live => {
                 let _lifted = self.go_live();
                 let (answer, len) = find(self, buffer);
-                note(self, question.encode(&answer, &buffer[..len]));
+                self.recorder.note(Some(question.encode(&answer, &buffer[..len])));
                 answer
             }
             Recalled::Found(outcome) => question.decode(&outcome, buffer).unwrap_or_else(|| self.stray()),

@@ -63,10 +63,6 @@ impl regrow_interpose::Recorder for Recorder<'_> {
         self.engine.note(self.link, outcome);
     }
 
-    fn observe(&mut self, outcome: Outcome) {
-        self.engine.observe_file(self.link, outcome);
-    }
-
     fn pass(&mut self) {
         self.engine.pass();
     }

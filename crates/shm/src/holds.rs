@@ -73,9 +73,7 @@ impl Reasons {
     #[inline]
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
         match occasion.reason() {
-            reason @ (Reason::Poll | Reason::Choice | Reason::File | Reason::Clock) => {
-                add(&mut self.observed, reason)
-            }
+            reason @ (Reason::Poll | Reason::Choice | Reason::Clock) => add(&mut self.observed, reason),
             reason => add(&mut self.pending, reason),
         }
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
@@ -83,13 +81,10 @@ impl Reasons {
         }
     }
 
-    /// Call for each receipt that is not carried. Some polls and calls on files make those. One that
-    /// [passes](regrow_protocol::rank::Engine::pass) has no occasion.
+    /// Call for each receipt that is not carried. Some polls make those, and so do calls on files that
+    /// [pass](regrow_protocol::rank::Engine::pass), which have no occasion.
     pub fn note_receipt(&mut self) {
         self.pending.get_or_insert(self.observed.filter(|&it| it == Reason::Poll).unwrap_or(Reason::File));
-        if let Some(reason) = self.observed.take_if(|it| *it == Reason::File) {
-            add(&mut self.pending, reason);
-        }
     }
 
     /// Call before a send that follows observations.

@@ -57,40 +57,39 @@ impl Session<'_> {
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
         let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
-        let (result, len) =
-            self.remember_by(Self::note_finding, asked.question, &mut answer, |session, answer| {
-                session.require_all(asked);
-                session.refuse_if_missed(call);
-                let mut make = || {
-                    if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
-                        let call = call.with(argument, answer.as_mut_ptr() as usize);
-                        return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
-                    }
-                    let result = call.execute();
-                    // SAFETY: the kernel has just used this buffer.
-                    let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
-                    answer[..given.len()].copy_from_slice(given);
-                    result
-                };
-                let result = match place {
-                    Some(place) => session.look_for_program(|| call.path(place.argument), make),
-                    None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
-                        session.look_for_program(|| b"an open file", make)
-                    }
-                    None => make(),
-                };
-                let len = match filled {
-                    _ if result < 0 => 0,
-                    Filled::Whole(..) => room,
-                    Filled::Counted(_) => room.min(result as usize),
-                };
-                session.wait_out("read JOB/undo", |_| {
-                    let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
-                    crate::undoing::times::show(&board, call.number, &mut answer[..len])
-                });
-                session.disguise_inode(call.number, &mut answer[..len]);
-                ((result, len), len)
+        let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
+            session.require_all(asked);
+            session.refuse_if_missed(call);
+            let mut make = || {
+                if call.number != SYS_fcntl && !answer.is_empty() && call.args[argument] != 0 {
+                    let call = call.with(argument, answer.as_mut_ptr() as usize);
+                    return crate::script::ids::list_in_rank(call).unwrap_or_else(|| call.execute());
+                }
+                let result = call.execute();
+                // SAFETY: the kernel has just used this buffer.
+                let given = unsafe { buffer(call.args[argument], if result < 0 { 0 } else { room }) };
+                answer[..given.len()].copy_from_slice(given);
+                result
+            };
+            let result = match place {
+                Some(place) => session.look_for_program(|| call.path(place.argument), make),
+                None if matches!(call.number, SYS_fstat | SYS_getdents64) => {
+                    session.look_for_program(|| b"an open file", make)
+                }
+                None => make(),
+            };
+            let len = match filled {
+                _ if result < 0 => 0,
+                Filled::Whole(..) => room,
+                Filled::Counted(_) => room.min(result as usize),
+            };
+            session.wait_out("read JOB/undo", |_| {
+                let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
+                crate::undoing::times::show(&board, call.number, &mut answer[..len])
             });
+            session.disguise_inode(call.number, &mut answer[..len]);
+            ((result, len), len)
+        });
         // SAFETY: the kernel would have filled this much of the buffer.
         let given = unsafe { buffer(call.args[argument], len) };
         given.copy_from_slice(&answer[..given.len()]);

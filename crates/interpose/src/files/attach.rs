@@ -114,7 +114,7 @@ impl Session<'_> {
         files.claims.forget_machine();
         files.semaphores.identify_again();
         files.turns.note_restore();
-        (files.is_detached, files.has_noted_finding) = (true, false);
+        files.is_detached = true;
         files.run.note_restore();
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             file.state = State::Detached;

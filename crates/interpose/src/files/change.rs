@@ -165,7 +165,7 @@ impl Session<'_> {
         make: impl FnOnce(&mut Self) -> (T, Vec<Claim>),
     ) -> T {
         self.outside.files.remade.note_change(claims);
-        self.remember_finding(asked.question, |session| {
+        self.remember(asked.question, |session| {
             // Until then, an earlier incarnation may still be about to make it.
             session.recorder.await_lease();
             if in_doubt {

@@ -116,8 +116,6 @@ pub struct Files {
     pub(crate) semaphores: semaphores::Semaphores,
     /// Whether the rank has learnt anything from outside since it last looked at its mappings.
     pub has_learnt: bool,
-    /// In this incarnation.
-    pub has_noted_finding: bool,
     put_off: sync::PutOff,
     claims: claims::Log,
     /// When the rank last announced a change, by a receipt. The kernel then knew of all its locks.
@@ -146,7 +144,6 @@ impl Files {
             mappings: mapping::Mappings::new(),
             semaphores: semaphores::Semaphores::default(),
             has_learnt: false,
-            has_noted_finding: false,
             put_off: sync::PutOff::default(),
             claims: claims::Log::new(place),
             last_live: 0,

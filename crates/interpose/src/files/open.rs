@@ -133,7 +133,7 @@ impl Session<'_> {
         let mut inode = None;
         let (result, found) = loop {
             if flags & (O_CREAT | O_TRUNC) == 0 || flags & O_PATH != 0 {
-                break self.remember_finding(asked.question, |session| {
+                break self.remember(asked.question, |session| {
                     session.require_all(asked);
                     session.refuse_if_missed(call);
                     session.list_in_inventory(call);

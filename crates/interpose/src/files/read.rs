@@ -98,7 +98,7 @@ impl Session<'_> {
                 let _lifted = self.go_live();
                 let answer = self.read_live(fd, buffer, start, at);
                 let recorded = if let Source::Receipt = answer.source { answer.result.max(0) } else { 0 };
-                self.note_finding(question.encode(&answer, &buffer[..recorded as usize]));
+                self.recorder.note(Some(question.encode(&answer, &buffer[..recorded as usize])));
                 Some(answer)
             }
         };

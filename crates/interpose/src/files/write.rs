@@ -786,7 +786,7 @@ impl Session<'_> {
             return;
         }
         let (digest, written) = (self.outside.files.run.digest.clone().finalize(), self.written_files());
-        let recorded = self.remember_finding(Question::about(libc::SYS_sync, 0), |session| {
+        let recorded = self.remember(Question::about(libc::SYS_sync, 0), |session| {
             written.iter().for_each(|&fd| session.sync_run(fd));
             // A file server stamps a file when it gets the bytes, and the log's stamp must follow that for `locks`.
             if session.outside.files.run.claimed.is_none() && !session.locked_files().is_empty() {

@@ -51,12 +51,6 @@ impl<B: Buffer> Engine<B> {
         self.note_for(Occasion::Other(reason), is_glance(self.call), port, found);
     }
 
-    /// Like [`note`](Self::note), for what a call on a file has found. A send may carry that, and the misses before it.
-    pub fn observe_file(&mut self, port: &mut impl Port, found: Outcome) {
-        self.has_missed_other = false;
-        self.note_for(Occasion::Other(Reason::File), true, port, Some(found));
-    }
-
     pub(super) fn note_for(
         &mut self,
         occasion: Occasion,
