@@ -522,3 +522,25 @@ With two loggers, each of seven kinds of wildcard stopped ranks that carry readi
 
 Two new scenarios were at first undecided by mistakes of their own: the emulated user could not read the build, and `forged-observers` lacked a file and then used one job directory twice.
 Three emulators at once on four cores took 1.5 s a step, so two were ended: `files-on-nfs4` and `frames-on-nfs3` have not yet run to their end.
+
+## 5f432b2b, the candidate for release 0.2.0
+
+An independent check after the last fixes, while the full test suite loaded the computer. **On NFS 4.2 a rank read wrong bytes, in a job that ended with 0.** No run hung or was cut short, and no survivor was restarted.
+
+| `audit/frozen/check build` with | Runs | Bad | Undecided |
+|---|--:|--:|--:|
+| `--seed 610000 --minutes 0 --jobs 5`: 188 jobs, 1,370 faults and 23,343,066 messages | 132 | 5 | 1 |
+| `--seed 611000 files-on-nfs4` | 1 | 1 | 0 |
+| `--seed 612000 frames-on-nfs3` | 1 | 0 | 0 |
+
+These runs kept no records. The repeats below had the same seeds and were made to get some, and change no verdict. No test was changed.
+
+- **`files-on-nfs4` breaks P2, P7, P9, P32 and P42.** Rank 3 read other bytes than it had written to its own slots of a common file, in turns 38 to 42 and perhaps more. The final files matched the recorded writes. The cause is not known. One repeat read wrong bytes too.
+- `lost-with-a-mapping` and `lost-after-the-program` halted (P2 and P7), and `sent-before-saved` breaks P10, all as before.
+- `withheld` is newly bad, and is reported against P1 and P10. With two loggers, ranks went on passing results of `getrandom`, whose receipts are now carried (P103). That breaks P10, and P1 only if those count as receipts. Its cases with files and wildcards held.
+- `observers-wake-late` is reported against P1, P10 and P79, for an undone message of unknown cause. So were 2 of 10 repeats. In all three of their streams, one incarnation's `MPI_Test` of a named receive succeeded where the other's missed and it read the clock.
+  That is a poll, which P76 allows. The client does not record a miss, and since 04e3de71 the judge excuses only two events of one kind. The first run's cause is inferred from these.
+- `forged-baton` was undecided, also when repeated. Its job ended after one step, too soon for the forgery to show.
+
+Two changes to tests were reviewed. 04e3de71 only narrows what the judge excuses. ae67c07d checks that a job still runs before its machine is woken, which shows as well as before that the fault fell within the run.
+The frozen list covers each section of the guarantees. This pass checked nothing of 16 promises: P55, P59, P67, P69 to P72, P74, P75, P85 to P87, P94, P95, P101 and P102. P104 has no scenario of its own either.
