@@ -2,6 +2,32 @@
 
 [Performance](../docs/performance.md) has today's. These are kept for the trade-offs that they decided.
 
+## Shortly before 0.2.0
+
+Commit e79599d4 recorded these, for the halo benchmark with one lost machine. The command and the kind of computer were [today's](../docs/performance.md#todays-figures).
+
+| Run | Open MPI, s | Regrow, s | Ratio | Ratio of the 99th percentile of steps | Messages/s a rank | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 190.9 | 213.4 | 1.12 | 1.81 | 33,123 | 4 |
+| 2 | 183.4 | 205.5 | 1.12 | 1.77 | 34,416 | 4 |
+| 3 | 183.4 | 203.1 | 1.11 | 1.77 | 34,828 | 5 |
+
+**No gain since then is established.** The median ratio of 919235b8 is lower, but its runs lie on both sides of these, and Regrow's own times are no shorter.
+Open MPI was slower on that later virtual machine. The two builds were not run by turns.
+
+Commit 919235b8 recorded these for builds before it, in runs of 2 to 4 s with no loss and no checkpoint. [Irregular traffic](irregular-traffic.md) describes them.
+
+| Row | Time over | Each run | Target |
+|---|---|--:|--:|
+| `named`, the halo benchmark | Open MPI's | 1.08, 1.06, 0.97 | 0.90 |
+| `coast` | Open MPI's | 1.06, 1.15 | 0.95 |
+| `zipf` | Open MPI's | 0.82, 0.68, 0.63 | 0.95 |
+| `testall` | `--protection off` | 1.05, 1.01 | 1.15 |
+| `server` | `--protection off` | 1.04, 1.13, 1.15 | 1.15 |
+| `master` | `--protection off` | 1.24, 1.02, 1.47 | 1.30 |
+
+`timers`, `wildcard`, `waitany` and `waitsome` were run at 5f432b2b too, but their output was lost unread. So the manual keeps their earlier figures.
+
 ## On the same cores
 
 **This section is of the earlier commit a19602e,** whose clocks were not exact, and whose messages had no checksums of their own.
