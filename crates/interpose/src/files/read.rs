@@ -139,6 +139,7 @@ impl Session<'_> {
 
     fn read_live(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> Answer {
         self.require(fd);
+        self.refresh(fd);
         self.require_no_intruder_in(fd);
         if self.outside.files.table[fd].found.at.host.is_some() {
             self.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
