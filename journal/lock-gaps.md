@@ -44,3 +44,8 @@ A time with no fraction is taken for such a one, and is trusted once it is 2 s o
 
 A lease shows who has a file open, but not who is in the middle of opening it. The first idea was `IN_DELETE_SELF`, in the belief that it comes once nobody holds the *name*.
 Linux 7.3 sent it only when nobody held the *file*, by when the rank has given up its own mapping. So each open in the job holds a lock on one byte of `/dev/shm` instead.
+
+## A needless doubt on NFS
+
+The case `lost-lock` once ended with a doubt after its resume, though only ranks had written the file. The guess is that the holder of a range had recorded a cached version of it,
+so that is now asked of the server. **The guess is not confirmed.** The case `locked-part`, which was written to show it, passes without the change, and a dozen more stops did not repeat the doubt.

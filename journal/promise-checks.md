@@ -544,3 +544,22 @@ These runs kept no records. The repeats below had the same seeds and were made t
 
 Two changes to tests were reviewed. 04e3de71 only narrows what the judge excuses. ae67c07d checks that a job still runs before its machine is woken, which shows as well as before that the fault fell within the run.
 The frozen list covers each section of the guarantees. This pass checked nothing of 16 promises: P55, P59, P67, P69 to P72, P74, P75, P85 to P87, P94, P95, P101 and P102. P104 has no scenario of its own either.
+
+### What followed
+
+The rank with wrong bytes had been restarted on a survivor, and read what it had written 16 turns earlier. The one on the spare read correctly. An NFS client keeps its pages of a file while
+any of its processes has that open for writing, so opening it again refreshed nothing. In 09f7c3b3 a successor syncs and drops those pages when it takes up a file, or first reads one that it has opened itself.
+`tests/emulated/run build own-slot` read old bytes in both ways before that, and passes with it. The cost, a fresh read after each open by a restarted rank, was not measured.
+Reading past the cache for good would also cover a page that a neighbour writes at that moment, but would make every small read a request. It was not tried.
+
+Receipts of files and of `getrandom` [hold sends again](runs-of-writes.md#carrying-what-a-file-call-has-found), from 2bf8dddc.
+
+| Commit | Command | Result |
+|---|---|---|
+| 919235b8 | `cargo run --release -p regrow-sim -- --seeds 70000000..71000000` | no promise broken |
+| 5f432b2b | `tests/chaos --endure 84` | the right answer, and nothing grew |
+| 5f432b2b | `tests/random-files --programs 4000 --seed 910000 --jobs 3` | 4,064 programs right |
+| 09f7c3b3 | `make demo` | the same bits |
+
+Only the quick part of MPICH's suite was run. An independent review found three checks that had become looser: `random-files --nfs` leaves out programs that delete open files,
+a log may be mapped further ahead than its test allowed before, and the simulator's check of carrying forgets sooner in jobs of over 64 ranks.
