@@ -559,7 +559,9 @@ Receipts of files and of `getrandom` [hold sends again](runs-of-writes.md#carryi
 | 919235b8 | `cargo run --release -p regrow-sim -- --seeds 70000000..71000000` | no promise broken |
 | 5f432b2b | `tests/chaos --endure 84` | the right answer, and nothing grew |
 | 5f432b2b | `tests/random-files --programs 4000 --seed 910000 --jobs 3` | 4,064 programs right |
-| 09f7c3b3 | `make demo` | the same bits |
+| 09f7c3b3 | `scripts/demo build` | the same bits |
+| 09f7c3b3 | `audit/frozen/check build --seed 611000 files-on-nfs4` | right |
+| 09f7c3b3 | `audit/frozen/check build --seed 620000 --minutes 0 --jobs 7`, in an independent check under load | of 132 runs, the two known halts and `sent-before-saved` were bad, and `forged-baton` undecided |
 
 Only the quick part of MPICH's suite was run. An independent review found three checks that had become looser: `random-files --nfs` leaves out programs that delete open files,
 a log may be mapped further ahead than its test allowed before, and the simulator's check of carrying forgets sooner in jobs of over 64 ranks.
