@@ -3,7 +3,7 @@
 //! A script is any number of processes, most of them short-lived. So they read and write it without
 //! mapping it, a word at a time.
 
-use crate::fd;
+use crate::{Home, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use std::ffi::CStr;
@@ -84,6 +84,9 @@ struct Layout {
     cpus: [u64; 16],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
+    rank_ids: [u32; 2],
+    home_len: u32,
+    home: [u8; LONGEST_HOME],
 }
 
 macro_rules! at {
@@ -103,6 +106,7 @@ pub const PASSING_FENCE_KINDS: usize = 4;
 /// Those before the first table.
 const GLANCED_WORDS: usize = at!(systems) as usize / 4;
 const FAMILIES: u64 = 1024;
+const LONGEST_HOME: usize = 16 << 10;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -817,6 +821,28 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_cpus(&self, cpus: [u64; 16]) {
         self.write_despite_limit(cpus.map(u64::to_ne_bytes).as_flattened(), at!(cpus));
+    }
+
+    /// The rank's home, and the CPUs of this computer that stand for its own.
+    pub fn home(&self) -> Option<(Home, [u64; 16])> {
+        let mut bytes = vec![0; LONGEST_HOME.min(self.word(at!(home_len)) as usize)];
+        rustix::io::pread(&self.0, &mut bytes[..], at!(home)).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    }
+
+    pub fn set_home(&self, home: &Home, cpus: [u64; 16]) {
+        let bytes = postcard::to_stdvec(&(home, cpus)).expect("a Vec has room");
+        self.write_despite_limit(&bytes[..bytes.len().min(LONGEST_HOME)], at!(home));
+        self.set_word(at!(home_len), bytes.len() as u32);
+    }
+
+    /// The id that a restarted rank shows, and its real one. Otherwise zeros.
+    pub fn rank_ids(&self) -> [i32; 2] {
+        [0, 4].map(|within| self.word(at!(rank_ids) + within) as i32)
+    }
+
+    pub fn set_rank_ids(&self, ids: [i32; 2]) {
+        self.write_despite_limit(ids.map(i32::to_ne_bytes).as_flattened(), at!(rank_ids));
     }
 
     /// Whether this incarnation's fence of that kind stands.

@@ -1,0 +1,21 @@
+//! What a rank is told of its computer. That is the one on which it first started, wherever it runs later.
+
+use serde::{Deserialize, Serialize};
+
+/// The files in which the system says the same. The C library counts processors by the last three.
+pub const HOME_FILES: [&str; 5] = [
+    "/proc/sys/kernel/hostname",
+    "/etc/hostname",
+    "/sys/devices/system/cpu/online",
+    "/sys/devices/system/cpu/possible",
+    "/sys/devices/system/cpu/present",
+];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub host_name: Vec<u8>,
+    /// The CPUs that the rank may use, as a `cpu_set_t`.
+    pub cpus: [u64; 16],
+    /// The contents of each of [`HOME_FILES`], where they are known.
+    pub files: [Option<Vec<u8>>; HOME_FILES.len()],
+}
