@@ -22,6 +22,12 @@ pub(crate) fn note_given() {
     }
 }
 
+/// What the process was started or restored with, or has been moved to.
+pub fn present() -> Cpus {
+    // Another function that runs at start-up may ask first.
+    Some(load(&PRESENT)).filter(|cpus| *cpus != Cpus::default()).unwrap_or_else(of_this_thread)
+}
+
 /// Another process has moved this one's threads to `cpus`.
 pub fn note_moved(cpus: Cpus) {
     PRESENT.iter().zip(cpus).for_each(|(word, bits)| word.store(bits, SeqCst));
@@ -41,7 +47,7 @@ pub(crate) fn revive(saved: Cpus) {
 }
 
 /// The CPUs that the program means by `cpus`.
-pub fn at_present(cpus: Cpus) -> Cpus {
+fn at_present(cpus: Cpus) -> Cpus {
     translate(cpus, load(&FIRST), load(&PRESENT))
 }
 
@@ -58,7 +64,7 @@ pub fn translate(cpus: Cpus, from: Cpus, to: Cpus) -> Cpus {
     translated
 }
 
-fn of_this_thread() -> Cpus {
+pub fn of_this_thread() -> Cpus {
     let mut cpus = Cpus::default();
     // SAFETY: the kernel fills at most `cpus`.
     let _ = unsafe { syscall!(SYS_sched_getaffinity, 0, size_of::<Cpus>(), cpus.as_mut_ptr()) };
@@ -81,7 +87,7 @@ fn without(cpus: Cpus, others: Cpus) -> Cpus {
     std::array::from_fn(|word| cpus[word] & !others[word])
 }
 
-fn is_within(cpus: Cpus, others: Cpus) -> bool {
+pub fn is_within(cpus: Cpus, others: Cpus) -> bool {
     without(cpus, others) == Cpus::default()
 }
 
