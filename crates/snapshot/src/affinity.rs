@@ -47,7 +47,7 @@ pub(crate) fn revive(saved: Cpus) {
 }
 
 /// The CPUs that the program means by `cpus`.
-fn at_present(cpus: Cpus) -> Cpus {
+pub fn at_present(cpus: Cpus) -> Cpus {
     translate(cpus, load(&FIRST), load(&PRESENT))
 }
 
