@@ -3,7 +3,7 @@
 //! An inode number is not enough, since it is given out again as soon as its file is gone. Device numbers are left out,
 //! since they differ between machines. So only two files of one file system can be told apart.
 
-use rustix::fs::{self, AtFlags, OFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, StatxFlags};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
@@ -70,6 +70,7 @@ static SYSTEMS: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
 
 /// This process has been restored, perhaps on a computer with other device numbers.
 pub fn forget_systems() {
+    regrow_nfs::forget_devices();
     SYSTEMS.iter().for_each(|it| it.store(0, Relaxed));
 }
 
@@ -97,17 +98,8 @@ fn ask_system(file: BorrowedFd) -> Result<i64> {
     Ok(system?.f_type)
 }
 
-/// On NFS, sends this description's reads and writes straight to the server. Those need no alignment there.
-///
-/// A client that has a page in its cache widens any write to the whole page, and so writes stale copies of other machines'
-/// bytes. Dropping pages after a read is not enough, since some are still being read ahead.
 pub fn bypass_nfs_cache(file: BorrowedFd) -> Result<()> {
-    let flags = fs::fcntl_getfl(file)?;
-    // The kernel takes `O_DIRECT` with neither.
-    if flags.intersects(OFlags::APPEND | OFlags::PATH) || system_of(file)? != libc::NFS_SUPER_MAGIC {
-        return Ok(());
-    }
-    fs::fcntl_setfl(file, flags | OFlags::DIRECT)
+    regrow_nfs::bypass_cache(file).map(drop)
 }
 
 /// Makes what is read next come from the file server, if there is one, and says how long the file is there.
@@ -116,7 +108,7 @@ pub fn refresh(file: impl AsFd) -> Result<u64> {
     let size = true_size_where(file.as_fd(), is_remote)?;
     if is_remote {
         let _ = fs::fadvise(&file, 0, None, fs::Advice::DontNeed);
-        bypass_nfs_cache(file.as_fd())?;
+        regrow_nfs::bypass_cache(file.as_fd())?;
     }
     Ok(size)
 }

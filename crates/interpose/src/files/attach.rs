@@ -35,20 +35,6 @@ impl Files {
     }
 }
 
-/// An NFS client keeps its pages of a file for as long as any of its processes has that open for writing.
-/// They lack what the rank has written on another machine.
-fn may_be_stale(fd: RawFd, found: &Found) -> bool {
-    found.kind == Kind::Regular
-        && found.at.host.is_none()
-        && rustix::fs::fstatfs(borrow(fd)).is_ok_and(|it| it.f_type == rustix::fs::NFS_SUPER_MAGIC)
-}
-
-/// Only clean pages can be dropped. A neighbour hears of its own failed writes through its own descriptor.
-fn drop_cache(fd: RawFd) {
-    let _ = rustix::fs::fdatasync(borrow(fd));
-    let _ = rustix::fs::fadvise(borrow(fd), 0, None, rustix::fs::Advice::DontNeed);
-}
-
 impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt and settle nothing.
     pub(crate) fn prepare_files_for_capture(&mut self) {
@@ -283,27 +269,8 @@ impl Session<'_> {
             at.host = at.host.map(|_| own_disk::this_host());
         }
         file.inode = examine(opened.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
-        (file.state, file.locks.is_lapsed, file.is_refreshed) = (State::Attached, true, true);
-        if may_be_stale(fd, &file.found) {
-            drop_cache(fd);
-        }
+        (file.state, file.locks.is_lapsed) = (State::Attached, true);
         Ok(())
-    }
-
-    /// Live, before a read. A successor may also open anew a file that its predecessor has written.
-    pub(super) fn refresh(&mut self, fd: RawFd) {
-        let file = &mut self.outside.files.table[fd];
-        if !std::mem::replace(&mut file.is_refreshed, true)
-            && file.state == State::Attached
-            && regrow_shm::Board(borrow(regrow_shm::fd::BOARD)).incarnation() > 0
-            && may_be_stale(fd, &file.found)
-        {
-            // The kernel reports a failed write to one sync only.
-            if file.written.is_some() {
-                self.sync_run(fd);
-            }
-            drop_cache(fd);
-        }
     }
 
     /// Live. The error is a reason, for the user.
@@ -350,6 +317,8 @@ impl Session<'_> {
         if found.flags & libc::O_DIRECT != 0 {
             self.set_flags(opened.as_fd(), found.flags);
         }
+        self.drop_mapped_pages(opened.as_fd(), found);
+        self.bypass_cache(opened.as_fd(), found);
         let digest = |own_disk: &mut own_disk::OwnDisk| {
             own_disk.digest(FileId::of(file.as_fd()).ok()?, opened.as_fd())
         };

@@ -271,6 +271,7 @@ impl Session<'_> {
         since: Tick,
     ) -> bool {
         let doing = format!("changing {}", show(&before.file.path));
+        self.refresh_for(call);
         let Some(now) = self.look_at(call, place).filter(|now| now.file.id == before.file.id) else {
             self.recorder.halt(format!("it failed while {doing}, and that name is no longer the same file's"))
         };

@@ -106,7 +106,13 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         SYS_fchdir => threads::enter(Patience::Endless, |session| {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
-        SYS_mmap => with_file(call.int(4), |session| session.map(call)),
+        SYS_mmap => with_file(call.int(4), |session| {
+            session.drop_mapped_pages(
+                borrow(call.int(4)),
+                &session.outside.files.table[call.int(4)].found.clone(),
+            );
+            session.map(call)
+        }),
         SYS_lseek => {
             Some(transfer(fd, |session| session.use_descriptor(call))?.unwrap_or_else(|error| error))
         }
@@ -224,7 +230,8 @@ impl Session<'_> {
             (SYS_fcntl, F_GETFL) => self.outside.files.table[fd].found.flags.into(),
             (SYS_fcntl, F_SETFL) => {
                 self.settle();
-                let result = self.ask(call, asked, Filled::Whole(0, 0));
+                let result =
+                    self.ask(call.with(2, call.args[2] & !O_DIRECT as usize), asked, Filled::Whole(0, 0));
                 if result == 0 {
                     let flags = &mut self.outside.files.table[fd].found.flags;
                     *flags = *flags & !SETTABLE | call.int(2) & SETTABLE;

@@ -13,7 +13,7 @@ use rustix::fs::{Mode, OFlags, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::time::Duration;
 
-/// The flags that the table and the kernel both hold. The kernel may lack `O_DIRECT`: see `set_flags`.
+/// The flags that the table and the kernel both hold. They may differ in `O_DIRECT`: see `set_flags`.
 const SHARED: i32 = SETTABLE & !O_DIRECT;
 
 /// An open file's offset, its size, and those of its flags that can be changed.
@@ -22,7 +22,7 @@ type Extent = (u64, u64, i32);
 fn extent(fd: RawFd) -> Extent {
     let size = rustix::fs::fstat(borrow(fd)).map_or(0, |status| status.st_size as u64);
     let flags = rustix::fs::fcntl_getfl(borrow(fd)).map_or(0, |flags| flags.bits() as i32);
-    (rustix::fs::tell(borrow(fd)).unwrap_or(0), size, flags & SETTABLE)
+    (rustix::fs::tell(borrow(fd)).unwrap_or(0), size, flags & SHARED)
 }
 
 /// When a file was last changed, since a write in place shows in nothing else. With that goes a digest if the file is

@@ -83,7 +83,10 @@ impl Location {
 
     fn at(&self, path: &[u8]) -> Option<OwnedFd> {
         // An outage does not mean that the file has gone.
-        let look = |_| open_path(CWD, path).and_then(|file| Ok((FileId::of(file.as_fd())?, file)));
+        let look = |_| {
+            regrow_nfs::refresh(OsStr::from_bytes(path));
+            open_path(CWD, path).and_then(|file| Ok((FileId::of(file.as_fd())?, file)))
+        };
         let (id, file) = wait_out(|&errno| is_outage(errno), look).ok()?;
         // `regrow resume` brings a deleted file back as a copy.
         let is_remade =

@@ -233,6 +233,7 @@ impl Session<'_> {
         };
         self.await_proof(&doing, |session| {
             let now = session.persist(&format!("look up {}", show(&name.path())), |_| {
+                unless_absent(regrow_nfs::refresh_at(directory.as_fd(), b""))?;
                 file_called(directory.as_fd(), &name.last)
             });
             let mut rivals =

@@ -329,12 +329,10 @@ impl Session<'_> {
         )
     }
 
-    /// Our own buffers are not aligned, so only NFS is given `O_DIRECT`. The program still sees it, in the table.
+    /// Our own buffers are not aligned, so only NFS is given `O_DIRECT`. The program sees its own flags, in the table.
     pub(super) fn set_flags(&mut self, file: BorrowedFd, flags: i32) {
         let _ = rustix::fs::fcntl_setfl(file, OFlags::from_bits_retain((flags & !O_DIRECT) as u32));
-        if flags & O_DIRECT != 0 {
-            self.persist("bypass a file's cache", |_| regrow_undo::identity::bypass_nfs_cache(file));
-        }
+        self.persist("bypass a file's cache", |_| regrow_nfs::bypass_cache(file));
     }
 
     /// `inode` is `None` in replay.
@@ -425,6 +423,7 @@ impl Session<'_> {
             version: super::table::version_of(&status),
             input: None,
         };
+        self.bypass_cache(file, &found);
         self.note_input(file, &mut found);
         Some((found, inode_of(&status)))
     }

@@ -153,6 +153,7 @@ impl Files {
 impl Session<'_> {
     /// Live, before one of the rank's own calls.
     pub(super) fn refuse_if_missed(&mut self, call: Syscall) {
+        self.refresh_for(call);
         if board().ranks_here() != 0
             && let Some(refusal) = self.in_job_directory(|_| inventory::refusal(&board(), call))
         {

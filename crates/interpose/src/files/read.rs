@@ -139,7 +139,6 @@ impl Session<'_> {
 
     fn read_live(&mut self, fd: RawFd, buffer: &mut [u8], start: u64, at: Option<u64>) -> Answer {
         self.require(fd);
-        self.refresh(fd);
         self.require_no_intruder_in(fd);
         if self.outside.files.table[fd].found.at.host.is_some() {
             self.refuse_if_missed(Syscall { number: SYS_read, args: [fd as usize, 0, 0, 0, 0, 0] });
@@ -258,13 +257,19 @@ impl Session<'_> {
             // The kernel is not given that flag, by which the program may mean to see other machines' writes.
             let _ = rustix::fs::fadvise(borrow(fd), 0, None, Advice::DontNeed);
         }
-        let mut read = || {
-            returned(match at {
-                Some(at) => rustix::io::pread(borrow(fd), &mut *buffer, at),
-                None => rustix::io::read(borrow(fd), &mut *buffer),
-            })
+        let read_into = |buffer: &mut [u8]| match at {
+            Some(at) => rustix::io::pread(borrow(fd), buffer, at),
+            None => rustix::io::read(borrow(fd), buffer),
         };
-        let result = read();
+        let mut read = |session: &mut Self| match session.is_uncached(fd) {
+            false => returned(read_into(buffer)),
+            true => session.transfer_uncached(fd, |_, _| {
+                // The kernel may zero bytes beyond the count, and replay would not.
+                let mut own = vec![0; buffer.len()];
+                returned(read_into(&mut own).inspect(|&len| buffer[..len].copy_from_slice(&own[..len])))
+            }),
+        };
+        let result = read(self);
         if self.outage_in(fd, result).is_none() {
             return result;
         }
@@ -278,10 +283,10 @@ impl Session<'_> {
                 session.outage_in(fd, result).map_or(Ok(()), Err)?;
                 if is_scratch { session.sync(fd) } else { session.sync_run(fd) }
             }
-            let mut result = read();
+            let mut result = read(session);
             if result == crate::syscall::failure(ESTALE) {
                 session.replace_stale_input(fd);
-                result = read();
+                result = read(session);
             }
             session.outage_in(fd, result).map_or(Ok(result), Err)
         })

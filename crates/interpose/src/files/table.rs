@@ -114,8 +114,6 @@ pub struct File {
     pub remains: Option<super::scratch::Kept>,
     /// The rank has been resumed with those, and has a copy of its own.
     pub is_copy: bool,
-    /// This machine's cache has nothing of it from before the rank came here.
-    pub is_refreshed: bool,
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
     pub captured_offset: Option<u64>,
@@ -131,7 +129,6 @@ impl File {
             inode,
             locks: Held::default(),
             written: None,
-            is_refreshed: false,
             attributes: None,
             captured_version: None,
             is_lost: false,

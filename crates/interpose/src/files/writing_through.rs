@@ -1,5 +1,8 @@
 //! What children and scripts write is made to last by syncing its whole file system, and FUSE tells its server nothing of that.
-//! So on FUSE they open files with `O_SYNC`.
+//! So on FUSE they open files with `O_SYNC`. So they do on NFS, where that keeps an append from being widened to its page.
+
+#[path = "nfs.rs"]
+pub mod nfs;
 
 use super::{flags_of, parent};
 use crate::syscall::{Returned, Syscall, borrow};
@@ -7,11 +10,11 @@ use crate::undoing::calls::changed_through_descriptor;
 use libc::*;
 use regrow_shm::Board;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
-fn is_on_fuse(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
+fn needs_sync(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
     let file = rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    Ok(rustix::fs::fstatfs(file)?.f_type == FUSE_SUPER_MAGIC)
+    Ok(matches!(regrow_undo::identity::system_of(file.as_fd())?, FUSE_SUPER_MAGIC | NFS_SUPER_MAGIC))
 }
 
 /// Comes before each call, and tells the rank which file system it has to sync.
@@ -64,7 +67,7 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
     let path = call.path(place.argument);
     let holder = if path.contains(&b'/') { parent(path) } else { b"." };
-    let look = |path| crate::outage::others::look_before(call, || is_on_fuse(directory, path));
+    let look = |path| crate::outage::others::look_before(call, || needs_sync(directory, path));
     look(path).or_else(|_| look(holder)).ok().filter(|&is| is)?;
     let call = match call.number {
         SYS_creat => Syscall { number: SYS_open, ..call.with(2, call.args[1]) },
@@ -77,7 +80,6 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::os::fd::AsFd;
 
     #[test]
     fn the_file_system_in_which_a_child_makes_a_file_is_synced_wherever_the_rank_works() {

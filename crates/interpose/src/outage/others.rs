@@ -7,6 +7,7 @@
 
 use super::{is_outage, outage_of, waited_in_vain};
 use crate::files::pinned::start_of_last;
+use crate::files::writing_through::nfs;
 use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow};
@@ -99,6 +100,7 @@ fn classify_open(call: Syscall) -> Option<(RawFd, Remedy)> {
         SYS_close if is_synced(first) || !flags(first).intersects(OFlags::ACCMODE) => (first, Remedy::Ignore),
         SYS_close | SYS_fsync | SYS_fdatasync | SYS_ftruncate | SYS_fallocate | SYS_fsetxattr
         | SYS_fremovexattr => (first, Remedy::Halt),
+        SYS_fcntl if call.int(1) == F_SETFL => (first, Remedy::LookAgain),
         _ if is_lock_call(call) => (first, Remedy::LookAgain),
         _ => return None,
     };
@@ -167,6 +169,9 @@ impl FileCall {
     /// Comes before the checks of any call.
     pub fn begin(call: Syscall) -> Option<FileCall> {
         let this = FileCall::of(call)?;
+        if nfs::prepare_for_others(call).is_err() && this.is_served() {
+            this.wait_out(|| nfs::prepare_for_others(call));
+        }
         if matches!(this.remedy, Remedy::ChangeAgain | Remedy::Halt) {
             let second = second_target(call).map(|target| FileCall { target, closed_path: None, ..this });
             for it in std::iter::once(&this).chain(&second) {
@@ -181,7 +186,7 @@ impl FileCall {
     /// The call has been made if there is a `result`.
     pub fn finish(self, result: Option<Returned>) -> Returned {
         let call = self.call;
-        let mut result = result.unwrap_or_else(|| call.execute());
+        let mut result = result.or_else(|| nfs::set_appending(call)).unwrap_or_else(|| call.execute());
         let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
         let is_exec = matches!(call.number, SYS_execve | SYS_execveat);
         let outage = |result| {

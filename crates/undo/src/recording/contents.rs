@@ -7,7 +7,6 @@ use super::shares::Length;
 use crate::as_path;
 use crate::attributes::Attributes;
 use crate::directory::open_unnoticed;
-use crate::identity::bypass_nfs_cache;
 use crate::record::{BLOCK, Id, Original, Record, Was, key_of_file, parent};
 use crate::search::{MOST_ENTRIES, outwards};
 use crate::undo_log::read_at;
@@ -177,7 +176,7 @@ impl UndoRecorder {
             }
             file => file?,
         };
-        bypass_nfs_cache(file.as_fd())?;
+        regrow_nfs::bypass_cache(file.as_fd())?;
         let read = |index: u64| read_at(&file, index * BLOCK, (len - index * BLOCK).min(BLOCK));
         // One record costs far fewer syncs than one for each block.
         if range == ALL || blocks.end - blocks.start > all / 2 {
