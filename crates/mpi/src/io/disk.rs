@@ -6,12 +6,12 @@
 //! answers reads from what it saw earlier. So on NFS the cache is not used at all. Locks would do too, but NFS 3 keeps
 //! those of a lost machine. journal/mpi-io.md has the options.
 
-use std::cell::{Cell, Ref, RefCell};
-use std::ffi::{CStr, CString, OsStr};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
+use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -22,11 +22,15 @@ use crate::error::{Error, Result};
 /// MPICH takes these before a colon, in either case, to name a kind of file system. Here the file itself says which it is on.
 const FILE_SYSTEMS: [&str; 8] = ["ufs", "nfs", "lustre", "gpfs", "panfs", "xfs", "pvfs2", "beegfs"];
 
+const MOST_READ_DIRECTLY: usize = 4 << 20;
+
 pub struct Disk {
     /// `None` once it has been closed.
     file: RefCell<Option<fs::File>>,
     path: PathBuf,
     is_unsynced: Cell<bool>,
+    /// The error of a sync. The kernel reports it once, but the bytes stay lost.
+    unstored: OnceCell<io::Error>,
     is_direct: bool,
 }
 
@@ -41,13 +45,20 @@ impl Disk {
         };
         let mut options = OpenOptions::new();
         options.read(!has(MODE_WRONLY)).write(!has(MODE_RDONLY)).custom_flags(creation);
-        refresh_directory_of(path);
+        regrow_nfs::refresh(path);
         let opened = options.open(path).and_then(|file| Ok((bypass_nfs_cache(&file)?, file)));
         let (is_direct, file) = opened.map_err(|error| failure(path, "opened", &error))?;
-        Ok(Self { file: Some(file).into(), path: path.into(), is_unsynced: Cell::new(false), is_direct })
+        Ok(Self {
+            file: Some(file).into(),
+            path: path.into(),
+            is_unsynced: Cell::new(false),
+            unstored: OnceCell::new(),
+            is_direct,
+        })
     }
 
     pub fn delete(name: &Path) -> Result<()> {
+        regrow_nfs::refresh(path_in(name));
         fs::remove_file(path_in(name)).map_err(|error| failure(path_in(name), "deleted", &error))
     }
 
@@ -71,12 +82,28 @@ impl Disk {
     }
 
     pub fn size(&self) -> Result<u64> {
-        let status = fresh_status(self.file()?.as_raw_fd(), c"");
-        self.explain("measured", status.map(|status| status.stx_size))
+        self.explain("measured", true_size(&*self.file()?))
     }
 
     /// Fills less than all of `buffer` only at the end of the file.
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        if !self.is_direct {
+            return self.fill(buffer, offset);
+        }
+        // A direct read may zero bytes beyond its count.
+        let (mut own, mut done) = (vec![0; buffer.len().min(MOST_READ_DIRECTLY)], 0);
+        for piece in buffer.chunks_mut(MOST_READ_DIRECTLY) {
+            let len = self.fill(&mut own[..piece.len()], offset + done as u64)?;
+            piece[..len].copy_from_slice(&own[..len]);
+            done += len;
+            if len < piece.len() {
+                break;
+            }
+        }
+        Ok(done)
+    }
+
+    fn fill(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
         let mut done = 0;
         while done < buffer.len() {
             match self.file()?.read_at(&mut buffer[done..], offset + done as u64) {
@@ -94,6 +121,8 @@ impl Disk {
     }
 
     pub fn resize(&self, size: u64) -> Result<()> {
+        // NFS skips a change to the length that it has cached.
+        self.size()?;
         self.is_unsynced.set(true);
         self.explain("resized", self.file()?.set_len(size))
     }
@@ -103,8 +132,17 @@ impl Disk {
             return Ok(());
         }
         self.is_unsynced.set(true);
+        // Without `fallocate`, the C library writes to each block, and reads it first if it is within the cached length.
+        let (fd, len) = (self.file()?.as_raw_fd(), self.size()?);
         // SAFETY: takes no pointer.
-        match unsafe { libc::posix_fallocate(self.file()?.as_raw_fd(), 0, size as i64) } {
+        let allocate_from =
+            |start: u64| unsafe { libc::posix_fallocate(fd, start as i64, (size - start) as i64) };
+        let code = match allocate_from(0) {
+            libc::EBADF if len < size => allocate_from(len),
+            libc::EBADF => 0,
+            code => code,
+        };
+        match code {
             0 => Ok(()),
             code => self.explain("given space", Err(io::Error::from_raw_os_error(code))),
         }
@@ -112,11 +150,14 @@ impl Disk {
 
     pub fn sync(&self) -> Result<()> {
         let file = self.file()?;
-        match self.is_unsynced.replace(false).then(|| file.sync_data()) {
-            // A device such as /dev/null has nothing to store.
-            Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => self.explain("stored", Err(error)),
-            _ => Ok(()),
+        // A device such as /dev/null has nothing to store.
+        if self.is_unsynced.replace(false)
+            && let Err(error) = file.sync_data()
+            && error.kind() != ErrorKind::InvalidInput
+        {
+            self.unstored.get_or_init(|| error);
         }
+        self.unstored.get().map_or(Ok(()), |error| Err(failure(&self.path, "stored", error)))
     }
 
     /// Runs `access` under a lock on `bytes`. `kind` is `F_RDLCK` or `F_WRLCK`.
@@ -149,25 +190,18 @@ impl Disk {
     }
 }
 
-/// What the file server says, and not what its client remembers. An empty `path` means `directory` itself.
-fn fresh_status(directory: RawFd, path: &CStr) -> io::Result<libc::statx> {
+/// What the file server says, and not what its client remembers.
+fn true_size(file: &fs::File) -> io::Result<u64> {
     let flags = libc::AT_EMPTY_PATH | libc::AT_STATX_FORCE_SYNC;
     // SAFETY: zeroes are a valid `statx`, and the call reads one string and fills one of those.
     unsafe {
-        let mut status = std::mem::zeroed();
-        checked(libc::statx(directory, path.as_ptr(), flags, libc::STATX_SIZE, &mut status)).map(|()| status)
+        let mut status: libc::statx = std::mem::zeroed();
+        checked(libc::statx(file.as_raw_fd(), c"".as_ptr(), flags, libc::STATX_SIZE, &mut status))
+            .map(|()| status.stx_size)
     }
 }
 
-/// An NFS client believes what it last saw of a name, even that there was none, until it has asked about the directory.
-/// If that fails, the open will say why.
-fn refresh_directory_of(path: &Path) {
-    if let Some(Ok(directory)) = path.parent().map(|it| CString::new(it.as_os_str().as_bytes())) {
-        let _ = fresh_status(libc::AT_FDCWD, &directory);
-    }
-}
-
-/// Returns whether `file` is on NFS.
+/// Returns whether `file` is on NFS. Replay needs the same answer, so this cannot be left to `regrow_nfs`.
 fn bypass_nfs_cache(file: &fs::File) -> io::Result<bool> {
     // SAFETY: zeroes are a valid `statfs`, which the first call fills. The second takes no pointer.
     unsafe {
