@@ -53,20 +53,18 @@ fn sends_with_no_lane_that_follow_a_clock_are_counted() {
 }
 
 #[test]
-fn no_send_on_a_lane_is_held_for_a_clock_or_a_choice() {
-    for cause in ["clock", "choice"] {
-        let mut job = Job::run(OPTIONS, &Program::new("late.c", cause));
-        let mut latest_hold = job.status().ranks.remove(LATE);
-        job.wait("300 deliveries with no hold", |job| {
-            let now = job.status().ranks.remove(LATE);
-            if now.lateness.held_sends[cause] != latest_hold.lateness.held_sends[cause] {
-                latest_hold = now.clone();
-            }
-            (now.deliveries >= latest_hold.deliveries + 300).then_some(())
-        });
-        job.tell("enough");
-        job.finish().assert_passed();
-    }
+fn no_send_on_a_lane_is_held_for_a_clock() {
+    let mut job = Job::run(OPTIONS, &Program::new("late.c", "clock"));
+    let mut latest_hold = job.status().ranks.remove(LATE);
+    job.wait("300 deliveries with no hold", |job| {
+        let now = job.status().ranks.remove(LATE);
+        if now.lateness.held_sends["clock"] != latest_hold.lateness.held_sends["clock"] {
+            latest_hold = now.clone();
+        }
+        (now.deliveries >= latest_hold.deliveries + 300).then_some(())
+    });
+    job.tell("enough");
+    job.finish().assert_passed();
 }
 
 #[test]

@@ -93,7 +93,8 @@ static int complete_some(MPI_Request *requests, int way, int *which) {
     return count;
 }
 
-static void swap(void) {
+/* A choice or a poll holds the next send, which saves all receipts. Without those, readings stay merely carried for long. */
+static void swap(int chooses) {
     Message in[PEERS];
     MPI_Request requests[PEERS];
     for (int i = 0; i < PEERS; i++)
@@ -103,7 +104,8 @@ static void swap(void) {
         MPI_Send(&out, sizeof out, MPI_BYTE, along(OFFSETS[i]), i, MPI_COMM_WORLD);
     }
     for (int done = 0, way = history >> 16 & 3, which[PEERS], count; done < PEERS; done += count) {
-        if (!(count = complete_some(requests, way, which))) missed();
+        if (!chooses) count = 1, MPI_Wait(&requests[*which = done], MPI_STATUS_IGNORE);
+        else if (!(count = complete_some(requests, way, which))) missed();
         for (int i = 0; i < count; i++) accept(&in[which[i]], which[i]);
     }
 }
@@ -153,7 +155,7 @@ int main(int argc, char **argv) {
                 for (int left = LONG_SPIN >> (history >> 16 & 7); left > 0; left--) remember(bits_of(MPI_Wtime()));
             read_other_clocks();
             if (has_logs) use_logs();
-            swap();
+            swap(round % 4 == 0);
             usleep(PAUSE_US);
         }
         if (round % size == rank) print_history(history);

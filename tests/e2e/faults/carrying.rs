@@ -1,4 +1,4 @@
-//! Sends do not wait for the receipts of clock readings and polls, so every fault strikes while some exist only as carried.
+//! Sends do not wait for the receipts of clock readings, so every fault strikes while some exist only as carried.
 //! Each message of `observations.c` holds what its sender has observed.
 
 use regrow_tests::{Cluster, DiskCall, Job, Program, assert_no_orphans};

@@ -1,6 +1,6 @@
 //! Carrying: how a send can follow an *observation* whose receipt is not saved yet.
 //!
-//! An observation is a reading of a clock, the outcome of a poll, or a choice among requests. It is no delivery. Its
+//! An observation is a reading of a clock. What a wait, a test or a probe finds is never carried. An observation's
 //! receipt rides on [lanes](crate::lane) ahead of the payloads that may depend on it, from rank to rank, until it is *safe*:
 //! saved, or held by k machines, which span two racks if the job is to survive the loss of one.
 //!

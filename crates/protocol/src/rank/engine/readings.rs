@@ -48,24 +48,16 @@ impl<B: Buffer> Engine<B> {
 
     pub fn note(&mut self, port: &mut impl Port, found: Option<Outcome>) {
         let reason = if is_glance(self.call) { Reason::Clock } else { Reason::File };
-        self.note_for(Occasion::Other(reason), is_glance(self.call), port, found);
+        self.note_for(Occasion::Other(reason), port, found);
     }
 
-    pub(super) fn note_for(
-        &mut self,
-        occasion: Occasion,
-        is_observation: bool,
-        port: &mut impl Port,
-        found: Option<Outcome>,
-    ) {
+    pub(super) fn note_for(&mut self, occasion: Occasion, port: &mut impl Port, found: Option<Outcome>) {
         port.explain(occasion);
         self.has_only_passed &= is_glance(self.call);
-        self.has_missed_other |= found.is_none() && !is_observation;
+        self.has_missed_other |= found.is_none() && !is_glance(self.call);
         match found {
             Some(outcome) if is_glance(self.call) => self.record_reading(port, outcome),
-            Some(outcome) => {
-                self.record_as(port, Receipt::Decided { call: self.call, outcome }, is_observation)
-            }
+            Some(outcome) => self.record(port, Receipt::Decided { call: self.call, outcome }),
             None => self.miss(port),
         }
     }

@@ -131,17 +131,13 @@ impl<B: Buffer> Engine<B> {
     }
 
     pub(super) fn record(&mut self, port: &mut impl Port, receipt: Receipt) {
-        self.record_as(port, receipt, false);
-    }
-
-    pub(super) fn record_as(&mut self, port: &mut impl Port, receipt: Receipt, is_observation: bool) {
         // A miss that is still unrecorded came after the latest send.
         if std::mem::take(&mut self.has_sent) {
-            port.report(self.report_of(Receipt::Sent(self.sends), is_observation));
+            port.report(Report::Receipt(Receipt::Sent(self.sends)));
         }
         self.record_misses(port);
         self.report_reliance(port);
-        port.report(self.report_of(receipt, is_observation));
+        port.report(Report::Receipt(receipt));
     }
 
     #[inline]

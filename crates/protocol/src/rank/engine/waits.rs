@@ -136,8 +136,8 @@ impl<B: Buffer> Engine<B> {
             (Recorded::Missed, _) => {}
             (Recorded::Decided(_), Some(_)) => self.pop_and_replay(port)?,
             (Recorded::Decided(_), None) => return Err(OTHER_CALLS),
-            (Recorded::Nothing, Some(_)) => self.note_for(POLL, false, port, Some(Outcome::Cancelled)),
-            (Recorded::Nothing, None) => self.note_for(POLL, false, port, None),
+            (Recorded::Nothing, Some(_)) => self.note_for(POLL, port, Some(Outcome::Cancelled)),
+            (Recorded::Nothing, None) => self.note_for(POLL, port, None),
         }
         Ok(())
     }
@@ -257,12 +257,7 @@ impl<B: Buffer> Engine<B> {
             {
                 if !may_hold_out {
                     let answer = self.answer(&outcome).expect("it was decided by what is here");
-                    // What a probe of any source finds, the next receive gets. So that is as good as a delivery.
-                    let is_delivery = matches!(
-                        (query.probe, &outcome),
-                        (Some(Pattern { source: None, .. }), Outcome::Probed { .. })
-                    );
-                    self.note_for(occasion(query, forecast.is_some()), !is_delivery, port, Some(outcome));
+                    self.note_for(occasion(query, forecast.is_some()), port, Some(outcome));
                     return Ok(answer);
                 }
                 self.choices.is_holding_out = true;
@@ -275,7 +270,7 @@ impl<B: Buffer> Engine<B> {
                 }
                 Ok(()) if query.blocking || pieces < PIECES_PER_POLL => self.progress(port)?,
                 Ok(()) | Err(Stall::Pending) if !query.blocking => {
-                    self.note_for(POLL, true, port, None);
+                    self.note_for(POLL, port, None);
                     return Ok(Answer::Missed);
                 }
                 stall => return stall.map(|()| unreachable!("a blocking query goes on")),
