@@ -395,3 +395,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A Python in the background corrupted the rank's outbox](bugs/two-writers-of-the-outbox.md) | it went on writing there after the program had taken its place |
 | [A paused Python holds up the program](bugs/paused-python-holds-up-the-program.md) | it keeps its lock on the rank's link; open |
 | [A restored rank whose main thread ended first halted the job](bugs/main-thread-ends-first.md) | its script could not be brought back; open |
+| [A rank told others which message came first before that was saved](bugs/sends-before-the-order-of-delivery-is-saved.md) | polls and choices were carried; open for clocks |
+| [Healthy ranks were restarted with default settings](bugs/survivors-get-new-processes-with-no-failure.md) | rebalancing was on by default |
+| [The ban on moves was lost after 20 warnings](bugs/ban-on-moves-is-lost-after-20-warnings.md) | it was the text of a warning |

@@ -46,8 +46,8 @@ def require_a_caught_move(t: Trial) -> None:
 
 @scenario(55, random=True)
 def ranks_move_back(t: Trial) -> None:
-    """With the defaults, packed ranks go to a machine that returns. No other restarts, and `can_lose` stays. With `never`, they stay."""
-    job = Coded(t, NO_SPARES, "")
+    """With `--rebalance-after`, packed ranks go to a machine that returns. No other restarts, and `can_lose` stays. By default, they stay."""
+    job = Coded(t, NO_SPARES, "--rebalance-after 15s")
     packed, before, tolerances = crowd(job), job.latest, []
 
     def has_moved(status: dict[str, object]) -> bool:
@@ -62,7 +62,7 @@ def ranks_move_back(t: Trial) -> None:
     job.recover(job.kill(job.host(packed[0]), before["ranks"][packed[0]]["machine"]))
     job.end("P91 P92")
     job.close()
-    job = Coded(t, NO_SPARES, "--rebalance-after never")
+    job = Coded(t, NO_SPARES, "")
     crowd(job)
     pids = [rank["pid"] for rank in job.latest["ranks"]]
     job.all_return()

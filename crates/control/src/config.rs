@@ -30,7 +30,7 @@ pub struct Config {
     pub carries: bool,
     pub copies: Copies,
     pub keep_archives: u32,
-    /// How long the job must have been calm before ranks and copies move by themselves. `None` for never.
+    /// How long the job must have been calm before ranks move by themselves. `None` for never.
     pub rebalance_after: Option<Duration>,
     /// How long to wait for silent machines that the job cannot do without, before halting.
     pub wait_for_machines: Duration,

@@ -177,6 +177,10 @@ pub enum What {
     CopiesSpread {
         machines: Vec<String>,
     },
+    /// These have other machines' ranks, for which there is room elsewhere, and ranks do not move by themselves.
+    MachinesCrowded {
+        machines: Vec<String>,
+    },
 }
 
 /// What follows "is stopped", and what to do about it on the rank's machine.
@@ -291,7 +295,13 @@ impl fmt::Display for What {
             What::MachineSlow { machine, percent } => write!(
                 f,
                 "warning: machine {machine} runs at {percent}% of the others' speed. Look there for another \
-                 process, a CPU quota or a throttled processor"
+                 process, a CPU quota or a throttled processor, or move its ranks with `regrow drain`"
+            ),
+            What::MachinesCrowded { machines } => write!(
+                f,
+                "ranks are crowded on {}, though there is room elsewhere. To spread them, run `regrow stop` and \
+                 then `regrow resume`",
+                list(machines.iter())
             ),
             What::MachineKeepsUp { machine } => write!(f, "machine {machine} is no longer slow"),
             What::CopiesSpread { machines } => {

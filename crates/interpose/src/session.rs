@@ -60,6 +60,9 @@ pub trait Recorder {
     /// The text continues a sentence that starts with the rank's name.
     fn warn(&mut self, text: String);
 
+    /// Like `warn`, where the restart of any rank would halt the job.
+    fn forbid_moves(&mut self, text: String);
+
     fn halt(&mut self, reason: String) -> !;
 
     /// Like `halt`, where the rank may yet be able to run on another machine.

@@ -34,7 +34,11 @@ pub struct PaceMeter {
 }
 
 impl PaceMeter {
-    pub fn spawn(machine: MachineId, member: Member, rebalance_after: Duration) -> io::Result<PaceMeter> {
+    pub fn spawn(
+        machine: MachineId,
+        member: Member,
+        rebalance_after: Option<Duration>,
+    ) -> io::Result<PaceMeter> {
         let (looks, requests) = mpsc::sync_channel::<Ranks>(1);
         let own = rustix::thread::sched_getaffinity(None)?;
         let processors =
@@ -60,7 +64,8 @@ impl PaceMeter {
         })?;
         Ok(PaceMeter {
             looks,
-            window: (rebalance_after * 2 / WINDOWS).max(SHORTEST_WINDOW),
+            window: (rebalance_after.unwrap_or(regrow_control::USUAL_CALM) * 2 / WINDOWS)
+                .max(SHORTEST_WINDOW),
             next_look: Time::ZERO,
         })
     }

@@ -192,8 +192,9 @@ pub fn start(
             launcher,
             registry: Arc::new(poll.registry().try_clone()?),
             workers,
-            pace: (description.rebalance_after.filter(|_| description.protection))
-                .map(|after| crate::pace::PaceMeter::spawn(me, member.clone(), after))
+            pace: description
+                .protection
+                .then(|| crate::pace::PaceMeter::spawn(me, member.clone(), description.rebalance_after))
                 .transpose()?,
             stops: StopDetector::spawn(member.clone())?,
             member,

@@ -6,9 +6,6 @@ pub const MAY_BE_WRONG: &str = "so the file may be wrong";
 /// In the reason of a rank that cannot find a file which its predecessor had open.
 pub const CANNOT_REOPEN: &str = "and that cannot be opened again";
 
-/// Ends the warning of a rank that has made every rank's restart unsafe.
-pub const IF_ANY_RANK_FAILS: &str = "The job will halt if any rank fails";
-
 /// Begins each reason of [`diverged`].
 pub const DIVERGED: &str = "its replay diverged";
 

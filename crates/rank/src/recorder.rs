@@ -112,6 +112,12 @@ impl regrow_interpose::Recorder for Recorder<'_> {
         }
     }
 
+    fn forbid_moves(&mut self, text: String) {
+        if let Some(daemon) = self.link.daemon() {
+            daemon.tell(&Record::ForbidsMoves(text));
+        }
+    }
+
     fn halt(&mut self, reason: String) -> ! {
         self.link.halt(reason)
     }

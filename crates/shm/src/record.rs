@@ -81,6 +81,8 @@ pub enum Record {
     },
     /// Why a restore of the capture that is being finished might go wrong.
     Reluctant(String),
+    /// Why the restart of any rank would halt the job.
+    ForbidsMoves(String),
 }
 
 /// How the record of a delivery's receipt begins. The receipt itself starts with the last of these bytes.

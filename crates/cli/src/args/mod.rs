@@ -317,16 +317,16 @@ pub struct JobOptions {
     #[arg(long, value_name = "TIME", default_value = "3s", value_parser = duration)]
     pub failure_timeout: Duration,
     /// How long all must be calm before ranks leave crowded or slow machines for idle ones, or `never`
-    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = values::time_or_never)]
+    #[arg(long, value_name = "TIME", default_value = "never", value_parser = values::time_or_never)]
     pub rebalance_after: values::TimeOrNever,
     /// `off` keeps no log, receipts or checkpoints: for measuring what they cost
     #[arg(long, default_value = "on", action = ArgAction::Set,
           value_parser = PossibleValuesParser::new(["on", "off"]).map(|word| word == "on"))]
     pub protection: bool,
-    // Only for timing each mechanism by itself: `daemon` and `loggers` make a send wait for the receipts of clock readings
-    // and polls, which `carry` sends along with it. See journal/carrying.md.
-    #[arg(long, hide = true, env = "REGROW_RECEIPTS",
-          value_parser = PossibleValuesParser::new(["daemon", "loggers", "carry"])
+    /// `loggers` makes a send wait until the clock readings before it are saved. `carry` sends their receipts with it [default: carry]
+    // `daemon` is like `loggers` with no logger lanes, and is only for timing those. See journal/carrying.md.
+    #[arg(long, env = "REGROW_RECEIPTS",
+          value_parser = PossibleValuesParser::new(["carry".into(), "loggers".into(), clap::builder::PossibleValue::new("daemon").hide(true)])
               .try_map(|word| serde_json::from_value::<Mode>(word.into())))]
     pub receipts: Option<Mode>,
     // For racing the three, which outlast the same failures. `whole` needs no arithmetic, and `whole-at-home` lets a rank that

@@ -44,6 +44,7 @@ pub fn line(what: &What) -> String {
     if let What::Waiting { machines, .. }
     | What::DrainBegun { machines }
     | What::CopiesSpread { machines }
+    | What::MachinesCrowded { machines }
     | What::DrainCalledOff { machines, .. }
     | What::Rehearsal { machines, .. } = &mut what
         && !machines.is_empty()

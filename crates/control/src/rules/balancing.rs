@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How long a job whose ranks never move must have been calm, before its machines are judged and its copies spread.
+pub const USUAL_CALM: Duration = Duration::from_secs(15);
 /// Drains count from 0.
 pub(super) const FIRST_ORDER: u64 = 1 << 63;
 /// Ranks that are ready wait for the others for one review or two, since each restart disturbs the whole job.
@@ -34,8 +36,11 @@ pub(super) const FAILURE_COMES_FIRST: &str = "a failure comes first";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Balancing {
-    /// How long the job must have been calm, and a machine a member. `None` if nothing is to move by itself.
+    /// How long the job must have been calm, and a machine a member. `None` if there are no reviews.
     pub after_ms: Option<u64>,
+    /// Whether the user has asked for moves. If not, a review only names the machines that one would relieve.
+    is_to_move: bool,
+    named: BTreeSet<MachineId>,
     reviews: u64,
     due_ms: Option<u64>,
     /// When machines or ranks first and last came or went, since the last review that could have moved any.
@@ -52,7 +57,7 @@ pub(super) struct Balancing {
     /// No rank is moved to these machines before then.
     probations: BTreeMap<MachineId, u64>,
     /// Some rank has done what makes the restart of any halt the job.
-    forbids_restarts: bool,
+    pub forbids_restarts: bool,
     pub has_uneven_sets: bool,
     pub paces: Paces,
     /// The number of each live machine's latest report on its mounts, and those.
@@ -60,10 +65,11 @@ pub(super) struct Balancing {
 }
 
 impl Ledger {
-    /// Has ranks and copies move by themselves, once the job has been calm for so long.
+    /// Has the balance reviewed. Ranks move by themselves only if a time is given, once the job has been calm for so long.
     #[must_use]
     pub fn rebalancing_after(mut self, after: Option<Duration>) -> Ledger {
-        self.balancing.after_ms = after.map(|after| after.as_millis() as u64);
+        self.balancing.after_ms = Some(after.unwrap_or(USUAL_CALM).as_millis() as u64);
+        self.balancing.is_to_move = after.is_some();
         self
     }
 
@@ -152,12 +158,15 @@ impl Ledger {
             |rank| stays.get(&rank).is_none_or(|&(_, until)| until <= now) && !self.is_ending(rank),
             |id| !probations.contains_key(&id),
         );
-        if moves.is_empty() || self.risk().is_some() {
+        let from = BTreeSet::from_iter(moves.keys().map(|&rank| self.home(rank)));
+        if !self.balancing.is_to_move {
+            return self.name_crowded(from);
+        } else if moves.is_empty() || self.risk().is_some() {
             return;
         }
         self.record(What::MoveBegun {
             ranks: moves.keys().copied().collect(),
-            from: self.names(&moves.keys().map(|&rank| self.home(rank)).collect()),
+            from: self.names(&from),
             to: self.names(&moves.values().copied().collect()),
         });
         let order = FIRST_ORDER + self.balancing.reviews;
@@ -165,6 +174,14 @@ impl Ledger {
         (balance.moves, balance.order) = (moves, order);
         (self.balancing.began_ms, self.balancing.ready) = (now, BTreeSet::new());
         self.review_at(now + REVIEW_MS);
+    }
+
+    fn name_crowded(&mut self, mut machines: BTreeSet<MachineId>) {
+        machines.retain(|id| !self.roster.balance.slow.contains_key(id));
+        if !machines.is_subset(&self.balancing.named) {
+            self.record(What::MachinesCrowded { machines: self.names(&machines) });
+        }
+        self.balancing.named = machines;
     }
 
     /// Call after each decision.
@@ -278,10 +295,6 @@ impl Ledger {
             // It halts before it uses that file, so this is a failure like any other.
             Proposal::Halt { incarnation_id, reason } if reason.contains(halt::CANNOT_REOPEN) => {
                 (incarnation_id.rank, reason)
-            }
-            Proposal::Warn { text, .. } => {
-                self.balancing.forbids_restarts |= text.contains(halt::IF_ANY_RANK_FAILS);
-                return false;
             }
             Proposal::Terminated { incarnation_id } | Proposal::Exited { incarnation_id, .. } => {
                 self.stay_behind(incarnation_id.rank, "is ending");

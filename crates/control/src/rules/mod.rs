@@ -36,6 +36,7 @@ use std::sync::Arc;
 use sweeps::Sweeps;
 
 pub use archives::{LEAST_ARCHIVES_KEPT, Past, STOPPED};
+pub use balancing::USUAL_CALM;
 pub use crashes::MOST_FAULTS;
 pub(crate) use links::REVIEW_EVERY;
 pub(crate) use safety::{HALTED, NOTHING_WRONG, list, name_ranks};

@@ -57,6 +57,7 @@ impl Ledger {
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
+            Proposal::ForbidMoves { .. } => !self.balancing.forbids_restarts,
             Proposal::Doubt(doubt) => self.roster.lacks(doubt),
             Proposal::Mark { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.roster.marks.contains_key(machine)
@@ -153,6 +154,10 @@ impl Ledger {
             }
             Proposal::Warn { incarnation_id, ref text } => {
                 self.record(What::Warning { rank: incarnation_id.rank, text: text.clone() })
+            }
+            Proposal::ForbidMoves { rank, ref text } => {
+                self.balancing.forbids_restarts = true;
+                self.record(What::Warning { rank, text: text.clone() })
             }
             Proposal::Doubt(ref doubt) => {
                 Arc::make_mut(&mut self.revise().doubts).push(doubt.clone());

@@ -1,7 +1,7 @@
 //! Ranks and copies that move by themselves.
 
 use super::*;
-use regrow_protocol::halt::{CANNOT_REOPEN, IF_ANY_RANK_FAILS};
+use regrow_protocol::halt::CANNOT_REOPEN;
 use regrow_protocol::roster::{Order, Pace, Size, Step, Task};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
@@ -122,6 +122,10 @@ impl Timed {
         self.0.roster().balance.slow.iter().map(|(id, &percent)| (id.0, percent)).collect()
     }
 
+    fn times_said(&self, words: &str) -> usize {
+        self.0.events().iter().filter(|event| event.what.to_string().contains(words)).count()
+    }
+
     fn homes(&self) -> Vec<u64> {
         self.0.roster().ranks.iter().map(|rank| rank.machine.0).collect()
     }
@@ -188,8 +192,29 @@ fn a_move_is_called_off_if_its_target_is_drained_in_one_decision() {
 fn nothing_moves_in_a_job_that_any_restart_would_halt() {
     let mut job = Timed::on(6);
     job.silence([1]).repair().join(10, machine(1, 0)).repair();
-    job.propose(0, |incarnation_id| Proposal::Warn { incarnation_id, text: IF_ANY_RANK_FAILS.into() });
-    assert_eq!(job.pass(20).moves(), []);
+    for number in 0..30 {
+        job.propose(0, |incarnation_id| Proposal::Warn {
+            incarnation_id,
+            text: format!("has habit {number}"),
+        });
+    }
+    job.decide(Command::Propose(Proposal::ForbidMoves { rank: 0, text: "changes /usr".into() }));
+    assert_eq!((job.pass(20).moves(), job.times_said("changes /usr")), (vec![], 1));
+}
+
+#[test]
+fn unless_moves_are_asked_for_crowded_and_slow_machines_are_only_named() {
+    let machines = (0..6).map(|id| with_cores(2, machine(id, 0)));
+    let mut job = Timed { job: Job::of(Ledger::new(3, true).rebalancing_after(None), machines), now_ms: 0 };
+    job.report_all([100, 100, 100, 100, 100, 45]).silence([1]).repair();
+    job.join(10, machine(1, 0)).join(11, machine(11, 0)).repair();
+    for _ in 0..300 {
+        assert_eq!(job.pass(1).moves(), []);
+    }
+    assert_eq!(
+        (job.slow(), job.times_said("crowded"), job.times_said("regrow drain")),
+        (vec![(5, 45)], 1, 1)
+    );
 }
 
 #[test]

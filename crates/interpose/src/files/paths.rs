@@ -251,6 +251,7 @@ pub fn note_beginning_of_replay(time: std::time::Duration) {
 /// This process has been restarted or restored.
 pub fn expect_replay() {
     MAY_BE_IN_REPLAY.store(true, Relaxed);
+    HAS_FORBIDDEN_MOVES.store(false, Relaxed);
 }
 
 /// The rank is about to open a file whose contents are not recorded. Each machine writes its own `/etc` as it runs.
@@ -279,19 +280,23 @@ fn require_same_in_replay(path: &[u8]) {
 
 /// There once a rank has changed a file of the system's.
 const SYSTEM_CHANGED: &[u8] = b"system-changed";
+/// Whether this incarnation has told its daemon of that.
+static HAS_FORBIDDEN_MOVES: AtomicBool = AtomicBool::new(false);
 
 impl crate::Session<'_> {
     /// Replay reads the system again, which is right only if the job leaves that as it is.
     pub(super) fn note_if_in_system(&mut self, changed: &[u8]) {
         if is_in_system(changed) && !changed.starts_with(b"/proc/") {
             self.in_job_directory(|log| log.open(SYSTEM_CHANGED, rustix::fs::OFlags::empty()));
-            self.warn_once("system", || {
-                format!(
-                    "changes {}, though what ranks read of the operating system is not recorded. {}",
-                    show(changed),
-                    regrow_protocol::halt::IF_ANY_RANK_FAILS
-                )
-            });
+            self.forbid_moves(format_args!("changes {}", show(changed)));
+        }
+    }
+
+    fn forbid_moves(&mut self, deed: std::fmt::Arguments) {
+        if !HAS_FORBIDDEN_MOVES.swap(true, Relaxed) {
+            self.recorder.forbid_moves(format!(
+                "{deed}, though what ranks read of the operating system is not recorded. The job will halt if any rank fails"
+            ));
         }
     }
 
@@ -299,7 +304,10 @@ impl crate::Session<'_> {
     pub(super) fn require_unchanged_system(&mut self) {
         // After a resume there was nothing to replay, though other ranks may have changed the system again by now.
         let has_replayed = !self.is_first_of_resumed_leg() || self.recorder.is_in_replay();
-        if has_replayed && self.in_job_directory(|log| log.read(SYSTEM_CHANGED, 0)).is_some() {
+        if self.in_job_directory(|log| log.read(SYSTEM_CHANGED, 0)).is_none() {
+        } else if !has_replayed {
+            self.forbid_moves(format_args!("is of a job that has changed files under /etc, /usr or /lib"));
+        } else {
             self.recorder.halt(
                 "the job has changed files under /etc, /usr or /lib, so replay may have read other bytes there. Keep \
                  a job's files elsewhere"

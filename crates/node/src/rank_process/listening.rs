@@ -304,6 +304,9 @@ impl RankProcess {
             Record::Blocked(blocked) => self.blocked = blocked.map(|it| (it, regrow_shm::clock())),
             Record::Exiting => self.is_exiting = true,
             Record::Warn(text) => news.proposals.push(Proposal::Warn { incarnation_id, text }),
+            Record::ForbidsMoves(text) => {
+                news.proposals.push(Proposal::ForbidMoves { rank: incarnation_id.rank, text })
+            }
             Record::Doubt(text) => {
                 news.proposals.push(Proposal::Doubt(Doubt { rank: incarnation_id.rank, text }))
             }

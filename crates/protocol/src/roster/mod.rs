@@ -255,6 +255,9 @@ pub enum Proposal {
     Pace { machine: MachineId, report: u64, pace: Pace },
     /// Likewise, a digest of the path of each shared file system that it has.
     Mounts { machine: MachineId, report: u64, mounts: BTreeSet<u32> },
+    /// The restart of any rank would halt the job, so none may move by itself. That stays so if this rank has been
+    /// replaced. `text` is as in a warning.
+    ForbidMoves { rank: Rank, text: String },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.
