@@ -87,7 +87,7 @@ pub enum Bug {
     NeverRebuild,
     /// A checkpoint gets no whole copies when its set has become too small for its shares.
     NeverMakeWhole,
-    // From here on they are bugs of carrying and of logger lanes, but for the last four.
+    // From here on they are bugs of carrying and of logger lanes, but for the last five.
     /// A rank carries only its own receipts.
     PassNothingOn,
     /// A lane between two ranks on one machine carries nothing.
@@ -136,6 +136,10 @@ pub enum Bug {
     AnswerAfterSeal,
     /// A gather overlooks what was kept on logger lanes.
     ForgetAsks,
+    /// What a wait, a test or a probe has found is carried, and does not hold the next send.
+    CarryChoices,
+    /// So is a poll that has found nothing.
+    CarryMisses,
     /// A loss counts as repaired before a sweep has ended.
     RepairWithoutSweep,
     /// A rank goes on asking loggers that have been declared lost.
@@ -148,6 +152,8 @@ pub enum Bug {
     UnderstateLostShares,
     /// Replay is found to match whatever the receiver got the first time.
     HideDivergence,
+    /// Ranks leave a crowded machine in a job that was not told to rebalance.
+    MoveUnasked,
 }
 
 impl Bug {
@@ -157,7 +163,9 @@ impl Bug {
             Bug::ReleaseEarly | Bug::ForgetMisses | Bug::IgnoreForeseen | Bug::ShipUncleared => {
                 Promise::SavedFirst
             }
-            Bug::TrustGathered | Bug::OneAnswerForAll => Promise::SavedFirst,
+            Bug::TrustGathered | Bug::OneAnswerForAll | Bug::CarryChoices | Bug::CarryMisses => {
+                Promise::SavedFirst
+            }
             Bug::PassNothingOn
             | Bug::CarryNothingWithinMachine
             | Bug::CountTooFewHolders
@@ -191,7 +199,7 @@ impl Bug {
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
             Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
             Bug::HideDivergence => Promise::SameAnswer,
-            Bug::RestartNeighbour | Bug::CommitAfterClose => Promise::SurvivorsGoOn,
+            Bug::RestartNeighbour | Bug::CommitAfterClose | Bug::MoveUnasked => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
             Bug::NeverRewind | Bug::NeverPassOn => Promise::NeverHangs,
             Bug::PrintRepeats | Bug::TrustJoin => Promise::OutputOnce,

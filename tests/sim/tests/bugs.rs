@@ -34,8 +34,8 @@ macro_rules! caught {
 
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
-            // The last six take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs and shares.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence], Bug::value_variants());
+            // The last eight take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs, shares.rs and rebalancing.rs.
+            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }
@@ -105,4 +105,5 @@ caught! {
     an_ask_that_crosses_a_cut_is_caught: AskAcrossCapture,
     answering_a_zombies_asks_after_a_gather_is_caught: AnswerAfterSeal,
     a_gather_that_overlooks_logger_lanes_is_caught: ForgetAsks,
+    sending_before_a_choice_among_requests_is_saved_is_caught: CarryChoices,
 }

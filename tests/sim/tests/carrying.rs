@@ -134,3 +134,21 @@ fn no_answer_of_a_logger_counts_once_its_loss_is_repaired() {
 fn asking_a_lost_logger_is_caught() {
     loggers_as_zombies(Some(Bug::AskLostLoggers));
 }
+
+fn send_after_each_missed_poll(bug: Option<Bug>) {
+    let from = |source| Pattern { source: Some(source), context: 0, tag: None };
+    let sender = [Op::Compute(SECOND / 100), Op::Glance(from(1)), Op::send(1, 0, 8)].repeat(100);
+    let workload = Workload::of([sender, [Op::Post(from(0)), Op::Wait].repeat(100)]);
+    Story::new(Scenario { lanes: Some(LaneSettings::STEADY), bug, ..Scenario::calm(workload, 3) }).finish();
+}
+
+#[test]
+fn a_poll_that_found_nothing_holds_the_next_send() {
+    send_after_each_missed_poll(None);
+}
+
+#[test]
+#[should_panic(expected = "SavedFirst")]
+fn sending_before_a_missed_poll_is_saved_is_caught() {
+    send_after_each_missed_poll(Some(Bug::CarryMisses));
+}

@@ -2,8 +2,8 @@
 
 use regrow_protocol::message::Message;
 use regrow_protocol::{MachineId, Rank};
-use regrow_sim::workload::Workload;
-use regrow_sim::{Focus, Scenario, Story, sweep};
+use regrow_sim::workload::{Op, Workload};
+use regrow_sim::{Bug, Focus, Scenario, Story, sweep};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -34,6 +34,23 @@ fn packed_ranks_move_back_with_no_moment_of_less_tolerance() {
     });
     assert_eq!(job.machine_of(2), job.machine_of(3));
     job.finish().assert_same_as_failure_free().assert_restarted_only(&[2, 3]);
+}
+
+fn leave_crowded_by_default(bug: Option<Bug>) {
+    let mut scenario = Scenario { rebalance_after: None, bug, ..full(40) };
+    scenario.workload.insert(0, scenario.workload.ops[0].len() / 2, Op::Compute(Duration::from_secs(60)));
+    lose_and_bring_back(Story::new(scenario).run_steps(10), 2).finish().assert_same_as_failure_free();
+}
+
+#[test]
+fn by_default_packed_ranks_keep_their_processes_when_a_machine_returns() {
+    leave_crowded_by_default(None);
+}
+
+#[test]
+#[should_panic(expected = "SurvivorsGoOn")]
+fn a_move_that_nobody_asked_for_is_caught() {
+    leave_crowded_by_default(Some(Bug::MoveUnasked));
 }
 
 #[test]

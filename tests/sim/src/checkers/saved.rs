@@ -76,6 +76,8 @@ struct Stated {
     all: u64,
     uncarried: u64,
     last_miss: Option<Call>,
+    /// The same, leaving out readings of clocks.
+    last_missed_poll: Option<Call>,
 }
 
 impl Saved {
@@ -120,7 +122,8 @@ impl Saved {
             Some(write) if common.scenario.carries() => {
                 let all = own_miss.map(|miss| miss.max(stated.all).max(write.outcomes));
                 let end = if common.scenario.carrying.mode == Mode::Carry {
-                    all.and(Some(stated.uncarried.max(write.uncarried)))
+                    let poll = stated.last_missed_poll.map_or(Some(0), |call| known.receipts.miss(call));
+                    all.and(poll).map(|poll| poll.max(stated.uncarried).max(write.uncarried))
                 } else {
                     all
                 };
@@ -171,6 +174,10 @@ impl Saved {
             known.stated.push(Stated {
                 all: earlier.all.max(end),
                 uncarried: earlier.uncarried.max(if known.receipts.may_carry(sight) { 0 } else { end }),
+                last_missed_poll: match *sight {
+                    Sight::Miss { call, .. } if !known.receipts.may_carry(sight) => Some(call),
+                    _ => earlier.last_missed_poll,
+                },
                 last_miss: if let &Sight::Miss { call, .. } = sight { Some(call) } else { earlier.last_miss },
             });
             if let Some(what) = known.receipts.part_of_forecast(sight) {

@@ -127,13 +127,13 @@ impl Statements {
         is_true.then_some(end)
     }
 
-    /// Whether a sight that is stated is a reading, the answer of a poll, or a corrected choice.
+    /// Whether a sight that is stated is a reading of a clock.
     pub fn may_carry(&self, sight: &Sight) -> bool {
         match sight {
-            Sight::Delivery { .. } | Sight::Answer { outcome: Outcome::Cancelled, .. } => false,
-            Sight::Probed { pattern: Pattern { source: None, .. }, .. } => false,
-            Sight::Answer { call, .. } | Sight::Probed { call, .. } => self.decisions.contains_key(call),
-            Sight::Miss { .. } => true,
+            Sight::Delivery { .. } | Sight::Probed { .. } => false,
+            Sight::Answer { call, .. } | Sight::Miss { call, .. } => {
+                regrow_protocol::receipt::is_glance(*call)
+            }
         }
     }
 

@@ -1,5 +1,5 @@
 //! Survivors never roll back: a rank is restarted only if it crashed, or its own machine failed or is drained.
-//! One moves unasked only as was planned, and only if its machine is slow, or a failure has made it share one.
+//! One moves by itself only if the job was told to rebalance, only as was planned, and only if its machine is slow, or a failure has made it share one.
 
 use super::{Common, Fact, Verdict, ensure};
 use regrow_protocol::roster::Placements;
@@ -73,6 +73,7 @@ impl Survivors {
                             || self.crashed.contains(&incarnation_id)
                             || self.failed.contains(&old.machine)
                             || is_planned
+                                && common.scenario.rebalance_after.is_some()
                                 && (is_slow || self.is_packed(rank, roster.name(old.machine), common))
                             || moving.contains(&old.machine) && new.machine != old.machine,
                         "{incarnation_id:?} was replaced, though nothing had happened to it or to {:?}",

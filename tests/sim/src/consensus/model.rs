@@ -3,6 +3,7 @@
 //! Commands are decided in any order. Each machine hears of decisions after its own delay, and a
 //! machine that was declared lost may run on for seconds before it finds out.
 
+use crate::Bug;
 use crate::checkers::Fact;
 use crate::daemon::{self, Daemon};
 use crate::env::{self, Env, trace};
@@ -46,7 +47,8 @@ impl Model {
             .carrying(env.scenario.carries())
             .storing(env.scenario.copies);
         let ledger = env.scenario.past().iter().fold(ledger, Ledger::going_on_from);
-        let ledger = ledger.rebalancing_after(env.scenario.rebalance_after);
+        let unasked = env.has(Bug::MoveUnasked).then_some(regrow_control::USUAL_CALM);
+        let ledger = ledger.rebalancing_after(env.scenario.rebalance_after.or(unasked));
         Model {
             ledger,
             silent_since: BTreeMap::new(),

@@ -170,7 +170,10 @@ impl Port for Link {
         len
     }
 
-    fn report(&mut self, report: Report) {
+    fn report(&mut self, mut report: Report) {
+        if let Some(lanes) = &self.lanes {
+            report = lanes.bend(report);
+        }
         if self.lanes.as_mut().is_none_or(|lanes| lanes.note_report(&report)) {
             if let Report::Receipt(receipt) | Report::Carried(receipt) = &report {
                 self.diary.push(Entry::Made(receipt.clone()));

@@ -12,6 +12,7 @@ use crate::{Bug, Moment};
 use regrow_protocol::lane::{Backlog, Clearance, Fit, Gate, Merger, Passage, Piece};
 use regrow_protocol::machine::RankEvent;
 use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::Receipt;
 use regrow_protocol::{Destination, IncarnationId, Mark, Rank};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,6 +24,7 @@ pub struct RankLanes {
     pub carrying: Carrying,
     pub(super) asking: Option<Asking>,
     is_protected: bool,
+    bug: Option<Bug>,
     /// By its daemon.
     pub(super) cleared: Clearance,
     /// It has left to its daemon whatever it could not ship, and no clearance wakes it.
@@ -45,6 +47,7 @@ impl RankLanes {
             asking: None,
             merger: Merger::new(env.scenario.workload.ranks()),
             is_protected: env.scenario.protected,
+            bug: env.scenario.bug,
             cleared: Clearance::default(),
             is_away: false,
             outlets: BTreeMap::new(),
@@ -70,6 +73,17 @@ impl RankLanes {
         assert!(cleared.covers(self.cleared), "a clearance is never taken back");
         self.cleared = cleared;
         !self.is_away && self.outlets.values().any(|(_, backlog)| !backlog.pieces.is_empty())
+    }
+
+    /// The report as a rank with a deliberate bug makes it.
+    pub fn bend(&self, report: Report) -> Report {
+        match (self.bug, report) {
+            (Some(Bug::CarryChoices), Report::Receipt(receipt @ Receipt::Decided { .. }))
+            | (Some(Bug::CarryMisses), Report::Receipt(receipt @ Receipt::Missed { .. })) => {
+                Report::Carried(receipt)
+            }
+            (_, report) => report,
+        }
     }
 
     /// Says whether the report goes to the daemon.

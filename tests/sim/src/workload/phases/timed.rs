@@ -1,4 +1,4 @@
-//! A program in which nearly all that timing decides can be carried: readings, polls, and the order of named receives.
+//! A program in which most of what timing decides is readings, which can be carried. A few ranks also poll or choose, which holds their sends.
 
 use super::Author;
 use crate::rng::Rng;
@@ -42,12 +42,13 @@ impl Author<'_> {
         for rank in 0..ranks {
             // A rank that observes nothing only passes on what others did.
             let is_observant = !self.rng.one_in(3);
-            let how_many = if is_observant {
+            let chooses = is_observant && self.rng.one_in(3);
+            let how_many = if chooses {
                 self.rng.pick(&[HowMany::One, HowMany::Several, HowMany::All])
             } else {
                 HowMany::All
             };
-            let (blocking, rarely) = (!is_observant || self.rng.one_in(2), self.rng.pick(&[4, 16, 64, 1000]));
+            let (blocking, rarely) = (!chooses || self.rng.one_in(2), self.rng.pick(&[4, 16, 64, 1000]));
             for _ in 0..steps {
                 self.push(rank, Op::Compute(time));
                 for letter in letters.iter().filter(|letter| letter.from == rank) {
