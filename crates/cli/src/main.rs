@@ -16,6 +16,7 @@ mod console;
 mod contact;
 mod launch;
 mod random;
+mod rights;
 mod signals;
 mod words;
 
@@ -51,7 +52,7 @@ fn dispatch() -> Result<i32> {
         "mpicc" => compiler::compile(Language::C, &arguments()?),
         "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
         "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
-        _ => match handed_over(help::parse())? {
+        _ => match handed_over(with_owners_rights(help::parse())?)? {
             Command::Run(options) => run::run(&options, Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
             Command::Node(args) => node::node(&args, || ()),
@@ -77,6 +78,17 @@ fn dispatch() -> Result<i32> {
             Command::Events(question) => events::events(&question),
         },
     }
+}
+
+/// The commands that run a job's code are left as they are, and refuse another user's job.
+fn with_owners_rights(command: Command) -> Result<Command> {
+    let job = match &command {
+        Command::Join { .. } | Command::Attach { .. } => None,
+        Command::Targets { job } => Some(job.as_path()),
+        other => other.existing_job(),
+    };
+    job.map_or(Ok(()), rights::act_as_owner_of)?;
+    Ok(command)
 }
 
 /// Returns only if this build is the one to carry the command out.

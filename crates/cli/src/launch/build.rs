@@ -1,5 +1,6 @@
 //! A job runs the build that it began with: of its program, of the program's libraries, and of Regrow.
 
+use crate::rights;
 use crate::words::{Result, refusal};
 use regrow_job::{Error, JobDir};
 use std::os::unix::process::CommandExt;
@@ -25,7 +26,7 @@ pub fn become_regrow_of(path: &Path) -> Result<()> {
 /// that user's code to do so.
 pub fn hand_over_other_format(path: &Path) -> Result<()> {
     let Err(format @ Error::Format { .. }) = JobDir::open(path) else { return Ok(()) };
-    if regrow_job::check_job_directory(path).is_err() {
+    if rights::are_borrowed() || regrow_job::check_job_directory(path).is_err() {
         return Err(refusal!(
             "{format} The job's owner can use this one, which then runs the job's own copy of that."
         ));

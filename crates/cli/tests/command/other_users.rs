@@ -74,6 +74,46 @@ fn what_is_another_users_is_refused() {
     assert_refused(&sandbox, "run --job new --store store -- true", "another user");
 }
 
+/// A job of another user's, beside a directory that only root may enter.
+fn given_away() -> Option<Sandbox> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root can give a directory away");
+        return None;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.shell(
+        "chmod 755 .; bin/regrow init job -- true </dev/null 2>&1; chown -R 12345:12345 job
+         mkdir -m 700 roots; echo precious >roots/file",
+    );
+    Some(sandbox)
+}
+
+#[test]
+fn roots_report_writes_nothing_of_roots_through_a_users_link() {
+    let Some(sandbox) = given_away() else { return };
+    sandbox.shell("ln -s ../roots/file job/report.html; ln -s ../roots job/out; ln -s job alias");
+    for output in ["", "--output job/report.html", "--output job/out/file", "--output alias/out/file"] {
+        assert_refused(&sandbox, format!("report job {output}").trim_end(), "Permission denied");
+        sandbox.shell("grep -qx precious roots/file");
+    }
+}
+
+#[test]
+fn roots_report_belongs_to_whoever_owns_its_place() {
+    let Some(sandbox) = given_away() else { return };
+    sandbox.shell(
+        "bin/regrow report job; test $(stat -c %u job/report.html) = 12345
+         mv job roots; bin/regrow report roots/job --output roots/page; test $(stat -c %u:%g roots/page) = 0:0",
+    );
+}
+
+#[test]
+fn roots_report_shows_a_user_nothing_that_only_root_may_read() {
+    let Some(sandbox) = given_away() else { return };
+    sandbox.shell("mv job/job.json roots; ln -s ../roots/job.json job");
+    assert_refused(&sandbox, "report job", "Permission denied");
+}
+
 /// Its user may open it for others to read, and so does a copy into a directory that was made by hand.
 #[test]
 fn the_umask_lets_nobody_else_write_in_the_directories_of_a_job() {

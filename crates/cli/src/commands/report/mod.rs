@@ -5,12 +5,28 @@ mod page;
 
 use crate::commands::status;
 use crate::contact::survey::Survey;
+use crate::rights::Destination;
 use crate::words::{Result, answer, refusal, units};
 use page::Page;
 use regrow_job::JobDir;
 use std::path::Path;
 
 pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
+    let output = output.map_or_else(|| path.join("report.html"), Path::to_owned);
+    if output == Path::new("-") {
+        answer(html_of(path)?);
+        return Ok(0);
+    }
+    let unwritable = |cause| {
+        refusal!("cannot write the report to {}: {cause}. Name another file with --output.", output.display())
+    };
+    let destination = Destination::choose(&output).map_err(unwritable)?;
+    destination.write(&html_of(path)?).map_err(unwritable)?;
+    answer(output.display());
+    Ok(0)
+}
+
+fn html_of(path: &Path) -> Result<String> {
     let job = JobDir::open(path)?;
     let survey = Survey::take(&job)?;
     let description = job.description();
@@ -31,14 +47,5 @@ pub fn report(path: &Path, output: Option<&Path>) -> Result<i32> {
         lateness: &status::lateness_of(&status::ranks(&survey)),
         written_ms: units::now_ms(),
     };
-    let output = output.map_or_else(|| path.join("report.html"), Path::to_owned);
-    if output == Path::new("-") {
-        answer(page.html());
-        return Ok(0);
-    }
-    std::fs::write(&output, page.html()).map_err(|cause| {
-        refusal!("cannot write the report to {}: {cause}. Name another file with --output.", output.display())
-    })?;
-    answer(output.display());
-    Ok(0)
+    Ok(page.html())
 }
