@@ -18,6 +18,8 @@ pub enum Element {
     /// Apart from the other 64-bit integers because `external32` gives them four bytes.
     Long,
     UnsignedLong,
+    /// Apart from `I32` because `external32` gives it two bytes.
+    WideChar,
     F16,
     /// The upper half of an `F32`.
     BF16,
@@ -42,7 +44,7 @@ impl Element {
         match self {
             Self::Byte | Self::Bool | Self::I8 | Self::U8 => 1,
             Self::I16 | Self::U16 | Self::F16 | Self::BF16 => 2,
-            Self::Logical | Self::I32 | Self::U32 | Self::F32 | Self::ComplexF16 => 4,
+            Self::Logical | Self::I32 | Self::U32 | Self::WideChar | Self::F32 | Self::ComplexF16 => 4,
             Self::I64 | Self::U64 | Self::Long | Self::UnsignedLong | Self::F64 | Self::ComplexF32 => 8,
             Self::I128 | Self::F80 | Self::F128 | Self::ComplexF64 => 16,
             Self::ComplexF80 | Self::ComplexF128 => 32,

@@ -1,4 +1,4 @@
-//! MPI's portable representation, `external32`: big-endian, with a `long` of four bytes and a
+//! MPI's portable representation, `external32`: big-endian, with a `long` of four bytes, a `wchar_t` of two, and a
 //! `long double` in IEEE's quadruple format.
 
 use rustc_apfloat::ieee::{Quad, X87DoubleExtended};
@@ -8,7 +8,11 @@ use super::Element;
 use super::signature::Signature;
 
 fn size_of_part(part: Element) -> usize {
-    if matches!(part, Element::Long | Element::UnsignedLong) { 4 } else { part.size() }
+    match part {
+        Element::Long | Element::UnsignedLong => 4,
+        Element::WideChar => 2,
+        _ => part.size(),
+    }
 }
 
 fn parts_in(element: Element) -> usize {

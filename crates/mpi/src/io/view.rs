@@ -84,8 +84,7 @@ impl View {
     /// One that went on would read and write through its former view, so no handler is asked.
     fn require_size_is_kept(&self, shape: &Shape) {
         if self.is_external() && external::size(&shape.signature) != shape.size {
-            let why =
-                "Regrow cannot shorten MPI_LONG for a file in `external32`. Use MPI_INT32_T or MPI_INT64_T.";
+            let why = "Regrow cannot shorten MPI_LONG or MPI_WCHAR for a file in `external32`. Use a type of a fixed size, such as MPI_INT64_T.";
             end_job(ERR_CONVERSION, why);
         }
     }

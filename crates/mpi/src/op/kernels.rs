@@ -121,7 +121,7 @@ pub fn find(op: i32, shape: &Shape) -> Option<Kernel> {
             Element::Bool if !matches!(op, LAND | LOR | LXOR) => None,
             Element::I8 => integer!(i8, op),
             Element::I16 => integer!(i16, op),
-            Element::I32 => integer!(i32, op),
+            Element::I32 | Element::WideChar => integer!(i32, op),
             Element::I64 | Element::Long => integer!(i64, op),
             Element::I128 => integer!(i128, op),
             Element::U8 | Element::Byte | Element::Bool => integer!(u8, op),
