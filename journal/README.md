@@ -400,3 +400,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The ban on moves was lost after 20 warnings](bugs/ban-on-moves-is-lost-after-20-warnings.md) | it was the text of a warning |
 | [Root's report overwrote any file that a user had linked to](bugs/report-as-root-overwrites-a-linked-file.md) | root now acts on a job as its owner |
 | [`external32` gave `MPI_WCHAR` four bytes](bugs/external32-gives-wchar-four-bytes.md) | it was taken for an integer; open for files |
+| [`mpifort` compiled nothing with gfortran 8 or 9](bugs/mpifort-fails-with-gfortran-9.md) | it gave them a flag of version 10 |

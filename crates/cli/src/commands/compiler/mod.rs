@@ -93,8 +93,7 @@ fn plan(
     let mut libraries = vec!["mpich".to_owned()];
     if language == Language::Fortran {
         libraries.insert(0, "mpichfort".to_owned());
-        // Callers of `mpif.h` pass buffers of many types to one routine, which gfortran otherwise refuses.
-        if compiler.iter().any(|word| word.contains("gfortran")) {
+        if refuses_mismatches(&compiler) {
             compile.push("-fallow-argument-mismatch".to_owned());
         }
     }
@@ -119,6 +118,15 @@ fn plan(
         "showme:version" => vec!["Regrow".to_owned(), env!("CARGO_PKG_VERSION").to_owned()],
         _ => command(!stops_early),
     })
+}
+
+/// Callers of `mpif.h` pass buffers of many types to one routine, which gfortran refuses from version 10 unless it is told not to.
+fn refuses_mismatches(compiler: &[String]) -> bool {
+    let version = || -> Option<u32> {
+        let output = Command::new(&compiler[0]).args(&compiler[1..]).arg("-dumpversion").output().ok()?;
+        String::from_utf8_lossy(&output.stdout).trim().split('.').next()?.parse().ok()
+    };
+    compiler.iter().any(|word| word.contains("gfortran")) && version().is_none_or(|major| major >= 10)
 }
 
 fn is_question(arg: &str) -> bool {
