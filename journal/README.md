@@ -401,3 +401,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Root's report overwrote any file that a user had linked to](bugs/report-as-root-overwrites-a-linked-file.md) | root now acts on a job as its owner |
 | [`external32` gave `MPI_WCHAR` four bytes](bugs/external32-gives-wchar-four-bytes.md) | it was taken for an integer; open for files |
 | [`mpifort` compiled nothing with gfortran 8 or 9](bugs/mpifort-fails-with-gfortran-9.md) | it gave them a flag of version 10 |
+| [`mpi_f08` sent other memory after `a = pack(...)`](bugs/f08-sends-wrong-data-with-gfortran-11.md) | gfortran leaves a span unset; open for sections from version 13 |
+| [A nonblocking receive into `cells%salt` was lost](bugs/f08-irecv-into-a-component-section-is-lost.md) | gfortran passes a copy; it now ends the job from version 12, and is open |
+| [`PMPI_` calls from `mpi_f08` gave zeroes](bugs/f08-pmpi-calls-give-wrong-answers.md) | the modules lacked names |

@@ -29,6 +29,7 @@ mod faults;
 mod files;
 mod forecasts;
 mod forks;
+mod fortran_arguments;
 mod inputs;
 mod install;
 mod kill;

@@ -117,6 +117,29 @@ impl Entry<'_> {
             }
         };
         export_with(text, &self.symbols(), &self.inputs(), output, &body, true);
+        if self.binding == Binding::F08 {
+            self.write_checked(text, output);
+        }
+    }
+
+    /// Each goes on to whatever the program would have reached by the ordinary name.
+    fn write_checked(&self, text: &mut String, output: &str) {
+        let inputs = self.inputs();
+        let names = Vec::from_iter(inputs.iter().map(|(name, _)| name.as_str())).join(", ");
+        let types = Vec::from_iter(inputs.iter().map(|(_, rust)| *rust)).join(", ");
+        for (checked, ordinary) in self.call.checked_f08_names() {
+            let mut body = String::new();
+            for Parameter { name, .. } in self.call.kept_arrays() {
+                emit!(body, "Section::require_variable(p_{name}, \"MPI_{}\");", self.call.name);
+            }
+            emit!(body, "match layers::wrapper_for_fortran({:?}) {{", ordinary.to_lowercase() + "_");
+            emit!(
+                body,
+                "Some(it) => std::mem::transmute::<usize, unsafe extern \"C\" fn({types})>(it)({names}),"
+            );
+            emit!(body, "None => body_of_{}({names}) }}", self.symbols()[0]);
+            export(text, &[checked.to_lowercase() + "_"], &inputs, output, &body);
+        }
     }
 
     /// Like MPICH's, a Fortran binding calls C's name if something wraps that, and is `otherwise` on its own. The calls that

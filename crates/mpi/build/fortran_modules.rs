@@ -32,11 +32,17 @@ pub fn mpi(calls: &[&Call]) -> String {
     // mpif.h has declared the functions already.
     let subroutines = calls.iter().filter(|call| !matches!(call.returns, Returns::Value(_)));
     for call in subroutines.filter(|call| call.in_fortran && call.width == Width::Classic) {
-        procedure(&mut text, call, &format!("MPI_{}", call.name), false);
+        for prefix in ["MPI", "PMPI"] {
+            procedure(&mut text, call, &format!("{prefix}_{}", call.name), false);
+        }
     }
     emit!(text, "  end interface");
     sizeof(&mut text);
-    include_str!("templates/mpi.f90").replace("@INTERFACES@\n", &text)
+    let handles = String::from_iter(HANDLES.map(|it| format!("  use mpi_f08_types, only: MPI_{it}\n")));
+    include_str!("templates/mpi.F90")
+        .replace("@TYPES@\n", &types())
+        .replace("@HANDLES@\n", &handles)
+        .replace("@INTERFACES@\n", &text)
 }
 
 pub fn mpi_f08(calls: &[&Call], constants: &[Constant]) -> String {
@@ -48,10 +54,13 @@ pub fn mpi_f08(calls: &[&Call], constants: &[Constant]) -> String {
         };
         emit!(definitions, "  {declared}, parameter :: MPI_{name} = {value}");
     }
-    let (types, operators) = handle_types();
-    include_str!("templates/mpi_f08.f90")
-        .replace("@TYPES@\n", &types)
-        .replace("@OPERATORS@\n", &operators)
+    let mut renames = String::new();
+    for (checked, ordinary) in calls.iter().flat_map(|call| call.checked_f08_names()) {
+        emit!(renames, "#define {ordinary} {checked}");
+    }
+    include_str!("templates/mpi_f08.F90")
+        .replace("@CHECKED@\n", &renames)
+        .replace("@TYPES@\n", &types())
         .replace("@CONSTANTS@\n", &definitions)
         .replace("@CALLBACKS@\n", &callbacks())
         .replace("@INTERFACES@\n", &generics(calls))
@@ -71,12 +80,15 @@ fn generics(calls: &[&Call]) -> String {
         }
     }
     let mut text = String::new();
-    for (name, forms) in generics {
-        emit!(text, "  interface MPI_{name}");
-        for call in forms {
-            procedure(&mut text, call, &format!("MPI_{}", call.f08_name()), true);
+    for (generic, specific) in [("MPI", "MPI"), ("PMPI", "PMPIR")] {
+        for (name, forms) in &generics {
+            emit!(text, "  interface {generic}_{name}");
+            for call in forms {
+                procedure(&mut text, call, &format!("{specific}_{}", call.f08_name()), true);
+            }
+            emit!(text, "  end interface");
         }
-        emit!(text, "  end interface");
+        text += &include_str!("templates/status_conversions.F90").replace("@MPI@", generic);
     }
     sizeof(&mut text);
     text
@@ -89,7 +101,7 @@ fn procedure(text: &mut String, call: &Call, name: &str, f08: bool) {
     }
     let lines: Vec<_> = names.chunks(NAMES_PER_LINE).map(|line| line.join(", ")).collect();
     let what = if matches!(call.returns, Returns::Value(_)) { "function" } else { "subroutine" };
-    emit!(text, "    {what} {name}({})", lines.join(", &\n        "));
+    emit!(text, "    {what} {name}( &\n        {})", lines.join(", &\n        "));
     emit!(text, "      import");
     for parameter in call.fortran_parameters() {
         declare(text, call, parameter, f08);
@@ -105,7 +117,7 @@ fn procedure(text: &mut String, call: &Call, name: &str, f08: bool) {
 
 /// The standard's name for a dummy argument, which programs may use as a keyword.
 fn dummy(Parameter { name, array, .. }: &Parameter) -> String {
-    const SPELLED_OUT: [&str; 13] = [
+    const SPELLED_OUT: &[&str] = &[
         "requests",
         "statuses",
         "indices",
@@ -119,6 +131,14 @@ fn dummy(Parameter { name, array, .. }: &Parameter) -> String {
         "distribs",
         "dargs",
         "psizes",
+        "integers",
+        "addresses",
+        "large_counts",
+        "datatypes",
+        "partitions",
+        "errcodes",
+        "maxprocs",
+        "info",
     ];
     if *array && SPELLED_OUT.contains(&name.as_str()) { format!("array_of_{name}") } else { name.clone() }
 }
@@ -171,7 +191,8 @@ fn sizeof(text: &mut String) {
     emit!(text, "  end interface");
 }
 
-fn handle_types() -> (String, String) {
+/// The module `mpi_f08_types`. Both sources have it, so that each can be compiled alone.
+fn types() -> String {
     let (mut types, mut operators) = (String::new(), String::new());
     for handle in HANDLES {
         emit!(types, "  type, bind(C) :: MPI_{handle}\n    integer(c_int) :: MPI_VAL\n  end type");
@@ -183,7 +204,9 @@ fn handle_types() -> (String, String) {
             emit!(operators, "    MPI_{handle}_{name} = a%MPI_VAL {operator} b%MPI_VAL\n  end function");
         }
     }
-    (types, operators)
+    include_str!("templates/mpi_f08_types.F90")
+        .replace("@TYPES@\n", &types)
+        .replace("@OPERATORS@\n", &operators)
 }
 
 fn callbacks() -> String {

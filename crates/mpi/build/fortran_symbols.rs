@@ -170,7 +170,7 @@ fn status_copies(text: &mut String) {
 
     let both = |direction| ["mpi", "pmpi"].map(|prefix| format!("{prefix}_status_{direction}"));
     let mut symbols = procedures(TYPES, ["f082f", "f2f08", "c2f08", "f082c"].into_iter().flat_map(both));
-    symbols.extend(["mpi_status_f082f_".into(), "mpi_status_f2f08_".into()]);
+    symbols.extend(["f082f", "f2f08"].into_iter().flat_map(both).map(|name| name + "_"));
     let body = &format!("{body}; fortran::report(0, ierror)");
     export(text, &symbols, &pointers(&["from", "to", "ierror"]), "()", body);
 }

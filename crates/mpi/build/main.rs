@@ -41,8 +41,8 @@ fn main() {
         ("exports.rs", exports::rust(&sections) + &fortran_symbols::rust(&constants)),
         ("mpi.h", c_header::mpi_h(&calls, &constants)),
         ("mpif.h", fortran_modules::mpif_h(&constants)),
-        ("mpi.f90", fortran_modules::mpi(&calls)),
-        ("mpi_f08.f90", fortran_modules::mpi_f08(&calls, &constants)),
+        ("mpi.F90", fortran_modules::mpi(&calls)),
+        ("mpi_f08.F90", fortran_modules::mpi_f08(&calls, &constants)),
         ("mpi-support.md", support::markdown(&sections)),
     ] {
         std::fs::write(directory.join(name), text).expect("OUT_DIR is writable");

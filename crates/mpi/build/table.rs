@@ -66,6 +66,26 @@ impl Call {
         format!("{}{}{large}", self.name, self.f08_suffix())
     }
 
+    /// The arrays whose addresses are used after the call has returned. Sends and files are done with theirs by then.
+    pub fn kept_arrays(&self) -> impl Iterator<Item = &Parameter> {
+        let has_request = self.parameters.iter().any(|it| it.kind == Kind::Handle("Request"));
+        let goes_on = has_request && !self.name.starts_with("File_");
+        let reads_later = self.plan.is_some() || self.name.ends_with("_init");
+        self.parameters.iter().filter(move |it| match it.kind {
+            Kind::Buffer => goes_on && (it.written || reads_later),
+            Kind::Location => self.name == "Get_address",
+            _ => false,
+        })
+    }
+
+    /// The specific procedures by which gfortran 12 or later makes the call and its form for profiling, with their
+    /// ordinary names. They first refuse a temporary in place of a kept array.
+    pub fn checked_f08_names(&self) -> Vec<(String, String)> {
+        let is_checked = self.in_f08 && self.is_declared && self.kept_arrays().next().is_some();
+        let names = ["MPI", "PMPIR"].map(|prefix| format!("{prefix}_{}", self.f08_name()));
+        names.into_iter().filter(|_| is_checked).map(|name| (format!("{name}_checked"), name)).collect()
+    }
+
     pub fn f08_suffix(&self) -> &'static str {
         let described = self.parameters.iter().any(|p| matches!(p.kind, Kind::Buffer | Kind::Location));
         if described { "_f08ts" } else { "_f08" }

@@ -9,7 +9,7 @@ use std::path::Path;
 fn committed_copies_are_up_to_date() {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     for copy in
-        ["include/mpi.h", "include/mpif.h", "include/mpi.f90", "include/mpi_f08.f90", "docs/mpi-support.md"]
+        ["include/mpi.h", "include/mpif.h", "include/mpi.F90", "include/mpi_f08.F90", "docs/mpi-support.md"]
     {
         let generated = Path::new(env!("OUT_DIR")).join(Path::new(copy).file_name().unwrap());
         if std::env::var_os("REGROW_BLESS").is_some() {

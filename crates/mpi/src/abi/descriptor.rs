@@ -11,6 +11,7 @@
 //!
 //! A version takes four bytes, and a rank and a type one each. No type is 0. A distance is in bytes, and a stride in spans.
 
+use super::span::true_span;
 use crate::constants::ERR_BUFFER;
 use crate::error::end_job;
 
@@ -62,11 +63,10 @@ impl Array<'_> {
         if base.is_null() {
             return Some(Self { base, element_len: 0, layout: Layout::Flang, dimensions: &[] });
         }
-        let (layout, element_len, rank, first) = if let Some(rank) = rank_in(word(2), FLANG_VERSIONS) {
+        let (mut layout, element_len, rank, first) = if let Some(rank) = rank_in(word(2), FLANG_VERSIONS) {
             (Layout::Flang, word(1), rank, 3)
         } else if let Some(rank) = rank_in(word(3), [0, 1]) {
-            // gfortran leaves the span unset in some descriptors of whole elements.
-            (Layout::Gfortran { span: word(4).max(word(2)) }, word(2), rank, 5)
+            (Layout::Gfortran { span: word(4) }, word(2), rank, 5)
         } else if word(2).unsigned_abs() < TOO_LONG
             && word(3) & INTEL_IS_DEFINED != 0
             && word(4) as usize <= INTEL_HIGHEST_RANK
@@ -78,7 +78,18 @@ impl Array<'_> {
         let element_len = Some(element_len as usize).filter(|&len| len < TOO_LONG && words.is_aligned())?;
         // SAFETY: in each layout, three words for each dimension begin there.
         let dimensions = unsafe { std::slice::from_raw_parts(words.add(first).cast(), rank) };
+        if let Layout::Gfortran { span } = &mut layout {
+            // SAFETY: the caller's promise.
+            *span = unsafe { true_span(base, element_len as isize, *span, dimensions) };
+        }
         Some(Self { base, element_len, layout, dimensions })
+    }
+
+    /// Whether gfortran 12 or later has made this as a copy for one call. It counts every variable's elements from 1, unless
+    /// its size is assumed, and a copy's from 0. Earlier versions pass a variable's own bounds.
+    pub fn is_gfortrans_temporary(&self) -> bool {
+        !self.dimensions.is_empty()
+            && self.dimensions.iter().all(|&[_, lower, upper]| lower == 0 && upper >= 0)
     }
 
     /// Each dimension's number of elements and their distance in bytes, the fastest first.

@@ -17,7 +17,8 @@ pub mod objects;
 pub mod queries;
 pub mod section;
 pub mod sentinel;
-pub mod statuses;
+pub mod span;
+mod statuses;
 pub mod text;
 pub mod to_c;
 

@@ -6,6 +6,8 @@
 
 use super::Slot;
 use super::descriptor::Array;
+use crate::constants::ERR_BUFFER;
+use crate::error::end_job;
 use crate::request::{self, Request};
 use crate::scratch::Scratch;
 
@@ -27,6 +29,21 @@ impl Section {
     pub unsafe fn start(descriptor: *mut u8) -> *mut u8 {
         // SAFETY: the caller's promise.
         unsafe { Array::described_by(descriptor).base }
+    }
+
+    /// Ends the job if the array that `call` would go on using ends as that returns.
+    ///
+    /// # Safety
+    /// `descriptor` is that of gfortran 12 or later.
+    pub unsafe fn require_variable(descriptor: *mut u8, call: &str) {
+        // SAFETY: the caller's promise.
+        if unsafe { Array::described_by(descriptor) }.is_gfortrans_temporary() {
+            let why = format!(
+                "gfortran passed {call} a copy of an array, which ends as that call returns. It does so for an expression, \
+                 and for a section such as `cells%salt`. Pass an array of your own, or the first element with a datatype."
+            );
+            end_job(ERR_BUFFER, &why)
+        }
     }
 
     /// The address for the call to use, and the copy behind it if the array is not contiguous.

@@ -45,7 +45,7 @@ fn command(compiler: &[String]) -> io::Result<Command> {
 }
 
 fn provide(module: &str, compiler: &[String], version: &[u8], include: &Path) -> io::Result<PathBuf> {
-    let (source, cache) = (include.join(module).with_extension("f90"), cache()?);
+    let (source, cache) = (include.join(module).with_extension("F90"), cache()?);
     let inputs =
         [compiler.join(" ").as_bytes(), version, &fs::read(&source)?, &fs::read(include.join("mpif.h"))?]
             .concat();

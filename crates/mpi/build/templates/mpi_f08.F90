@@ -1,29 +1,25 @@
 ! Regrow's module `mpi_f08`. Generated from crates/mpi/table and crates/mpi/build/templates.
 ! Only the .mod files are needed: the library holds every symbol. The modules
 ! are divided and named as MPICH's are, so that programs compiled with either want the same symbols.
-module mpi_f08_types
-  use, intrinsic :: iso_c_binding, only: c_int
-  implicit none
-  private :: c_int
 
-  integer, parameter :: MPI_ADDRESS_KIND = 8, MPI_OFFSET_KIND = 8, MPI_COUNT_KIND = 8, MPI_INTEGER_KIND = 4
-  integer(merge(4, -1, kind(0) == 4)), parameter, private :: default_integers_must_have_4_bytes = 0
-
-  type, bind(C) :: MPI_Status
-    integer(c_int) :: count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR
-  end type
+! gfortran passes a section such as cells%salt as a copy that ends with the call. From version 12 the library can tell.
+#if defined(__GFORTRAN__) && __GNUC__ >= 12
+@CHECKED@
+#endif
 
 @TYPES@
-contains
-@OPERATORS@
-end module mpi_f08_types
 
 module mpi_f08_compile_constants
   use mpi_f08_types
   implicit none
 
   integer, parameter :: MPI_STATUS_SIZE = 5, MPI_SOURCE = 3, MPI_TAG = 4, MPI_ERROR = 5
-  logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .true., MPI_ASYNC_PROTECTS_NONBLOCKING = .true.
+#ifdef __GFORTRAN__
+  logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .false.
+#else
+  logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .true.
+#endif
+  logical, parameter :: MPI_ASYNC_PROTECTS_NONBLOCKING = .true.
 @CONSTANTS@
 end module mpi_f08_compile_constants
 
@@ -90,21 +86,6 @@ module mpi_f08
   procedure(MPI_Type_delete_attr_function) :: MPI_TYPE_NULL_DELETE_FN
   procedure(MPI_Win_delete_attr_function) :: MPI_WIN_NULL_DELETE_FN
   external :: MPI_CONVERSION_FN_NULL
-
-  interface
-    subroutine MPI_Status_f082f(f08_status, f_status, ierror)
-      import
-      type(MPI_Status), intent(in) :: f08_status
-      integer :: f_status(MPI_STATUS_SIZE)
-      integer, optional :: ierror
-    end subroutine
-    subroutine MPI_Status_f2f08(f_status, f08_status, ierror)
-      import
-      integer, intent(in) :: f_status(MPI_STATUS_SIZE)
-      type(MPI_Status) :: f08_status
-      integer, optional :: ierror
-    end subroutine
-  end interface
 
 @INTERFACES@
 end module mpi_f08
