@@ -84,3 +84,8 @@ fn every_command_works_on_a_job_of_format_2_after_an_upgrade() {
 fn every_command_works_on_a_job_of_format_3_after_an_upgrade() {
     upgrade_during_a_job_of("6e84a789", 3);
 }
+
+#[test]
+fn every_command_works_on_a_job_of_format_4_after_an_upgrade() {
+    upgrade_during_a_job_of("917f4ba3", 4);
+}
