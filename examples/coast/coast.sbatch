@@ -9,7 +9,7 @@
 
 job=$SLURM_JOB_NAME                           # the job directory, which every node must reach
 store=$(mktemp -u -t regrow-store-XXXXXXXX)   # on each node's own disk
-options=(--spares 2 --store "$store" --archive-every "${ARCHIVE_EVERY:-1h}" --on-event "$ON_EVENT")
+options=(--spares 2 --store "$store" --archive-every "${ARCHIVE_EVERY:-1h}" ${ON_EVENT+--on-event "$ON_EVENT"})
 
 called_off="Regrow has called off the first start of this job."   # the end of this script may have left that mark
 [ -f "$job/started" ] && [ "$(<"$job/started")" = "$called_off" ] && rm -r "$job"
