@@ -5,7 +5,7 @@ use crate::args::programs::ProgramOptions;
 use crate::launch::{Litter, Manner, binding, checks, describe, input, launch, machines};
 use crate::random;
 use crate::signals::Signals;
-use crate::words::{Result, say};
+use crate::words::{Result, say, way_on};
 use std::path::{Path, PathBuf};
 
 pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
@@ -35,7 +35,7 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     let input = input::read()?;
     let signals = Signals::catch()?;
     let job = describe::create(&path, description, &input)?;
-    let _directory = Litter(is_throwaway.then(|| path.clone()));
+    let mut directory = Litter(is_throwaway.then(|| path.clone()));
     let _receiver = input.receive_rest(&job);
     if !is_throwaway {
         describe::warn_of_layout(job.description());
@@ -43,7 +43,11 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
             say(format_args!("the job directory is {}", path.display()));
         }
     }
-    launch(&job, &options.on, run.tag_output, manner, &signals)
+    let code = launch(&job, &options.on, run.tag_output, manner, &signals);
+    if directory.0.take_if(|_| way_on::needs_directory(&job)).is_some() {
+        say(format_args!("the job directory {} stays, until you delete it", job.path().display()));
+    }
+    code
 }
 
 pub fn default_directory(programs: &[ProgramOptions], id: u64) -> PathBuf {

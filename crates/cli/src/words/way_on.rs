@@ -45,6 +45,13 @@ pub fn after_failure(job: &JobDir) -> String {
     })
 }
 
+/// Whether a job that has ended has an archive to go on from, or a core file that its last words name.
+pub fn needs_directory(job: &JobDir) -> bool {
+    let last = job.last_exit_record();
+    let is_done = last.as_ref().is_some_and(|it| it.end.code == 0 && !it.view.roster.has_ended_early());
+    job.was_archived() && !is_done || last.is_some_and(|it| it.end.code > 128) && after_crash(job).is_some()
+}
+
 fn after_crash(job: &JobDir) -> Option<String> {
     let directory = job.leg_path().join("crash");
     let core = |entry: DirEntry| {
