@@ -146,7 +146,7 @@ pub struct Volume {
     id: u64,
     kind: i64,
     pub reach: Reach,
-    /// It is on a file server, and the job directory is not. A power cut could keep a change and lose its mark.
+    /// The job directory is on an own disk, and this is another that lasts. A power cut could keep a change and lose its mark.
     pub outlasts_marks: bool,
 }
 
@@ -235,7 +235,8 @@ impl UndoRecorder {
         if let Some(top) = top.filter(|_| is_other_server) {
             self.note(&crate::record::Record::Mounted(top.to_vec()))?;
         }
-        let outlasts_marks = is_other_server && is_own_disk(fs::statfs(&self.undo_log.path)?.f_type);
+        let is_other_disk = reach == Reach::Within && !is_with_job && kind != libc::TMPFS_MAGIC;
+        let outlasts_marks = is_other_disk && is_own_disk(fs::statfs(&self.undo_log.path)?.f_type);
         let volume = Volume { id, kind, reach, outlasts_marks };
         self.volumes.insert(seen.device, volume);
         Ok(volume)
