@@ -289,3 +289,74 @@ fn a_copy_is_refused_if_the_directory_of_a_script_whose_rank_uses_no_files_was_r
     shell(&job, COPY);
     job.assert_refuses("resume job", &format!("out/run {NOT_AT_ITS_PATH}"));
 }
+
+#[test]
+fn files_that_were_copied_without_the_job_directory_are_taken_for_the_jobs() {
+    for line in ["mv out original && cp -a original out", "tar cf backup out && rm -r out && tar xf backup"] {
+        let outcome = end(resumed_after(line, &doing("own").through("summing_up.sh")));
+        assert_eq!(outcome.read("out/script/notes"), "before\n".repeat(3) + &"after\n".repeat(3), "{line}");
+    }
+}
+
+#[test]
+fn a_check_misses_a_working_directory_that_is_gone() {
+    let elsewhere = tempfile::tempdir().unwrap();
+    let directory = elsewhere.path().join("run");
+    fs::create_dir(&directory).unwrap();
+    std::os::unix::fs::symlink(elsewhere.path(), directory.join("out")).unwrap();
+    let mut job = Job::run(&format!("{OPTIONS} --cwd {}", directory.display()), &doing("own"));
+    job.wait_for_file(elsewhere.path().join("log2").to_str().unwrap()).stop_with_archive();
+    fs::remove_dir_all(&directory).unwrap();
+    job.assert_refuses("resume job --check", &format!("{}, which is gone", directory.display()));
+}
+
+#[test]
+fn an_older_archive_of_a_copy_stays_and_is_used_only_with_the_original_files() {
+    for (line, has_originals) in [("cp -a job copy && rm -r job && mv copy job", true), (COPY, false)] {
+        let mut job = Job::run(OPTIONS, &doing("own"));
+        job.wait_for_file("out/log2").regrow("archive job");
+        let older = job.status().archive.unwrap().archive;
+        job.wait_for_growth("out/log2").stop_with_archive();
+        shell(&job, line);
+        job.regrow("resume job --no-start");
+        assert_eq!(job.archives().len(), 2);
+        if has_originals {
+            job.resume(&format!("--archive {older}")).wait_for_warning("put back as at the archive");
+            end(job);
+        } else {
+            job.assert_refuses(&format!("resume job --archive {older}"), "is a copy or comes from a backup");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_comes_late_to_a_copy_must_have_its_length_too() {
+    let mut job = stopped(&doing("own"));
+    shell(&job, &format!("{COPY} && rm out/log1"));
+    job.regrow("resume job --no-start");
+    shell(&job, "head -c -1 original/out/log1 >out/log1");
+    job.assert_refuses("resume job --no-start", "out/log1 has another length");
+    shell(&job, "cp original/out/log1 out");
+    job.resume("").wait_for_growth("out/log1");
+    end(job);
+}
+
+#[test]
+fn a_job_that_replaces_an_open_file_in_every_round_goes_on_after_a_stop() {
+    end(resumed_after("true", &doing("replaced")));
+}
+
+#[test]
+fn a_resume_waits_for_a_lock_that_another_process_has_and_a_check_says_so() {
+    use rustix::fs::{FlockOperation::LockShared, fcntl_lock, flock};
+    let mut job = stopped(&doing("locked"));
+    let [first, second] = ["out/log1", "out/log2"].map(|name| fs::File::open(job.path(name)).unwrap());
+    flock(&first, LockShared).and(fcntl_lock(&second, LockShared)).unwrap();
+    job.assert_refuses("resume job --check", "out/log1, and another process has one there");
+    first.unlock().unwrap();
+    job.resume("").wait_for_warning("out/log2, and another process has one there");
+    assert!(!job.path("job/legs/1").exists());
+    drop(second);
+    job.wait_for_growth("out/log2");
+    end(job);
+}

@@ -3,6 +3,7 @@
  *   own       each rank adds a line to its own log in each round
  *   shared    rank 0 lengthens a file that all have open, all the time, and the others write to it once a round
  *   mapped    rank 0 writes the round to a file that all have mapped, and all map an input that nobody changes
+ *   locked    like `own`, with a lock of `flock` on the log of rank 1, and one of `lockf` on that of rank 2
  *   rotated   like `own`, but once there is a file called `rotate`, rank 0 gives each log's name to a copy of it
  *   replaced  in each round all open a file, and read it once rank 0 has replaced it with another of its size
  *   held      the same once, but rank 0 keeps the others waiting until there is a file called `replace`
@@ -12,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <unistd.h>
 #include <sys/stat.h>
@@ -43,6 +45,7 @@ int main(int argc, char **argv) {
     sprintf(path, "out/log%d", rank);
     int log = open(path, O_WRONLY | O_CREAT, 0644);
     int table = is_shared ? open("out/table", O_WRONLY | O_CREAT, 0644) : -1;
+    if (!strcmp(argv[1], "locked") && rank > 0 && (rank == 1 ? flock(log, LOCK_EX) : lockf(log, F_LOCK, 0))) abort();
 
     if (!strcmp(argv[1], "held")) {
         long value;

@@ -1,5 +1,6 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
+use crate::exit_record::END_MARK;
 use crate::input::INPUT;
 use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_control::{Event, What};
@@ -58,6 +59,8 @@ impl JobDir {
 
         files::private_directory(&path.join(legs::LEGS)).map_err(Error::io("write in", &path))?;
         let key = furnish(&path, &description)?;
+        // A resume that is refused must not change the directory's times, which show whether it has been moved.
+        files::publish(&path, legs::LOCK, b"").map_err(Error::io("write in", &path))?;
         Ok(JobDir::new(path, 0, description, key))
     }
 
@@ -252,7 +255,9 @@ impl JobDir {
                 // These are left by a command that was killed while it made the job.
                 let is_harmless = match &*entry.file_name().to_string_lossy() {
                     STARTED | legs::LEGS => fs::read_dir(entry.path())?.next().is_none(),
-                    name => name == KEY || name == INPUT || name.starts_with(legs::DRAFT),
+                    name => {
+                        [KEY, INPUT, END_MARK, legs::LOCK].contains(&name) || name.starts_with(legs::DRAFT)
+                    }
                 };
                 if !is_harmless {
                     return Ok(false);
@@ -353,6 +358,7 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     // The description goes last, so that whoever sees it finds the key too.
     files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
     files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
+    files::publish(path, END_MARK, b"").map_err(Error::io("write in", path))?;
     Ok(key)
 }
 

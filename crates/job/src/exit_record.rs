@@ -8,17 +8,26 @@
 use crate::archive::checked::{decode, encode};
 use crate::{Costs, JobDir, RankReport, files};
 use regrow_control::View;
-use regrow_protocol::roster::End;
+use regrow_protocol::roster::{End, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 const NOTES: &str = "farewells";
 const VIEWS: &str = "views";
 const COMMITTED: &str = "committed";
+/// An empty file in each leg's directory. If a disk is too full for the record of a finish, a rename can still note that.
+pub(crate) const END_MARK: &str = "end-mark";
+const FINISHED: &str = "end-mark.finished";
+
+/// Whether the program has ended with 0, even if a doubt has made that 1.
+pub fn is_finish(end: &End, roster: &Roster) -> bool {
+    let have_all_succeeded = || roster.ranks.distinct().all(|rank| rank.exit == Some(0));
+    end.code == 0 || !end.halted && end.code == 1 && !roster.doubts.is_empty() && have_all_succeeded()
+}
 
 #[derive(Clone, Debug)]
 pub struct ExitRecord {
@@ -40,6 +49,12 @@ pub struct ExitRecord {
 impl ExitRecord {
     /// The `machine` of a console that has given up because nobody answered it.
     pub const UNANSWERED: &str = "unanswered console";
+
+    /// That of a command, which has no ranks and gives no leases.
+    pub fn of_onlooker(name: &str, view: &View, end: End, committed: bool) -> ExitRecord {
+        let (machine, view) = (name.into(), view.clone());
+        ExitRecord { machine, view, ranks: Vec::new(), costs: [].into(), end, committed, leases_left: None }
+    }
 
     /// Its writer may have been the one that was cut off, so it says nothing to whoever gets an answer from the job.
     pub fn is_from_silence(&self) -> bool {
@@ -74,6 +89,29 @@ impl Note {
 impl JobDir {
     /// Writes the exit record atomically. It is synced when this returns.
     pub fn write_exit_record(&self, exit_record: &ExitRecord) -> io::Result<()> {
+        let ExitRecord { view: View { roster, .. }, end, committed, .. } = exit_record;
+        self.publish_exit_record(exit_record).inspect_err(|_| {
+            if *committed && is_finish(end, roster) && !roster.has_ended_early() && self.require_own().is_ok()
+            {
+                let _ = fs::rename(self.leg_path().join(END_MARK), self.mark_of_finish(end.code));
+                let _ = files::sync_directory(self.leg_path());
+            }
+        })
+    }
+
+    fn mark_of_finish(&self, code: i32) -> PathBuf {
+        self.leg_path().join(format!("{FINISHED}.{code}"))
+    }
+
+    /// The end of a job that has finished, if an exit record could not be written.
+    pub fn marked_finish(&self) -> Option<End> {
+        let code = [0, 1].into_iter().find(|&code| self.mark_of_finish(code).exists())?;
+        let report =
+            if code == 0 { "" } else { "the program has ended with code 0, but its answer may be wrong." };
+        Some(End { code, halted: false, report: report.into() })
+    }
+
+    fn publish_exit_record(&self, exit_record: &ExitRecord) -> io::Result<()> {
         let ExitRecord { machine, view, ranks, costs, end, committed, leases_left } = exit_record;
         let note = Note {
             job: self.description().id,
@@ -98,7 +136,8 @@ impl JobDir {
     pub fn committed_end(&self) -> Option<End> {
         let directory = self.leg_path().join(NOTES);
         let mut committed = files::published(&directory).filter(|name| name.ends_with(COMMITTED));
-        committed.find_map(|name| self.own_note(&directory.join(name))).map(|note| note.end)
+        let note = committed.find_map(|name| self.own_note(&directory.join(name)));
+        note.map(|note| note.end).or_else(|| self.marked_finish())
     }
 
     /// Whether the job may have ended with 0, though [`JobDir::last_exit_record`] does not say so. That leaves out what it cannot read.

@@ -5,15 +5,18 @@
 
 use crate::{ArchiveName, Description, Error, JobDir, files};
 use regrow_control::Past;
+use rustix::fs::{Mode, OFlags, RawDir};
 use serde::{Deserialize, Serialize};
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::path::{Path, PathBuf};
 
 pub(crate) const LEGS: &str = "legs";
 /// A leg has this file until the program's files have been put back.
 const UNREADY: &str = "unready";
-const LOCK: &str = "resume.lock";
+pub(crate) const LOCK: &str = "resume.lock";
 pub(crate) const DRAFT: &str = ".draft";
 
 /// What a leg after the first goes on from.
@@ -22,6 +25,8 @@ pub struct Resumed {
     /// The archives of earlier legs that it may go back to. It starts from the last.
     pub archives: Vec<ArchiveName>,
     pub past: Past,
+    /// The latest that any rank had been offered at that archive. The others are still owed them.
+    pub user_signals: [u64; 2],
 }
 
 /// A leg that is being made ready. Nobody sees it until [`Draft::begin`].
@@ -45,7 +50,38 @@ pub(crate) fn path(job: &Path, leg: u32) -> PathBuf {
     if leg == 0 { job.to_owned() } else { job.join(LEGS).join(leg.to_string()) }
 }
 
+/// Asks whether a leg is still the job's latest, without allocating. So a handler of a signal can use it.
+pub struct LegProbe {
+    legs: CString,
+    leg: u32,
+    key_file: CString,
+    key: String,
+}
+
+impl LegProbe {
+    pub fn is_latest(&self) -> rustix::io::Result<bool> {
+        let open = |path: &CString| rustix::fs::open(path.as_c_str(), OFlags::CLOEXEC, Mode::empty());
+        let (mut buffer, mut key) = ([MaybeUninit::uninit(); 4096], [0; 256]);
+        let mut entries = RawDir::new(open(&self.legs)?, &mut buffer);
+        while let Some(entry) = entries.next() {
+            if entry?.file_name().to_str().ok().and_then(|name| name.parse().ok()) > Some(self.leg) {
+                return Ok(false);
+            }
+        }
+        // A job that has been put back from a backup gives its next leg the same number again.
+        let len = rustix::io::read(open(&self.key_file)?, &mut key)?;
+        Ok(key[..len] == *self.key.as_bytes())
+    }
+}
+
 impl JobDir {
+    pub fn probe(&self) -> LegProbe {
+        let in_c =
+            |path: PathBuf| CString::new(path.into_os_string().into_encoded_bytes()).expect("it is a path");
+        let key_file = in_c(self.leg_path().join(crate::directory::KEY));
+        LegProbe { legs: in_c(self.path().join(LEGS)), leg: self.leg(), key_file, key: self.key().to_hex() }
+    }
+
     /// Whether the job has been resumed since this was opened, or another has taken its directory.
     pub fn is_superseded(&self) -> io::Result<bool> {
         Ok(latest(self.path())? > self.leg() || self.is_replaced())

@@ -11,6 +11,7 @@
 //!   addresses/ADDRESS  a daemon has listened here
 //!   sign-of-life       changes while the job runs, once a machine has been lost or while it has no console
 //!   farewells/ views/  how each daemon left
+//!   end-mark           renamed if the job has finished, and those cannot be written
 //!   left-output/       output that no console had collected when its rank exited
 //!   crash/             the core file of a rank whose crash has ended the job
 //!   output.journal     output that a console has collected
@@ -63,12 +64,12 @@ pub use description::{
 };
 pub use directory::JobDir;
 pub use error::Error;
-pub use exit_record::ExitRecord;
+pub use exit_record::{ExitRecord, is_finish};
 pub use files::try_lock;
 pub use input::{InputCheck, RENEW_EVERY, StoredInput};
 pub use lateness::Lateness;
 pub use left_output::LeftOutput;
-pub use legs::{Draft, Resumed};
+pub use legs::{Draft, LegProbe, Resumed};
 pub use ownership::{check_job_directory, claim_store};
 pub use route::{Arrival, Route};
 pub use targets::targets;

@@ -263,7 +263,8 @@ fn archive(job: &JobDir, number: u64) -> Archived {
 
 fn resume(job: &JobDir, from: Archived) -> JobDir {
     let past = Past { kept: vec![from], ..Past::default() };
-    let resumed = Some(Resumed { archives: vec![job.own_archive(from.number).name], past });
+    let resumed =
+        Some(Resumed { archives: vec![job.own_archive(from.number).name], past, user_signals: [0; 2] });
     job.draft_next_leg().unwrap().begin(Description { resumed, ..description() }).unwrap()
 }
 

@@ -188,6 +188,13 @@ impl DaemonIo<'_> {
     }
 }
 
+impl RankProcess {
+    pub fn request_capture(&mut self) {
+        self.staging.await_capture();
+        self.link.want_capture();
+    }
+}
+
 fn log_of(rank_processes: &mut BTreeMap<Rank, RankProcess>, rank: Rank) -> &mut Log {
     &mut rank_processes
         .get_mut(&rank)
@@ -370,9 +377,11 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn request_capture(&mut self, rank: Rank) {
-        if let Some(rank_process) = self.rank_process(rank) {
-            rank_process.staging.await_capture();
-            rank_process.link.want_capture();
+        let DaemonState { rank_processes, archivist, roster, clock, .. } = &mut *self.state;
+        if let Some(rank_process) = rank_processes.get_mut(&rank)
+            && !archivist.late_captures.put_off(rank_process.incarnation_id, &roster.archives, clock.now())
+        {
+            rank_process.request_capture();
         }
     }
 
@@ -412,6 +421,7 @@ impl Vaults for DaemonIo<'_> {
         let (now, patience) = (self.state.clock.now(), self.state.job.disk_timeout());
         if let Some(rank_process) = self.rank_process(id.rank) {
             rank_process.gauges.note_capture(now);
+            rank_process.note_captured_signals();
             rank_process.image_len = manifest.image_len;
             rank_process.captured_receipts = Some(manifest.receipts);
             rank_process.board.set_capture_durable(false);
@@ -491,18 +501,19 @@ impl ArchiveStore for DaemonIo<'_> {
                 {
                     return state.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
                 }
-                if state
-                    .rank_processes
-                    .get(&id.rank)
-                    .is_some_and(|it| it.has_left_unsynced || !it.is_running())
-                {
-                    state.archivist.sync_own_disk(archive);
-                }
+                let rank_process = state.rank_processes.get(&id.rank);
+                let may_lack = rank_process.is_some_and(|it| {
+                    it.has_left_unsynced || crate::unsynced::has_unlisted(&it.board) || !it.is_running()
+                });
+                state.archivist.sync_own_disks(archive, may_lack);
                 let running = state.rank_processes.get(&id.rank).filter(|it| it.is_running());
                 let open_files = running.map_or(Vec::new(), |it| it.open_files.clone());
                 let is_last =
                     state.roster.archives.attempt.is_some_and(|it| it.number == archive && it.is_last);
-                state.archivist.expect(id, crate::archivist::Part { archive, is_last, open_files });
+                let user_signals = rank_process.map_or([0; 2], RankProcess::captured_signals);
+                state
+                    .archivist
+                    .expect(id, crate::archivist::Part { archive, is_last, open_files, user_signals });
                 self.fetch(id, &from);
             }
             Task::Publish { archive } => state.archivist.publish(archive, &state.member.view()),

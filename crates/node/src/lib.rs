@@ -76,11 +76,13 @@ mod start;
 #[expect(clippy::disallowed_methods, reason = "it reads on a thread of its own")]
 mod stops;
 mod store_report;
+mod temporary;
 mod ticker;
 mod time_to_saved;
 mod timeouts;
 mod tokens;
 mod tuner;
+mod unsynced;
 mod user_signals;
 #[expect(unsafe_code, reason = "reads the clock of another thread")]
 mod watchdog;

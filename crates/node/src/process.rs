@@ -110,8 +110,11 @@ impl Launcher {
         [(stdout, to_stdout), (stderr, to_stderr)]: [(PipeReader, PipeWriter); 2],
         registry: &Registry,
         token: Token,
-        _: &Blocking,
+        blocking: &Blocking,
     ) -> io::Result<Process> {
+        if regrow_shm::Board(files.board).incarnation() > 0 {
+            crate::temporary::make_directories(job, files.rank, blocking);
+        }
         let program = job.program_of(files.rank);
         let mut rank = self.command(job, program, &program.path);
         crate::rank_variables::set(&mut rank, job, files.rank);

@@ -33,6 +33,10 @@ impl UserSignals {
         is_news
     }
 
+    pub fn posted(&self) -> [u64; 2] {
+        [0, 1].map(|kind| self.posted[kind].load(Relaxed))
+    }
+
     #[inline]
     pub fn has_news(&self) -> bool {
         self.has_news.load(Relaxed) != 0

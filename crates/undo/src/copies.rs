@@ -6,8 +6,9 @@
 
 use crate::identity::FileId;
 use crate::inputs::Needed;
+use crate::locks::HeldLock;
 use crate::recording::{found, look};
-use crate::{Error, OnDoubt, Undo, as_path, directory, predecessors, sync, undo_log};
+use crate::{Error, OnDoubt, Undo, as_path, directory, sync, undo_log};
 use rustix::fs::Statx;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +16,13 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 
 /// It holds its own id, which a copy of it has not.
 const TOKEN: &str = "token";
 pub(crate) const COPIES: &str = "copies";
+/// Archives before this cut know the originals of files that are now copies.
+const COPIED_AT: &str = "copied-at";
 
 /// A file or directory that a rank or its script had open, mapped or as its working directory when it was captured.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +33,9 @@ pub struct OpenFile {
     pub(crate) is_on_own_disk: bool,
     /// `None` for a directory.
     pub(crate) needed: Option<Needed>,
+    pub(crate) locks: Vec<HeldLock>,
+    /// If the capture has just found it at that path: in which [`mount_namespace`].
+    pub(crate) found_in: Option<u64>,
     at_cut: AtCut,
 }
 
@@ -52,11 +59,35 @@ impl AtCut {
     }
 }
 
+/// A rank in a container has other paths than its daemon.
+pub(crate) fn mount_namespace() -> Option<u64> {
+    rustix::fs::stat(c"/proc/self/ns/mnt").ok().map(|it| it.st_ino)
+}
+
 impl OpenFile {
+    pub fn new(id: FileId, path: &[u8], is_on_own_disk: bool, needed: Option<Needed>) -> OpenFile {
+        OpenFile {
+            id,
+            path: path.to_vec(),
+            is_on_own_disk,
+            needed,
+            locks: Vec::new(),
+            found_in: None,
+            at_cut: AtCut::Unknown,
+        }
+    }
+
+    pub fn locked(self, locks: Vec<HeldLock>) -> OpenFile {
+        OpenFile { locks, ..self }
+    }
+
+    pub fn just_found(self, is: bool) -> OpenFile {
+        OpenFile { found_in: is.then(mount_namespace).flatten(), ..self }
+    }
+
     /// As a rank sends it to its daemon.
-    pub fn encode(id: FileId, path: &[u8], is_on_own_disk: bool, needed: Option<Needed>) -> Vec<u8> {
-        let file = OpenFile { id, path: path.to_vec(), is_on_own_disk, needed, at_cut: AtCut::Unknown };
-        postcard::to_stdvec(&file).expect("a Vec has room")
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a Vec has room")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<OpenFile> {
@@ -93,9 +124,7 @@ impl Undo {
         let job = self.job.canonicalize()?;
         let at_cut = |file: &OpenFile| {
             let Some(seen) = look(&file.path)? else { return Ok(AtCut::Elsewhere) };
-            let id = FileId::of(seen.file.as_fd())?;
-            let is_same = id == file.id
-                || predecessors(self.directory.as_os_str().as_bytes(), id).any(|it| it == file.id);
+            let is_same = self.stands_for(FileId::of(seen.file.as_fd())?, file.id);
             let status = if seen.kind.is_file() { seen.true_status()? } else { seen.status()? };
             io::Result::Ok(status.filter(|_| is_same).map_or(AtCut::Elsewhere, |it| AtCut::of(&it)))
         };
@@ -125,7 +154,90 @@ impl Undo {
         fs::rename(draft, self.directory.join(TOKEN)).and_then(|()| sync(&self.directory))
     }
 
-    /// [`Undo::check`] for a copy. `has_run_on` says whether the job is known to have gone beyond `cut`.
+    fn fates(&self, cut: u64) -> Result<Fates, Error> {
+        let read = fates(self.directory.as_os_str().as_bytes(), cut);
+        Ok(read.map_err(Error::io("read", self.directory.join(COPIES)))?.unwrap_or_default())
+    }
+
+    /// `files` as ranks know them once a copy of archive `cut` has been taken up, and apart those which that lacked.
+    pub(crate) fn as_taken_up(&self, cut: u64, files: &[OpenFile]) -> Result<[Vec<OpenFile>; 2], Error> {
+        let (fates, mut known, mut lacking) = (self.fates(cut)?, Vec::new(), Vec::new());
+        for mut file in files.iter().cloned() {
+            match fates.get(&file.id) {
+                Some(Fate::Missing) => lacking.push(file),
+                Some(&Fate::Copied { id, version, .. }) => {
+                    file.needed = file.needed.map(|it| it.in_copy(version));
+                    known.push(OpenFile { id, ..file });
+                }
+                None => known.push(file),
+            }
+        }
+        Ok([known, lacking])
+    }
+
+    fn is_at_stop(&self, cut: u64, files: &[OpenFile], has_run_on: bool) -> Result<bool, Error> {
+        Ok(!has_run_on
+            && self.cuts()?.last() < Some(&cut)
+            && files.iter().all(|it| it.at_cut != AtCut::Unknown))
+    }
+
+    /// Whether the program's files are copies of those that archive `cut` knows, though these records are not a copy.
+    /// So they are if a directory of a stopped job has been replaced, and nothing that the job had open is missing.
+    pub fn has_copied_files(&self, cut: u64, files: &[OpenFile], has_run_on: bool) -> Result<bool, Error> {
+        if self.bound(COPIED_AT)?.is_some_and(|copied| cut < copied) {
+            return Ok(true);
+        } else if !self.is_at_stop(cut, files, has_run_on)? {
+            return Ok(false);
+        }
+        let [files, _] = self.as_taken_up(cut, files)?;
+        let fates = self.find_copies(&files)?.0;
+        Ok(files.iter().any(|it| it.at_cut == AtCut::Directory && fates.contains_key(&it.id))
+            && !fates.values().any(|it| matches!(it, Fate::Missing)))
+    }
+
+    /// [`Undo::check`], for records that are no copy. The job may once have been one that lacked files, or a copy may have
+    /// stood in for it. `has_run_on` says whether the job is known to have gone beyond `cut`.
+    pub fn check_original(
+        &self,
+        cut: u64,
+        files: &[OpenFile],
+        has_run_on: bool,
+        on_doubt: OnDoubt,
+    ) -> Result<(), Error> {
+        self.check(cut, on_doubt)?;
+        if on_doubt == OnDoubt::GoOn {
+            return Ok(());
+        }
+        let [mut known, mut lacking] = self.as_taken_up(cut, files)?;
+        if let Some(past) = if lacking.is_empty() { None } else { self.past_at(cut)? } {
+            lacking.retain(|it| past.is_untouched(&it.path));
+        }
+        let doubts = self.find_copies(&lacking)?.1;
+        if !doubts.is_empty() {
+            return Err(Error::Copy(doubts));
+        }
+        // Others may add to a stopped job's logs. But while its directory was away, that may have been a copy of the job.
+        if self.was_moved() && self.is_at_stop(cut, files, has_run_on)? {
+            let others = self.find_copies(&known)?.0;
+            known.retain(|it| {
+                matches!(it.at_cut, AtCut::File { .. })
+                    && it.needed.is_some_and(|it| it.input.is_none())
+                    && !others.contains_key(&it.id)
+            });
+            let doubts = self.find_copies(&known)?.1;
+            if !doubts.is_empty() {
+                return Err(Error::Outdated(doubts));
+            }
+        }
+        Ok(())
+    }
+
+    /// A rename gives a directory a new time of change, and leaves its time of modification.
+    fn was_moved(&self) -> bool {
+        self.job.metadata().is_ok_and(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
+    }
+
+    /// The same for a copy. It returns the doubts that the user has accepted.
     pub fn check_copy(
         &self,
         cut: u64,
@@ -134,10 +246,7 @@ impl Undo {
         on_doubt: OnDoubt,
     ) -> Result<BTreeSet<String>, Error> {
         let mut doubts = self.find_copies(files)?.1;
-        if has_run_on
-            || self.cuts()?.last() >= Some(&cut)
-            || files.iter().any(|it| it.at_cut == AtCut::Unknown)
-        {
+        if !self.is_at_stop(cut, files, has_run_on)? {
             doubts =
                 ["the job was not stopped at its archive, so its files may have changed since".into()].into();
         }
@@ -159,17 +268,35 @@ impl Undo {
             }
             report => report?,
         };
-        self.replace(
-            COPIES,
-            &postcard::to_stdvec(&(cut, self.find_copies(files)?.0)).expect("a Vec has room"),
-        )?;
-        Ok(report)
+        let fates = self.find_copies(files)?.0;
+        let is_of_program = |file: &&OpenFile| as_path(&file.path).is_absolute();
+        if files.iter().filter(is_of_program).any(|it| fates.contains_key(&it.id))
+            || self.bound(COPIED_AT)? > Some(cut)
+        {
+            self.set_bound(COPIED_AT, cut)?;
+        }
+        self.store_fates(cut, &fates).map(|()| report)
+    }
+
+    /// Call after a roll-back. What a copy lacked when it was taken up may have come since.
+    pub fn take_up_late_copies(&self, cut: u64, files: &[OpenFile]) -> Result<(), Error> {
+        let ([_, lacking], mut fates) = (self.as_taken_up(cut, files)?, self.fates(cut)?);
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        fates.retain(|_, fate| !matches!(fate, Fate::Missing));
+        fates.extend(self.find_copies(&lacking)?.0);
+        self.store_fates(cut, &fates)
+    }
+
+    fn store_fates(&self, cut: u64, fates: &Fates) -> Result<(), Error> {
+        self.replace(COPIES, &postcard::to_stdvec(&(cut, fates)).expect("a Vec has room"))
     }
 
     /// Also says why a file at such a path may be another than the one that was open.
     fn find_copies(&self, files: &[OpenFile]) -> Result<(Fates, BTreeSet<String>), Error> {
         let (mut fates, mut doubts) = (Fates::new(), BTreeSet::new());
-        let mut by_id = BTreeMap::new();
+        let (mut by_id, logs) = (BTreeMap::new(), self.common_logs()?);
         for file in files.iter().filter(|it| !it.is_on_own_disk || !self.goes_on_remotely) {
             // One rank that knew where it was is enough.
             let known = by_id.entry(file.id).or_insert(file);
@@ -186,9 +313,15 @@ impl Undo {
                 rustix::io::Result::Ok(seen.status()?.map(|status| (id, status)))
             };
             let now = examine().map_err(Error::io("look at", &path))?;
+            // The launcher and the scheduler go on printing to a batch job's log after the stop.
+            let has_grown_as_log = |id, status: &Statx| {
+                matches!(file.at_cut, AtCut::File { len } if len < status.stx_size)
+                    && (logs.contains(&id) || logs.contains(&file.id))
+            };
             if file.at_cut == AtCut::Elsewhere {
                 doubts.insert(format!("{shown} had been renamed or replaced while the job had it open"));
-            } else if now.is_some_and(|(_, status)| AtCut::of(&status) != file.at_cut) {
+            } else if now.is_some_and(|(id, it)| AtCut::of(&it) != file.at_cut && !has_grown_as_log(id, &it))
+            {
                 doubts.insert(format!("{shown} has another length than when the job was stopped"));
             }
             let fate = now.map_or(Fate::Missing, |(id, Statx { stx_size, stx_mtime, .. })| {

@@ -44,6 +44,13 @@ pub enum Error {
         crate::rollback::some_of(.0, "; ")
     )]
     Copy(BTreeSet<String>),
+    #[error(
+        "the job directory seems to have been moved, and {}. If a copy of the job has run since, a resumed job would give \
+         wrong results, so nothing has been touched. Resume that copy. Or make sure that the files are as the job needs \
+         them, and resume with --accept-wrong-files.",
+        crate::rollback::some_of(.0, "; ")
+    )]
+    Outdated(BTreeSet<String>),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

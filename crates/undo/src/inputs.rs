@@ -8,6 +8,7 @@
 
 use crate::copies::OpenFile;
 use crate::identity::FileId;
+use crate::record::{Record, Was};
 use crate::{Error, Undo, as_path, directory, record, search, undo_log};
 use rustix::fs::{self, AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, Result};
@@ -25,6 +26,8 @@ pub const PIECE: u64 = 256 << 20;
 const ABANDONED_SECONDS: i64 = 120;
 /// A restored rank searches for as long.
 const SEARCH: Duration = Duration::from_secs(10);
+/// A capture searches for as long.
+const BRIEF_SEARCH: Duration = Duration::from_secs(1);
 
 /// The contents that a file had at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +47,14 @@ pub struct Needed {
     pub input: Option<Input>,
     /// The rank cannot go on with other contents, even in the same file.
     pub is_mapped: bool,
+}
+
+impl Needed {
+    /// A rank takes a copy of the job's files for the originals, whatever their times. This one had `version` then.
+    pub(crate) fn in_copy(self, version: (u64, i64, u32)) -> Needed {
+        let input = self.input.map(|it| if self.is_mapped { Input { version, ..it } } else { it });
+        Needed { input, ..self }
+    }
 }
 
 fn hash(file: BorrowedFd, piece: u64, size: u64) -> Result<u128> {
@@ -153,16 +164,16 @@ impl Input {
 
 impl Undo {
     /// Whether a restored rank would find `file`, which was at `path`.
-    fn is_there(&self, file: &OpenFile, path: &Path, Needed { input, is_mapped }: Needed) -> bool {
+    fn is_there(&self, file: &OpenFile, path: &Path, needed: Needed, patience: Duration) -> bool {
+        let Needed { input, is_mapped } = needed;
         let open = |path: &Path, flags| {
             fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
         };
         let is_original = |path: &Path| {
             let now = open(path, OFlags::PATH)
                 .and_then(|it| Input::of(it.as_fd(), FileId::of(it.as_fd()).ok()?).ok());
-            let undo = self.directory.as_os_str().as_encoded_bytes();
             now.is_some_and(|now| {
-                (now.id == file.id || crate::predecessors(undo, now.id).any(|it| it == file.id))
+                self.stands_for(now.id, file.id)
                     && input.is_none_or(|input| !is_mapped || input.version == now.version)
             })
         };
@@ -171,11 +182,35 @@ impl Undo {
         };
         let is_moved = || {
             let began = Instant::now();
-            let entries =
-                search::outwards(path.parent().map(Into::into), []).take_while(|_| began.elapsed() < SEARCH);
+            let entries = search::outwards(path.parent().map(Into::into), [])
+                .take_while(|_| began.elapsed() < patience);
             entries.flatten().any(|entry| entry.inode == file.id.inode && is_original(&entry.path))
         };
         is_original(path) || input.is_some_and(is_copy) || is_moved()
+    }
+
+    /// The first of a rank's `files` that its capture found, and that another process deleted or replaced before `cut`.
+    /// Neither the checkpoint nor the records have such a file. Call after that cut.
+    pub fn first_lost_before_cut(&self, cut: u64, files: &[OpenFile]) -> Result<Option<PathBuf>> {
+        let (undo_log, namespace) = (self.undo_log(cut), crate::copies::mount_namespace());
+        for file in files.iter().filter(|it| it.found_in.is_some() && it.found_in == namespace) {
+            let Some(needed) = file.needed.map(|it| Needed { is_mapped: false, ..it }) else { continue };
+            let path = as_path(&file.path);
+            crate::recording::refresh(path.parent().unwrap_or(path))?;
+            if self.is_there(file, path, needed, Duration::ZERO) {
+                continue;
+            }
+            // A change after the cut comes after its record.
+            crate::recording::refresh(&undo_log.path)?;
+            let comes_back = match undo_log.open(record::key_of_name(&file.path))?.map(|it| it.record) {
+                Some(Record::Name(_, Was::File(id))) => self.stands_for(id.file, file.id),
+                _ => false,
+            };
+            if !comes_back && !self.is_there(file, path, needed, BRIEF_SEARCH) {
+                return Ok(Some(path.into()));
+            }
+        }
+        Ok(None)
     }
 
     /// The first of the `files` that ranks had at `cut` which they would not find again. In a job that `is_copy`, they
@@ -188,9 +223,14 @@ impl Undo {
         sees_own_disks: bool,
     ) -> std::result::Result<Option<PathBuf>, Error> {
         let (past, mut seen) = (if is_copy { None } else { self.past_at(cut)? }, BTreeSet::new());
-        let visible = files.iter().filter(|it| !it.is_on_own_disk || sees_own_disks);
-        let mut all = visible.filter_map(|it| Some((it, self.job.join(as_path(&it.path)), it.needed?)));
-        let missing = all.find(|&(file, ref path, needed)| {
+        let [by_id, by_path] =
+            if is_copy { [Vec::new(), files.to_vec()] } else { self.as_taken_up(cut, files)? };
+        let all = by_id.iter().map(|it| (it, false)).chain(by_path.iter().map(|it| (it, true)));
+        let mut all = all.filter(|(it, _)| !it.is_on_own_disk || sees_own_disks).map(|(it, is_copy)| {
+            let needed = it.needed.unwrap_or(Needed { input: None, is_mapped: false });
+            (it, self.job.join(as_path(&it.path)), needed, is_copy)
+        });
+        let missing = all.find(|&(file, ref path, needed, is_copy)| {
             // What the job has changed since will be put back.
             let is_put_back = past.as_ref().is_some_and(|past| {
                 record::ancestors(&file.path)
@@ -200,7 +240,7 @@ impl Undo {
             });
             seen.insert((file.id, needed.is_mapped))
                 && !is_put_back
-                && !if is_copy { path.exists() } else { self.is_there(file, path, needed) }
+                && !if is_copy { path.exists() } else { self.is_there(file, path, needed, SEARCH) }
         });
         Ok(missing.map(|it| it.1))
     }

@@ -13,22 +13,27 @@
 //! | `outage` | tells the errors of a file server that may pass, and waits them out |
 //! | `own_disks` | lists the changes on disks that only one computer has, which no record can take back |
 //! | `inputs` | knows the files that the job only reads by their contents |
+//! | `locks` | tries the locks that ranks held at an archive |
+//! | `unsynced` | lists what must be synced on own disks before an archive or the job's end |
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `undo_log` | the records of one cut, in the job directory |
 //! | `keeping` | makes the records that a change needs. It runs inside ranks, and makes its own system calls |
 //! | `rolling` | takes the changes back, before a job is resumed |
+//! | `common_logs` | takes the job's lines out of a log that a launcher prints to as well |
 //! | `copies` | decides whether a copy of the job can be resumed, and which of its files is which |
 //! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
 mod attributes;
+mod common_logs;
 pub mod copies;
 pub mod directory;
 mod error;
 pub mod frames;
 pub mod identity;
 pub mod inputs;
+pub mod locks;
 pub mod outage;
 pub mod own_disks;
 mod record;
@@ -40,6 +45,7 @@ mod stale;
 mod tests;
 mod times;
 mod undo_log;
+pub mod unsynced;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
@@ -70,6 +76,7 @@ use std::path::{Path, PathBuf};
 /// JOB/undo/touched   the paths that roll-backs have changed, which machines may have cached
 /// JOB/undo/token     shows whether all this is a copy
 /// JOB/undo/copies    in a copy, which file stands for each that was open
+/// JOB/undo/copied-at the latest cut at which the program's files were taken for copies
 /// JOB/tallies/7      the names once more, so that an `undo` which is empty or out of date shows
 /// JOB/set-aside/     what was in the way
 /// ```
@@ -87,6 +94,7 @@ const OLDEST: &str = "oldest";
 const NEWEST: &str = "newest";
 const HELD: &str = "held";
 const REMADE: &str = "remade";
+const HAS_SUCCESSOR: &str = "has-successor";
 const TALLIES: &str = "tallies";
 
 impl Undo {
@@ -143,6 +151,11 @@ impl Undo {
             .map_err(Error::io("write", &self.directory))
     }
 
+    /// Whether `now` is the file `then`, or a roll-back has made it in the place of that.
+    fn stands_for(&self, now: FileId, then: FileId) -> bool {
+        now == then || predecessors(self.directory.as_os_str().as_bytes(), now).any(|it| it == then)
+    }
+
     fn undo_log(&self, cut: u64) -> undo_log::UndoLog {
         undo_log::UndoLog::new(&self.directory, cut)
     }
@@ -193,6 +206,16 @@ pub fn predecessors(directory: &[u8], now: FileId) -> impl Iterator<Item = FileI
     };
     // Ids that are no proof may come round again.
     std::iter::successors(Some(now), before).skip(1).take(1000)
+}
+
+/// Whether a roll-back has brought the file `then` back as a copy. This does not call the C library.
+pub fn was_remade(directory: &[u8], then: FileId) -> rustix::io::Result<bool> {
+    let mark = remade_mark(as_path(directory), then).with_extension(HAS_SUCCESSOR);
+    Ok(recording::found(directory::open_unnoticed(&mark))?.is_some())
+}
+
+fn boot_id() -> rustix::io::Result<Vec<u8>> {
+    undo_log::read_at(directory::open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)
 }
 
 fn computer() -> Vec<u8> {

@@ -7,7 +7,7 @@ use crate::contact::client::Client;
 use crate::contact::survey::Survey;
 use crate::words::{Result, refusal, say, way_on};
 use regrow_control::{JobState, STOPPED, View, What};
-use regrow_job::{JobDir, Request};
+use regrow_job::{ExitRecord, JobDir, Request};
 use regrow_protocol::roster::{Proposal, Step};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -24,6 +24,9 @@ pub fn stop(path: &Path) -> Result<i32> {
     let job = JobDir::open(path)?;
     let mut survey = Survey::take(&job)?;
     if survey.view.state == JobState::Stopped {
+        if !survey.answered.is_empty() {
+            await_exit_records(&job, &survey.view)?;
+        }
         say(format_args!("the job had been stopped already. {}", way_on::after_failure(&job)));
         return Ok(STOPPED);
     } else if !job.description().protection {
@@ -64,11 +67,35 @@ pub fn stop(path: &Path) -> Result<i32> {
         }
         survey = Survey::take(&job)?;
     }
+    await_exit_records(&job, &survey.view)?;
     console::await_collector(&job);
     // The daemons left before they could. One archive too many does no harm.
     let _ = job.prune_archives(&survey.view.roster.archives.kept);
     say(format_args!("stopped. {}", way_on::after_failure(&job)));
     Ok(STOPPED)
+}
+
+/// A backup may be made as soon as this command returns. So the job directory must show the stop, and have the output
+/// that the ranks' daemons leave before their exit records.
+fn await_exit_records(job: &JobDir, view: &View) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < SILENCE {
+        let survey = Survey::take_among_other_jobs(job)?;
+        let mut hosts = view.roster.hosts.iter().filter_map(|id| view.roster.machines.get(id));
+        if hosts.all(|it| survey.left.contains_key(&it.name) || survey.failed.contains_key(&it.address)) {
+            break;
+        }
+        std::thread::sleep((began.elapsed() / LOOKS).clamp(PAUSE[0], PAUSE[1]));
+    }
+    if let Some(end) = view.roster.end.clone().filter(|_| job.committed_end().is_none())
+        && let Err(cause) = job.write_exit_record(&ExitRecord::of_onlooker("stop", view, end, true))
+    {
+        say(format_args!(
+            "warning: cannot note the stop in {}: {cause}. The job can be resumed, but a copy of it would be refused",
+            job.path().display()
+        ));
+    }
+    Ok(())
 }
 
 fn ask(client: &mut Client, survey: &Survey, step: Step) {

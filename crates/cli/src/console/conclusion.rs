@@ -63,20 +63,17 @@ impl Console {
         // Daemons that were killed, or have their own copy of the directory, leave no exit record here.
         if last.is_none_or(|last| committed && !last.committed) {
             let machine = if ending.is_from_silence { ExitRecord::UNANSWERED } else { "console" };
-            let (machine, view) = (machine.to_owned(), self.view().clone());
-            let exit_record = ExitRecord {
-                machine,
-                view,
-                ranks: Vec::new(),
-                costs: [].into(),
-                end,
-                committed,
-                leases_left: None,
-            };
+            let exit_record = ExitRecord::of_onlooker(machine, self.view(), end, committed);
             // Without it, `regrow status` and `regrow resume` take the job for halted.
             self.despite_outage(&mut is_patient, signals, |console| {
                 console.job.write_exit_record(&exit_record)
             });
+            if self.job.marked_finish().is_some() && self.job.last_exit_record().is_none() {
+                let path = self.job.path().display();
+                say(format_args!(
+                    "the job has finished, but no more than that could be noted in {path}. Is its disk full?"
+                ));
+            }
         }
         if decided.is_some() && !self.job.is_replaced() && matches!(self.job.is_superseded(), Ok(false)) {
             let _ = std::fs::remove_dir_all(self.job.path().join(regrow_undo::READS));

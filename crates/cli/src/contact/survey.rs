@@ -83,6 +83,9 @@ impl Survey {
             }
         }
 
+        if survey.view.roster.end.is_none() {
+            survey.end = job.marked_finish().or(survey.end);
+        }
         if survey.view.events.is_empty() {
             survey.view.events = job.events_on_disk().into();
         }

@@ -53,6 +53,8 @@ pub fn launch(
 ) -> Result<i32> {
     // A default store is this leg's alone, and of no use once its daemons are gone.
     let store = OwnStore(job);
+    // Without this a resume leaves that log whole, or refuses.
+    let _ = job.description().protection.then(|| regrow_undo::Undo::in_job(job.path()).list_own_output());
     let allocation = machines::spanning_allocation(on)?;
     allocation.iter().filter(|_| job.description().protection).for_each(|it| it.warn());
     let mut console = Console::new(job, tag_output)?;

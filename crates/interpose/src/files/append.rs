@@ -47,7 +47,7 @@ impl Session<'_> {
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
             let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
             if made.len < bytes.len() {
-                session.await_lease_to_append(fd, (bytes.len() - made.len) as u64);
+                session.await_lease_to_append(fd, &bytes[made.len..]);
                 session.claim(Stage::Begun, vec![claim.clone()], None);
                 let written = session.write_leased(fd, &bytes[made.len..], None, flag);
                 let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);

@@ -3,22 +3,27 @@
 
 use super::Files;
 use super::location::Location;
+use super::lock_records::{Owner, Strength};
 use super::table::{Kind, State};
 use crate::{Outside, Session};
 use regrow_code::Name;
 use regrow_undo::copies::{Fate, Fates, OpenFile};
 use regrow_undo::inputs::Needed;
+use regrow_undo::locks::HeldLock;
 use std::collections::BTreeSet;
 
 impl Outside {
     /// After [`Session::before_capture`]: each file that a restored rank or its script would have to find by its id.
     pub fn open_files(&self) -> Vec<Vec<u8>> {
         let Files { table, mappings, .. } = &self.files;
-        let open = table.descriptors().map(|fd| &table[fd]);
+        let working_directory = self.files.has_working_directory().then_some(libc::AT_FDCWD);
+        let open = table.descriptors().chain(working_directory).map(|fd| &table[fd]);
         let open = open
             .filter(|it| !it.is_lost && !it.is_copy && it.attributes.is_none() && it.state != State::Scratch);
         let of_script = self.script.needed_files().filter(|it| Name::in_path(&it.at.path).is_none());
-        let mut seen = BTreeSet::new();
+        let (mut seen, locked) = (BTreeSet::new(), table.select(|file| !file.locks.locks.is_empty()));
+        let attached = table.select(|file| file.state == State::Attached && file.captured_version.is_some());
+        let attached = BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id));
         // Of those that have one file, the first knows best where it is.
         (open.map(|it| &it.found).chain(mappings.values().filter_map(|it| it.needed_file())).chain(of_script))
             .filter(|it| matches!(it.kind, Kind::Regular | Kind::Input | Kind::Directory))
@@ -27,7 +32,16 @@ impl Outside {
                 let is_mapped =
                     mappings.values().any(|mapping| mapping.is_of(it.shown) && mapping.needs_same_contents());
                 let needed = (it.kind != Kind::Directory).then_some(Needed { input: it.input, is_mapped });
-                OpenFile::encode(it.at.id, &it.at.path, it.at.host.is_some(), needed)
+                let descriptions =
+                    locked.iter().map(|&fd| &table[fd]).filter(|file| file.found.at.id == it.at.id);
+                let locks = descriptions.flat_map(|file| &file.locks.locks).map(|lock| HeldLock {
+                    range: (lock.owner != Owner::Flock).then(|| lock.range.clone()),
+                    is_exclusive: lock.strength == Strength::Exclusive,
+                });
+                OpenFile::new(it.at.id, &it.at.path, it.at.host.is_some(), needed)
+                    .locked(locks.collect())
+                    .just_found(attached.contains(&it.at.id))
+                    .encode()
             })
             .collect()
     }

@@ -105,6 +105,14 @@ impl Session<'_> {
     /// The rank has been restored from an archive. A copy that it may write, and that nobody else reads, is a scratch file.
     pub(super) fn take_up_copies(&mut self) {
         let is_new = |file: &File| file.state != State::Scratch && file.remains.is_some() && !file.is_copy;
+        // A capture that came late may have found it deleted after the cut. The resume has then brought it back for all ranks.
+        for fd in self.outside.files.table.select(is_new) {
+            let (undo, id) = (Board(borrow(fd::BOARD)).undo(), self.outside.files.table[fd].found.at.id);
+            if self.in_job_directory(|_| regrow_undo::was_remade(&undo, id)) {
+                let file = &mut self.outside.files.table[fd];
+                (file.is_lost, file.remains) = (false, None);
+            }
+        }
         for fd in self.outside.files.table.select(|file| is_new(file) && file.is_writable()) {
             let files = &mut self.outside.files;
             let (own, shown) =

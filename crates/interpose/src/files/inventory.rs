@@ -10,6 +10,7 @@ use super::{Place, flags_of, is_in_system, join, parent, second_place, show};
 use crate::script::{is_a_file, named_file};
 use crate::syscall::{Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;
+use crate::undoing::unsynced;
 use libc::*;
 use regrow_shm::Board;
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
@@ -58,12 +59,12 @@ pub(super) fn with_lists<T>(
         .map_err(|errno| crate::undoing::as_outage_if_away(board, errno))
 }
 
-pub(super) fn viewer(board: &Board<BorrowedFd>) -> Viewer {
+pub(crate) fn viewer(board: &Board<BorrowedFd>) -> Viewer {
     Viewer { job: parent(&board.undo()).into(), leg: board.leg(), host: this_host(), group: board.group() }
 }
 
 /// Whether the name could be a result. Python makes its caches again, and OpenMP's runtimes their marks.
-pub(super) fn counts(path: &[u8]) -> bool {
+pub(crate) fn counts(path: &[u8]) -> bool {
     path.starts_with(b"/")
         && is_a_file(path)
         && !path.windows(21).any(|part| part == b"__KMP_REGISTERED_LIB_")
@@ -352,10 +353,30 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
     Ok(())
 }
 
+fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
+    if matches!(call.number, SYS_execve | SYS_execveat) || !crate::script::may_change(call, Some(place)) {
+        return;
+    }
+    for place in [place].into_iter().chain(second_place(call)) {
+        let path = match call.path(place.argument) {
+            [] => path_of(place.directory),
+            _ => named(call, place, false),
+        };
+        let kind = rustix::fs::lstat(&path[..]).map(|it| it.st_mode & S_IFMT);
+        unsynced::note(board, &path, is_rename(call) && kind == Ok(S_IFDIR));
+        if kind == Ok(S_IFLNK) {
+            unsynced::note(board, &named(call, place, true), false);
+        }
+    }
+}
+
 /// Comes before a call that may change a name.
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
     match crate::route::place_of(call).filter(|_| board.lists_own_disks()) {
-        Some(place) => append(board, cut, changes(call, place, &viewer(board))),
+        Some(place) => {
+            note_unsynced(board, call, place);
+            append(board, cut, changes(call, place, &viewer(board)))
+        }
         None => Ok(()),
     }
 }
@@ -369,6 +390,7 @@ pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Re
     let digest = super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here()));
     let may_be_own = |system| is_own_disk(system) || !is_shared(system) && viewer(board).may_be_own(&path);
     if slot.load(Relaxed) != digest && counts(&path) && system_of(borrow(fd)).is_ok_and(may_be_own) {
+        unsynced::note(board, &path, false);
         append(board, cut, vec![(path, Change::Written)])?;
     }
     slot.store(digest, Relaxed);

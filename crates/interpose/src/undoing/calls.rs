@@ -24,6 +24,11 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
         return keep_for_path(recorder, call, place);
     }
     let Some((fd, range)) = changed_through_descriptor(call) else { return Ok(()) };
+    if range.is_empty()
+        && matches!(call.number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2)
+    {
+        recorder.before_logging(borrow(fd), || crate::files::bytes_written_by(call))?;
+    }
     recorder.before_changing(borrow(fd), range.clone(), length_after(call, range))
 }
 

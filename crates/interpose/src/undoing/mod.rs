@@ -7,6 +7,7 @@
 pub mod calls;
 pub mod others;
 pub mod times;
+pub mod unsynced;
 
 use crate::Session;
 use crate::outage::is_outage;
@@ -78,9 +79,12 @@ impl Session<'_> {
         self.await_lease_keeping(|recorder| recorder.before_writing(borrow(fd), range.clone()));
     }
 
-    pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, len: u64) {
+    pub(crate) fn await_lease_to_append(&mut self, fd: RawFd, bytes: &[u8]) {
         self.list_before_change(fd);
-        self.await_lease_keeping(|recorder| recorder.before_appending(borrow(fd), len));
+        self.await_lease_keeping(|recorder| {
+            recorder.before_logging(borrow(fd), || bytes.into())?;
+            recorder.before_appending(borrow(fd), bytes.len() as u64)
+        });
     }
 
     /// Makes a resume refuse, because of a change that no record can take back.

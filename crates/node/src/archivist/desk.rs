@@ -16,14 +16,13 @@ use regrow_undo::outage::{may_pass, outlast, wait_out};
 use regrow_vault::{Checksums, Progress, Source, with_patience};
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Receiver;
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How many ranks' parts a machine writes at once. One core compresses less than a disk takes.
 const WRITERS: usize = 4;
@@ -31,7 +30,7 @@ const WRITERS: usize = 4;
 /// Only writes overlap, so nothing is written after it has been discarded.
 pub enum ArchiveTask {
     Write { part: Part, id: CheckpointId, checkpoint: Fetched },
-    SyncOwnDisk { archive: u64 },
+    SyncOwnDisks { archive: u64, may_lack: bool },
     Publish(Index),
     Discard { archive: u64, all: bool },
     Prune(Vec<Archived>),
@@ -77,9 +76,9 @@ impl Desk {
                     }
                     continue;
                 }
-                ArchiveTask::SyncOwnDisk { archive } => {
-                    if let Err(cause) = self.sync_own_disk(archive) {
-                        self.fail(archive, format!("cannot sync the working directory: {cause}"));
+                ArchiveTask::SyncOwnDisks { archive, may_lack } => {
+                    if let Err(cause) = crate::unsynced::sync(&self.job, may_lack) {
+                        self.fail(archive, format!("cannot sync {cause}"));
                         self.discarded.fetch_max(archive, Ordering::Relaxed);
                     }
                     continue;
@@ -146,14 +145,23 @@ impl Desk {
         }
     }
 
-    fn write(&self, Part { archive, is_last, open_files }: Part, id: CheckpointId, checkpoint: Fetched) {
+    fn write(
+        &self,
+        Part { archive, is_last, open_files, user_signals }: Part,
+        id: CheckpointId,
+        checkpoint: Fetched,
+    ) {
         let is_wanted = || archive > self.discarded.load(Ordering::Relaxed);
         let directory = self.job.own_archive(archive);
         let (source, printed) = (checkpoint.pin(), printed(&checkpoint.manifest));
         let read = |buffer: &mut [u8], at| source.read_at(buffer, at);
+        // An error here is the write's to report.
+        if let Ok(Some(path)) = Undo::in_job(self.job.path()).first_lost_before_cut(archive, &open_files) {
+            return (self.notify)(Done::LostFile { archive, rank: id.rank, path });
+        }
         let write = |_| {
             let open_files = Undo::in_job(self.job.path()).look_at(&open_files, is_last)?;
-            let state = RankState { number: id.number, printed, open_files };
+            let state = RankState { number: id.number, printed, open_files, user_signals };
             let file = directory.write_part(id.rank, state, source.len(), read, is_wanted)?;
             if !is_last {
                 // It may never be read, and would push the program's files out of memory.
@@ -197,22 +205,6 @@ impl Desk {
             ),
             Err(cause) => self.fail(number, format!("cannot complete it in {path}: {cause}")),
         }
-    }
-
-    /// A capture syncs what its rank has written. What children, scripts and ranks that have ended wrote to this
-    /// computer's own disk is left in its cache, which is safe enough until the power fails. This also waits for
-    /// all that other programs have written there, which has taken minutes, so it is done only for those.
-    fn sync_own_disk(&self, archive: u64) -> io::Result<()> {
-        self.job.description().working_directories().into_iter().try_for_each(|cwd| match File::open(cwd) {
-            Ok(directory) if regrow_undo::is_on_own_disk(directory.as_fd()) => {
-                let began = Instant::now();
-                tracing::info!("archive {archive} waits for a sync of the whole disk of {}", cwd.display());
-                rustix::fs::syncfs(directory)?;
-                tracing::info!("that disk has been synced, in {:.1} s", began.elapsed().as_secs_f64());
-                Ok(())
-            }
-            _ => Ok(()),
-        })
     }
 
     fn fail(&self, number: u64, reason: String) {

@@ -3,6 +3,7 @@
 #[expect(clippy::disallowed_methods, reason = "all that it offers needs a `Blocking`")]
 mod desk;
 mod fence;
+mod late_captures;
 mod scrub;
 
 pub use fence::Fence;
@@ -25,8 +26,21 @@ use std::sync::mpsc::{self, Sender};
 
 /// What has been done in the background. Failures go straight to the consensus group.
 pub enum Done {
-    Written { archive: u64, rank: Rank },
-    Loaded { incarnation_id: IncarnationId, number: u64, checkpoint: Fetched },
+    Written {
+        archive: u64,
+        rank: Rank,
+    },
+    /// The rank's part has not been written, since it needs a file that was deleted between its capture and the cut.
+    LostFile {
+        archive: u64,
+        rank: Rank,
+        path: PathBuf,
+    },
+    Loaded {
+        incarnation_id: IncarnationId,
+        number: u64,
+        checkpoint: Fetched,
+    },
 }
 
 /// What goes into an archive with a rank's checkpoint.
@@ -35,6 +49,7 @@ pub struct Part {
     /// The job stops with it.
     pub is_last: bool,
     pub open_files: Vec<regrow_undo::copies::OpenFile>,
+    pub user_signals: [u64; 2],
 }
 
 pub struct Archivist {
@@ -42,8 +57,9 @@ pub struct Archivist {
     tasks: Sender<ArchiveTask>,
     /// The checkpoints that are being fetched from vaults, and for which archive.
     awaited: BTreeMap<CheckpointId, Part>,
-    /// The latest archive for which the disk has been synced. Once is enough, since that comes after the cut.
-    synced_for: u64,
+    /// The latest archive for which the disks have been synced, and whether whole. Once is enough, since that comes after the cut.
+    synced_for: (u64, bool),
+    pub late_captures: late_captures::LateCaptures,
 }
 
 impl Archivist {
@@ -63,13 +79,20 @@ impl Archivist {
         blocking::spawn("archive-scrub", move |_blocking| {
             Scrubber { job: &job, member: &member, me, _blocking }.run()
         })?;
-        Ok(Archivist { desk, tasks, awaited: BTreeMap::new(), synced_for: 0 })
+        Ok(Archivist {
+            desk,
+            tasks,
+            awaited: BTreeMap::new(),
+            synced_for: (0, false),
+            late_captures: Default::default(),
+        })
     }
 
-    /// Call before `expect`, for a rank that has exited, or has had children or a script.
-    pub fn sync_own_disk(&mut self, archive: u64) {
-        if std::mem::replace(&mut self.synced_for, archive) != archive {
-            self.assign(ArchiveTask::SyncOwnDisk { archive });
+    /// Call before `expect`. The list of changes `may_lack` some if the rank has exited, or has had children or a script.
+    pub fn sync_own_disks(&mut self, archive: u64, may_lack: bool) {
+        if self.synced_for < (archive, may_lack) {
+            self.synced_for = (archive, may_lack);
+            self.assign(ArchiveTask::SyncOwnDisks { archive, may_lack });
         }
     }
 

@@ -339,6 +339,9 @@ impl EventLoop {
                 rank_process.log.collect_spilled(now);
             }
             rank_process.tend_log(&self.spiller, now, || self.machine.received_backlog(rank), &mut self.news);
+            if self.state.archivist.late_captures.take_due(rank_process.incarnation_id, now) {
+                rank_process.request_capture();
+            }
             rank_process.offer_signals(&self.state.job, &self.state.roster, now, &mut self.news);
             self.pass_on_news(rank, now);
         }

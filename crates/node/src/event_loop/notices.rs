@@ -31,6 +31,20 @@ impl EventLoop {
             Notice::Vault(event) => self.machine.handle_vault(event, now, world!(self)),
             Notice::Fetch { id, from, outcome } => self.handle_fetch(id, from, outcome, now),
             Notice::Archive(Done::Written { archive, rank }) => self.machine.handle_copy(archive, rank, true),
+            Notice::Archive(Done::LostFile { archive, rank, path }) => {
+                /// After so many attempts, a stop is refused.
+                const MOST_FAILURES: u32 = 6;
+                self.state.archivist.late_captures.ranks.insert(rank);
+                let reason = format!(
+                    "{} was deleted or replaced just after rank {rank} had been captured with it open",
+                    path.display()
+                );
+                self.state.archivist.give_up(
+                    archive,
+                    reason,
+                    self.state.roster.archives.failures >= MOST_FAILURES,
+                );
+            }
             Notice::Archive(Done::Loaded { incarnation_id, number, checkpoint }) => {
                 if self.machine.handle_loaded(incarnation_id, number, &checkpoint.manifest) {
                     self.state.fetched.insert(incarnation_id.rank, checkpoint);

@@ -3,6 +3,7 @@
 use super::RankProcess;
 use crate::blocking::{self, Blocking, Job};
 use crate::member::Member;
+use crate::unsynced::has_unlisted;
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::{Doubt, Proposal, Roster};
 use regrow_shm::Board;
@@ -111,17 +112,30 @@ fn lost_at_end(
 }
 
 impl RankProcess {
-    /// Proposes the rank's exit or abort. If any rank may have moved, a doubt about the files that were lost comes first.
+    /// Proposes the rank's exit or abort, once its files will outlast a power cut.
+    /// If any rank may have moved, a doubt about the files that were lost comes first.
     #[expect(clippy::disallowed_methods, reason = "a thread of its own waits")]
     pub fn propose_exit(&self, exit: Proposal, job: &Job, member: &Member) {
-        if self.board.ranks_here() == 0 {
+        // On loopback the board does not show changes beside the job directory. Nor does it show a predecessor's.
+        let board = &self.board;
+        let is_untouched =
+            board.has_real_address() && board.incarnation() == 0 && !board.is_own_disk_in_use();
+        let needs_sync = job.description().protection && (!is_untouched || has_unlisted(board));
+        if board.ranks_here() == 0 && !needs_sync {
             return member.propose(exit);
         }
         let (job, member, board) = (job.clone(), member.clone(), self.board.0.try_clone().map(Board));
         let check = |board: Board<File>| {
             blocking::spawn("lost files", move |blocking| {
                 let is_abort = matches!(exit, Proposal::Abort { .. });
-                if let Some(text) = lost_at_end(&job, &board, &member.view().roster, is_abort, blocking) {
+                let synced =
+                    needs_sync.then(|| crate::unsynced::sync(job.directory(blocking), has_unlisted(&board)));
+                let unsynced = synced
+                    .and_then(Result::err)
+                    .map(|cause| format!("has ended, and its files could not all be stored: {cause}"));
+                let lost = (board.ranks_here() != 0)
+                    .then(|| lost_at_end(&job, &board, &member.view().roster, is_abort, blocking));
+                for text in unsynced.into_iter().chain(lost.flatten()) {
                     let doubt = Doubt { rank: board.rank(), text };
                     member.propose(Proposal::Doubt(doubt.clone()));
                     while member.view().roster.lacks(&doubt) && member.view().roster.end.is_none() {

@@ -18,17 +18,27 @@ const IN_REPLAY: Duration = Duration::from_secs(60);
 pub struct Offers {
     pending_since: [Option<Time>; 2],
     progress: u64,
+    at_capture: [u64; 2],
     pub has_new_ground: bool,
 }
 
 impl RankProcess {
+    pub fn note_captured_signals(&mut self) {
+        self.offers.at_capture = self.link.user_signals().posted();
+    }
+
+    /// The latest of each kind that had been offered at the rank's latest capture.
+    pub fn captured_signals(&self) -> [u64; 2] {
+        self.offers.at_capture
+    }
+
     pub fn offer_signals(&mut self, job: &crate::blocking::Job, roster: &Roster, now: Time, news: &mut News) {
-        let mut is_pending = false;
-        for (kind, count) in roster.user_signals.into_iter().enumerate().filter(|&(_, count)| count > 0) {
+        let owed = job.description().resumed.as_ref().map_or([0; 2], |it| it.user_signals);
+        for (kind, count) in roster.user_signals.into_iter().enumerate() {
+            self.link.post_signal(kind, (owed[kind] >> 32) as u32, owed[kind] as u32);
             self.link.post_signal(kind, job.leg(), count);
-            is_pending |= self.link.user_signals().is_pending(kind);
         }
-        if !is_pending {
+        if !(0..USER_SIGNALS.len()).any(|kind| self.link.user_signals().is_pending(kind)) {
             self.offers.pending_since = [None; 2];
             return;
         }
@@ -47,7 +57,10 @@ impl RankProcess {
                 continue;
             };
             let (waited, is_protected) = (now - *since.get_or_insert(now), job.description().protection);
-            if signals.is_fatal(kind) {
+            if signals.is_fatal(kind) && roster.user_signals[kind] == 0 {
+                // It is from before the archive, and would end every leg that goes on from there.
+                signals.take(kind);
+            } else if signals.is_fatal(kind) {
                 // A restart would only meet the same signal.
                 news.proposals.extend((waited >= TO_HANDLE).then_some(Proposal::Interrupt { signal }));
                 since.take_if(|_| waited >= TO_HANDLE);

@@ -37,7 +37,8 @@ pub struct UndoRecorder {
     undo_log: UndoLog,
     spans_hosts: bool,
     may_be_remote: bool,
-    has_created_undo_log: bool,
+    /// They are read as the undo log is made.
+    common_logs: Option<BTreeSet<crate::identity::FileId>>,
     /// Whether the change in hand depends on a record that may not last yet.
     owes_sync: bool,
     untallied: Vec<Key>,
@@ -109,9 +110,10 @@ impl UndoRecorder {
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {
             self.in_own_directory(|recorder| {
-                if !recorder.has_created_undo_log {
+                if recorder.common_logs.is_none() {
                     recorder.undo_log.create()?;
-                    recorder.has_created_undo_log = true;
+                    let job = recorder.undo_log.path.ancestors().nth(2).unwrap_or(&recorder.undo_log.path);
+                    recorder.common_logs = Some(crate::common_logs::listed_in(job)?);
                 }
                 keep(recorder)?;
                 recorder.sync()

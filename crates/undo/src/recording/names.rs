@@ -8,7 +8,7 @@ use super::contents::ALL;
 use super::looking::{At, Reach, follow, found, look};
 use super::shares::{BROUGHT, Length, MADE};
 use crate::attributes::Attributes;
-use crate::directory::{list, open_unnoticed};
+use crate::directory::list;
 use crate::record::{Record, Times, Was, ancestors, digest_of_names, key_of_name, key_of_times, parent};
 use crate::{Changed, as_path};
 use rustix::fs::{self, Access, FileType};
@@ -39,6 +39,12 @@ type Resolve = fn(&mut UndoRecorder, &[u8]) -> Result<Option<Vec<u8>>>;
 /// A name that the job tries for in vain may be somebody else's by the time of a roll-back.
 fn may_change(path: &[u8]) -> bool {
     !matches!(fs::access(parent(path), Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS))
+}
+
+/// Whether it is a valid name, in a directory that is there.
+fn can_be_made(path: &[u8]) -> Result<bool> {
+    let is_too_long = fs::lstat(path).err() == Some(Errno::NAMETOOLONG);
+    Ok(!is_too_long && follow(parent(path))?.is_some_and(|it| it.kind.is_dir()))
 }
 
 impl UndoRecorder {
@@ -297,7 +303,7 @@ impl UndoRecorder {
         let record = Record::OnComputer(path.to_vec(), crate::computer());
         match (self.undo_log.has(record.key())?, exists, fate) {
             (true, _, Fate::Removed) => found(fs::unlink(self.undo_log.path_of(record.key()))).map(drop),
-            (false, false, Fate::Made) => {
+            (false, false, Fate::Made) if can_be_made(path)? => {
                 self.owes_sync = true;
                 self.undo_log.put(&record, []).map(drop)
             }
@@ -312,9 +318,7 @@ impl UndoRecorder {
         if self.has_noted_own_disk {
             return Ok(());
         }
-        let computer =
-            crate::undo_log::read_at(open_unnoticed("/proc/sys/kernel/random/boot_id".as_ref())?, 0, 36)?;
-        let stray = Record::Stray(path.to_vec(), computer);
+        let stray = Record::Stray(path.to_vec(), crate::boot_id()?);
         match (self.undo_log.has(stray.key())?, exists, fate) {
             (true, _, Fate::Removed) => found(fs::unlink(self.undo_log.path_of(stray.key()))).map(drop),
             (false, true, _) => {
@@ -324,7 +328,8 @@ impl UndoRecorder {
                     as_path(path).display()
                 ))
             }
-            (false, false, Fate::Made) => {
+            // Without its directory the call will fail, unless that is made first. That then has a record.
+            (false, false, Fate::Made) if can_be_made(path)? => {
                 self.owes_sync = true;
                 self.undo_log.put(&stray, []).map(drop)
             }

@@ -13,6 +13,8 @@
 
 use super::UndoRecorder;
 use super::looking::{Reach, Seen, found, glance};
+use crate::common_logs::{APPENDS, Append};
+use crate::frames::frame;
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, digest, key_of_name};
 use crate::{At, directory};
@@ -131,6 +133,10 @@ impl Share {
         grown.min(kept.max(self.reach)).saturating_add(self.appended).min(net)
     }
 
+    pub fn is_within_appends(self, len: u64) -> bool {
+        self.appended <= len && self.grown == 0 && !self.has_truncated
+    }
+
     fn name(self, token: Key) -> String {
         let Share { appended, grown, reach, least, has_truncated, is_in_order, .. } = self;
         format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{is_in_order}.{SHARE}")
@@ -175,6 +181,33 @@ fn cached_len(file: BorrowedFd) -> Result<u64> {
 }
 
 impl UndoRecorder {
+    /// `bytes` are about to be appended. It comes before the other records of that, and matters for a [common log](crate::common_logs).
+    pub fn before_logging(&mut self, file: BorrowedFd, bytes: impl FnOnce() -> Vec<u8>) -> Result<()> {
+        if self.common_logs.as_ref().is_some_and(|logs| logs.is_empty()) {
+            return Ok(());
+        }
+        let Ok((fs::FileType::RegularFile, _, inode)) = glance(file) else { return Ok(()) };
+        if self.common_logs.is_none() {
+            self.durably(|_| Ok(()))?;
+        }
+        let mut logs = self.common_logs.iter().flatten();
+        let Some(&id) = logs.find(|&&it| it.inode == inode && FileId::of(file) == Ok(it)) else {
+            return Ok(());
+        };
+        let entry = frame(&Append::of(&bytes(), cached_len(file)?));
+        self.durably(|recorder| {
+            // Appends from two clients of NFS can overlap.
+            let path = recorder
+                .path_of_mark(key_of_share(id), &format!("{:032x}.{APPENDS}", digest(&crate::boot_id()?)));
+            let flags = fs::OFlags::CREATE | fs::OFlags::WRONLY | fs::OFlags::APPEND | fs::OFlags::CLOEXEC;
+            let list = fs::open(path, flags, fs::Mode::RUSR | fs::Mode::WUSR)?;
+            match rustix::io::write(&list, &entry)? == entry.len() {
+                true => fs::fdatasync(list),
+                false => Err(rustix::io::Errno::NOSPC),
+            }
+        })
+    }
+
     /// A program is about to start with this as its `stderr`, where the dynamic loader complains by its own system calls.
     pub fn before_loading(&mut self, errors: BorrowedFd) -> Result<()> {
         let Some((key, kind)) = loading(errors) else { return Ok(()) };

@@ -66,6 +66,24 @@ impl Aside {
         }
     }
 
+    /// Copies these blocks to the same places in a file that has holes elsewhere. Somebody else may have written in them too.
+    pub fn copy_blocks(&mut self, path: &Path, blocks: Vec<u64>) -> Result<(), Error> {
+        let mut copy = || {
+            let from = File::open(path)?;
+            let mut name = path.as_os_str().to_owned();
+            name.push(".changed-parts");
+            let to = File::create_new(self.place_for(name.as_ref())?)?;
+            for start in blocks.iter().map(|index| index * BLOCK) {
+                to.write_all_at(&read_at(&from, start, BLOCK)?, start)?;
+            }
+            to.sync_all()
+        };
+        match if blocks.is_empty() { Ok(()) } else { copy() } {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            copied => copied.map_err(Error::io("set aside the changed parts of", path)),
+        }
+    }
+
     /// Says where things are, if there are any.
     pub fn finish(self) -> Result<Option<PathBuf>, Error> {
         let Some((directory, list)) = self.opened else { return Ok(None) };

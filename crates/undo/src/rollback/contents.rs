@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
-/// A file that somebody may have edited by hand is no larger, and a copy of it costs little.
+/// Of a larger file only the parts that are written over or cut off are set aside.
 const LARGEST_COPIED_ASIDE: u64 = 16 << 20;
 
 impl Rolling<'_> {
@@ -21,11 +21,16 @@ impl Rolling<'_> {
                 |path: &&Vec<u8>| self.past.stays(file, path) || self.report.put_back.contains(as_path(path));
             let Some(path) = file.names.iter().find(is_back).map(|it| as_path(it)) else { continue };
             let found = fs::metadata(path).map_err(Error::io("look at", path))?;
-            if !is_remade && (found.len() != file.original.len || self.differs(file, path)) {
+            if !is_remade
+                && (found.len() != file.original.len || self.changed_blocks(file, path).next().is_some())
+            {
                 if found.len() <= LARGEST_COPIED_ASIDE {
                     self.aside.copy(path)?;
-                } else if found.len() > file.original.len {
-                    self.aside.copy_end(path, file.original.len)?;
+                } else {
+                    self.aside.copy_blocks(path, self.changed_blocks(file, path).collect())?;
+                    if found.len() > file.original.len {
+                        self.aside.copy_end(path, file.original.len)?;
+                    }
                 }
                 // What it held at the cut may have been private.
                 let _ = fs::set_permissions(
@@ -42,13 +47,22 @@ impl Rolling<'_> {
         Ok(())
     }
 
-    fn differs(&self, file: &File, path: &Path) -> bool {
+    pub(super) fn restore_common_logs(&mut self) -> Result<(), Error> {
+        for (path, (len, appends)) in self.past.common_logs.iter().filter(|(_, (_, it))| !it.is_empty()) {
+            self.aside.copy_end(path, *len)?;
+            crate::common_logs::take_out(path, *len, appends).map_err(Error::io("put back", path))?;
+            self.report.put_back.insert(path.clone());
+        }
+        Ok(())
+    }
+
+    fn changed_blocks(&self, file: &File, path: &Path) -> impl Iterator<Item = u64> {
         let opened = fs::File::open(path);
-        let is_same = |index: u64| {
+        let is_same = move |index: u64| {
             let now = opened.as_ref().ok().and_then(|it| read_at(it, index * BLOCK, BLOCK).ok());
             now.is_some() && now == self.past.block(file, index).ok()
         };
-        !file.blocks_from(0).filter(|&index| file.has_block(index)).all(is_same)
+        file.blocks_from(0).filter(move |&index| file.has_block(index) && !is_same(index))
     }
 
     pub(super) fn fill(&self, file: &File, opened: &fs::File) -> io::Result<()> {

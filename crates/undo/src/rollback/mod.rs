@@ -66,7 +66,9 @@ impl Undo {
         if let Some(mut past) = self.past_at(cut)? {
             past.check(self, on_doubt)?;
             let of_files = past.files.values().flat_map(|file| file.names.iter().chain(&file.places));
-            self.note_touched(past.names.keys().chain(of_files))?;
+            let logs =
+                Vec::from_iter(past.common_logs.keys().map(|it| it.as_os_str().as_encoded_bytes().to_vec()));
+            self.note_touched(past.names.keys().chain(of_files).chain(&logs))?;
             self.set_bound(NEWEST, cut)?;
             past.hold(self)?;
             // A link may have been refused where one was expected.
@@ -98,6 +100,7 @@ impl Rolling<'_> {
         rolling.remove_later_names()?;
         rolling.restore_names()?;
         rolling.restore_contents()?;
+        rolling.restore_common_logs()?;
         rolling.finish_names()?;
         rolling.restore_times_of_directories()?;
         rolling.report.set_aside_in = rolling.aside.finish()?;

@@ -156,6 +156,9 @@ impl Rolling<'_> {
         let marks = mark.parent().expect("a mark is in a directory");
         fs::create_dir_all(marks)?;
         self.unsynced.extend([marks.into(), self.undo.directory.clone()]);
+        fs::File::create(
+            crate::remade_mark(&self.undo.directory, then).with_extension(crate::HAS_SUCCESSOR),
+        )?;
         fs::write(&mark, postcard::to_stdvec(&then).expect("a Vec has room"))?;
         crate::sync(&mark)
     }

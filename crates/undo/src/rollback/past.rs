@@ -51,6 +51,8 @@ pub struct Past {
     pub shares: Shares,
     /// Logs that the job has added to, and that stay as they are.
     pub spared: BTreeSet<PathBuf>,
+    /// Those that lose only the job's appends, with their lengths at the cut.
+    pub common_logs: BTreeMap<PathBuf, (u64, Vec<crate::common_logs::Append>)>,
 }
 
 /// What is at `path`, which is not followed if it is a symbolic link.
@@ -90,9 +92,21 @@ impl Past {
     pub fn read(undo: &Undo, cut: u64) -> Result<Past, Error> {
         let cuts = [cut].into_iter().chain(undo.cuts()?.into_iter().filter(|&it| it > cut));
         let undo_logs = cuts.map(|cut| undo.undo_log(cut)).collect();
-        let (names, files, entered, modified, mounts, remote, unseen, shares, spared) = Default::default();
-        let mut past =
-            Past { undo_logs, names, files, entered, modified, mounts, remote, unseen, shares, spared };
+        let (names, files, entered, modified, mounts, remote, unseen, shares, spared, common_logs) =
+            Default::default();
+        let mut past = Past {
+            undo_logs,
+            names,
+            files,
+            entered,
+            modified,
+            mounts,
+            remote,
+            unseen,
+            shares,
+            spared,
+            common_logs,
+        };
         past.shares.is_interrupted = undo.bound(crate::NEWEST)?.is_some();
         (0..past.undo_logs.len()).try_for_each(|undo_log| past.add(undo_log))?;
         for (path, name) in &past.names {
@@ -129,7 +143,7 @@ impl Past {
             }
         }
         past.files = files;
-        past.spare_own_log();
+        past.set_logs_apart(&undo.common_logs()?);
         Ok(past)
     }
 

@@ -28,7 +28,7 @@ impl Report {
         }
         if let Some(directory) = self.set_aside_in.as_ref().map(|it| it.display()) {
             let what = match self.set_aside.is_empty() {
-                true => "the later versions of small files, or the ends of large ones,".into(),
+                true => "the later versions of small files, or the changed parts of large ones,".into(),
                 false => format!("what was made after the archive ({})", some_paths(&self.set_aside)),
             };
             lines.push(format!("set aside {what} in {directory}, which you may delete"));

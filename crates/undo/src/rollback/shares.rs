@@ -1,6 +1,7 @@
 //! A roll-back removes only bytes that the job's marks account for. This finds the others.
 
 use super::past::{Past, identify};
+use crate::common_logs::{APPENDS, Append, own_output};
 use crate::identity::FileId;
 use crate::record::{Key, Was, key_of_name};
 use crate::recording::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state};
@@ -8,7 +9,6 @@ use crate::{Error, as_path, directory};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -32,6 +32,7 @@ pub struct Shares {
     remade: BTreeMap<Key, u64>,
     /// The file's path, and where the dynamic loader may have begun to write.
     loading: BTreeMap<Key, (PathBuf, BTreeSet<u64>)>,
+    appends: BTreeMap<Key, Vec<Append>>,
     made: BTreeSet<Key>,
     brought: BTreeSet<Key>,
     /// A roll-back has been cut short, so a file may be partly put back.
@@ -59,11 +60,22 @@ impl Shares {
                 let path = fs::read_link(marks.join(as_path(name))).ok()?;
                 self.loading.entry(key).or_insert((path, BTreeSet::new())).1.insert(len.parse().ok()?);
             }
+            [_, APPENDS] => {
+                let mut bytes = fs::read(marks.join(as_path(name))).ok()?;
+                self.appends.entry(key).or_default().extend(crate::frames::frames::<Append>(&mut bytes));
+            }
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
             _ => {}
         }
         Some(())
+    }
+
+    /// `None` unless they are all that the job has done to the file's length.
+    fn appends_to(&self, id: FileId) -> Option<&[Append]> {
+        let appends = self.appends.get(&key_of_share(id)).map_or(&[][..], Vec::as_slice);
+        let share = self.lengths.get(&key_of_share(id)).copied().unwrap_or_default();
+        share.is_within_appends(appends.iter().map(|it| it.len as u64).sum()).then_some(appends)
     }
 
     /// Whether the file at `path`, which began with `old` bytes, is longer than the job can have made it.
@@ -111,11 +123,6 @@ fn is_made_by_system(path: &[u8]) -> bool {
     is_core || crate::recording::is_hidden(path)
 }
 
-/// The files to which this process prints.
-fn own_output() -> Vec<FileId> {
-    [std::io::stdout().as_fd(), std::io::stderr().as_fd()].into_iter().flat_map(FileId::of).collect()
-}
-
 impl Past {
     /// A file that has come back with another inode is a new one to the records, and all that it holds is the job's.
     pub fn mark_remade(&self) -> Result<(), Error> {
@@ -133,19 +140,24 @@ impl Past {
         Ok(())
     }
 
-    /// The resume's own log, such as a batch job's, has lines of the launcher's and the scheduler's that have no marks.
-    /// If ranks have added to it too, it stays whole. Their lines then appear again, as the job's output does.
-    pub fn spare_own_log(&mut self) {
-        let own = own_output();
+    /// Sets the [common `logs`](crate::common_logs) apart that both the job and others have added to. One stays whole if
+    /// the job's part is not known, as when no launcher had printed there before this resume.
+    pub fn set_logs_apart(&mut self, logs: &BTreeSet<FileId>) {
         let is_log = |file: &super::past::File| {
             let (id, path) = (file.original.id.file, &file.original.path);
-            own.contains(&id)
+            logs.contains(&id)
+                && (own_output().contains(&id) || self.shares.appends_to(id).is_some())
                 && (file.whole, file.blocks.len()) == (None, 0)
                 && file.names.iter().all(|name| self.is_untouched(name) && file.places.contains(name))
                 && self.shares.has_more(id, path, file.original.len)
         };
         for id in Vec::from_iter(self.files.values().filter(|it| is_log(it)).map(|it| it.original.id)) {
-            self.spared.extend(self.files.remove(&id).map(|file| as_path(&file.original.path).into()));
+            let original = self.files.remove(&id).expect("it was listed").original;
+            let path = as_path(&original.path).into();
+            match self.shares.appends_to(id.file) {
+                Some(appends) => _ = self.common_logs.insert(path, (original.len, appends.to_vec())),
+                None => _ = self.spared.insert(path),
+            }
         }
     }
 

@@ -15,8 +15,10 @@ pub struct Files {
     pub(super) undo: Undo,
     cut: u64,
     on_doubt: OnDoubt,
-    /// If the job directory is a copy: what the ranks had open, and the doubts that the user has accepted.
-    copy: Option<(Vec<OpenFile>, BTreeSet<String>)>,
+    /// What the ranks had open.
+    pub(super) open: Vec<OpenFile>,
+    /// If they are copies: the doubts that the user has accepted.
+    copy: Option<BTreeSet<String>>,
 }
 
 impl Files {
@@ -41,16 +43,17 @@ impl Files {
                 undo.directory().display()
             )
         })?;
-        let undo =
-            undo.going_on_remotely(are_remote(if is_copy && hosts.is_empty() { last_hosts } else { hosts }));
-        let checked = match is_copy {
-            true => {
-                let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
-                undo.check_copy(cut, &open, has_run_on, on_doubt).map(|doubts| Some((open, doubts)))
-            }
-            false => undo.check(cut, on_doubt).map(|()| None),
-        };
-        Ok(Files { copy: checked.map_err(|cause| refusal!("{cause}"))?, undo, cut, on_doubt })
+        let next_hosts = if hosts.is_empty() { last_hosts } else { hosts };
+        let undo = undo.going_on_remotely(are_remote(next_hosts));
+        let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
+        let refused = |cause| refusal!("{cause}");
+        if is_copy || undo.has_copied_files(cut, &open, has_run_on).map_err(refused)? {
+            let copy = Some(undo.check_copy(cut, &open, has_run_on, on_doubt).map_err(refused)?);
+            return Ok(Files { undo, cut, on_doubt, open, copy });
+        }
+        let undo = undo.going_on_remotely(are_remote(hosts));
+        undo.check_original(cut, &open, has_run_on, on_doubt).map_err(refused)?;
+        Ok(Files { undo, cut, on_doubt, open, copy: None })
     }
 
     pub fn are_copies(&self) -> bool {
@@ -59,11 +62,14 @@ impl Files {
 
     pub fn put_back(&self) -> Result<()> {
         let report = match &self.copy {
-            Some((open, doubts)) => {
+            Some(doubts) => {
                 doubts.iter().for_each(|doubt| say(format_args!("warning: the job is a copy, and {doubt}")));
-                self.undo.take_up_copy(self.cut, open)
+                self.undo.take_up_copy(self.cut, &self.open)
             }
-            None => self.undo.roll_back(self.cut, self.on_doubt),
+            None => self
+                .undo
+                .roll_back(self.cut, self.on_doubt)
+                .and_then(|report| self.undo.take_up_late_copies(self.cut, &self.open).map(|()| report)),
         };
         report.map_err(|cause| refusal!("{cause}"))?.lines().iter().for_each(say);
         self.undo.renew_token().map_err(|cause| {

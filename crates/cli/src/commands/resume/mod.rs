@@ -6,6 +6,7 @@
 mod choice;
 mod files;
 mod inputs;
+mod lease;
 
 use crate::args::ResumeOptions;
 use crate::args::binding::{BindingOptions, Variables};
@@ -62,12 +63,14 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
     let files =
         Files::check(&last, &choice, &description.hosts, has_run_on(&last, &survey, &choice), on_doubt)?;
-    // An earlier archive could be reached only through records of the originals.
-    choice.older.truncate(if files.are_copies() { 0 } else { description.keep_archives as usize - 1 });
+    choice.older.truncate(description.keep_archives as usize - 1);
     inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
         binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
         await_ports(&description, last.description())?;
+        if is_from_stop(&survey, &choice) {
+            inputs::await_locks(&last, &files, inputs::LOCKS_FREED_WITHIN)?;
+        }
     }
 
     let job = begin_leg(&last, &survey, &choice, description)?;
@@ -78,11 +81,13 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
             None => LEASE * 5 / 4,
         },
     );
+    let lease = lease::Lease::take(&job)?;
     // A late call that has landed by now is taken back like any other.
     let _ = std::fs::remove_dir_all(job.path().join("late"));
     files.put_back()?;
-    job.mark_ready()?;
     clear_up(&last, &job);
+    job.mark_ready()?;
+    drop(lease);
     say(format_args!("going on from the archive of {}", when(&choice.index.archived)));
     if options.no_start {
         return Ok(0);
@@ -120,6 +125,9 @@ fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
                     "{finding}. If the program needs it no more, give --accept-wrong-files."
                 ));
             }
+            if is_from_stop(&survey, &choice) {
+                inputs::await_locks(&job, &files, Duration::from_secs(1))?;
+            }
             say(format_args!("the job can go on from the archive of {}", when(&choice.index.archived)));
             Ok(0)
         }
@@ -156,9 +164,10 @@ fn judge(job: &JobDir, survey: &Survey, wanted: Option<u64>) -> Result<std::resu
         None if !survey.answered.is_empty() => Err(refusal!(
             "the job in {path} is still running, so nothing was changed. Watch it with `regrow attach {path}`, or end it first with `regrow stop {path}`."
         )),
-        Some(end) if end.code == 0 => {
-            // A handler of a signal may have ended it half way.
-            let choice = if survey.view.roster.has_ended_early() { choice::choose(job, &[], wanted)? } else { None };
+        Some(end) if regrow_job::is_finish(end, &survey.view.roster) || job.marked_finish().is_some() => {
+            // A handler of a signal may have ended it half way. And the user may go back to before a doubt, by number.
+            let may_go_back = survey.view.roster.has_ended_early() || end.code != 0 && wanted.is_some();
+            let choice = if may_go_back { choice::choose(job, &[], wanted)? } else { None };
             Ok(choice.ok_or_else(|| {
                 Nothing(
                     FINISHED,
@@ -280,7 +289,9 @@ fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Descr
     // The last leg may never have run, and what it did not inherit has been deleted.
     let begun = begun.max(last.description().resumed.as_ref().map_or(0, |resumed| resumed.past.begun));
     let past = Past { kept, begun, events: survey.view.events.to_vec(), doubts: choice.index.doubts.clone() };
-    Ok(draft.begin(Description { resumed: Some(Resumed { archives, past }), ..description })?)
+    let latest = |kind: usize| choice.labels.iter().map(|it| it.state.user_signals[kind]).max().unwrap_or(0);
+    let resumed = Resumed { archives, past, user_signals: [0, 1].map(latest) };
+    Ok(draft.begin(Description { resumed: Some(resumed), ..description })?)
 }
 
 /// What is left only takes up room, so a failure is no reason to stay halted.
@@ -290,6 +301,7 @@ fn clear_up(last: &JobDir, job: &JobDir) {
     last.remove_own_store();
     // No rank replays anything from before an archive.
     let _ = std::fs::remove_dir_all(job.path().join(regrow_undo::READS));
+    let _ = std::fs::remove_dir_all(job.path().join(regrow_undo::unsynced::UNSYNCED));
     // A console may still be printing the last leg's.
     (0..last.leg()).for_each(|leg| console::remove_journal(&job.path_of_leg(leg)));
 }

@@ -1,0 +1,43 @@
+//! The locks that ranks held at an archive, and that they must have again before they can go on.
+
+use crate::copies::OpenFile;
+use crate::{Undo, as_path};
+use rustix::fs::{self, FlockOperation, Mode, OFlags};
+use rustix::io::Errno;
+use rustix::process::{Flock, FlockType, fcntl_getlk};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLock {
+    /// `None` for one of `flock`.
+    pub range: Option<Range<u64>>,
+    pub is_exclusive: bool,
+}
+
+impl HeldLock {
+    fn is_refused(&self, path: &Path) -> bool {
+        // NFS grants an exclusive `flock` only to a writer.
+        let open = |access| fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+        let Ok(file) = open(OFlags::RDWR).or_else(|_| open(OFlags::RDONLY)) else { return false };
+        let (operation, kind) = match self.is_exclusive {
+            true => (FlockOperation::NonBlockingLockExclusive, FlockType::WriteLock),
+            false => (FlockOperation::NonBlockingLockShared, FlockType::ReadLock),
+        };
+        let Some(Range { start, end }) = self.range else {
+            return fs::flock(file, operation) == Err(Errno::WOULDBLOCK);
+        };
+        let length = if end == u64::MAX { 0 } else { end - start };
+        matches!(fcntl_getlk(file, &Flock { start, length, ..kind.into() }), Ok(Some(_)))
+    }
+}
+
+impl Undo {
+    /// The first of `files` on which another process has a lock that is in a rank's way.
+    pub fn first_locked(&self, files: &[OpenFile], sees_own_disks: bool) -> Option<PathBuf> {
+        let visible = files.iter().filter(|it| !it.is_on_own_disk || sees_own_disks);
+        let mut all = visible.map(|it| (it, self.job.join(as_path(&it.path))));
+        all.find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path))).map(|it| it.1)
+    }
+}
