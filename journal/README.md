@@ -95,6 +95,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
 | [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
+| [Syncing own disks](syncing-own-disks.md) | one list for each computer, synced before an archive and before a rank's exit counts |
 
 ## Files and output
 
@@ -404,3 +405,28 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`mpi_f08` sent other memory after `a = pack(...)`](bugs/f08-sends-wrong-data-with-gfortran-11.md) | gfortran leaves a span unset; open for sections from version 13 |
 | [A nonblocking receive into `cells%salt` was lost](bugs/f08-irecv-into-a-component-section-is-lost.md) | gfortran passes a copy; it now ends the job from version 12, and is open |
 | [`PMPI_` calls from `mpi_f08` gave zeroes](bugs/f08-pmpi-calls-give-wrong-answers.md) | the modules lacked names |
+| [A copy of a job wrote into the original](bugs/copy-writes-into-the-original.md) | the working directory was not among a rank's open files |
+| [A restored backup never resumed](bugs/restored-backup-never-resumes.md) | its ranks looked for the old working directory |
+| [The check refused a copy that had crashed](bugs/check-refuses-a-copy-after-a-crash.md) | it looked for the originals' ids |
+| [A copy that had lacked a file never resumed](bugs/copy-never-resumes-after-a-late-file.md) | the file stayed listed as missing |
+| [An original resumed over its copy's work](bugs/stale-job-directory-passes-for-the-original.md) | only a copy had its files' lengths checked |
+| [A backup just after a stop was refused](bugs/backup-just-after-stop-is-refused.md) | the command returned before the stop was noted |
+| [`mpiexec` deleted the archive that it advised to resume](bugs/mpiexec-deletes-the-archive-of-a-stopped-job.md) | its temporary job directory always went |
+| [The resume of a copy deleted its older archives](bugs/resume-of-a-copy-deletes-older-archives.md) | they were thought to be of no use |
+| [A job that had finished with a doubt was resumed](bugs/finished-with-a-doubt-is-resumed.md) | only code 0 counted as finished |
+| [A job that finished on a full disk counted as halted](bugs/finished-on-a-full-disk-counts-as-halted.md) | its end could be noted nowhere |
+| [A resume destroyed an edit beside the job's bytes](bugs/resume-destroys-an-edit-beside-the-jobs-bytes.md) | large files were written over with no copy; the edit is now set aside |
+| [A resume repeated records in a batch job's log](bugs/resume-repeats-records-in-a-common-log.md) | the job's lines could not be told from the launcher's |
+| [A power cut took a rank's change from an archive](bugs/power-cut-loses-a-ranks-change-from-an-archive.md) | some kinds of change were never synced |
+| [A power cut took a command's file from an archive](bugs/power-cut-loses-a-commands-file-from-an-archive.md) | only the working directory's disk was synced |
+| [A power cut after the end emptied the result](bugs/power-cut-after-the-end-loses-the-result.md) | the end was synced before the files |
+| [A power cut made the job's lines a stranger's](bugs/power-cut-makes-the-jobs-lines-a-strangers.md) | the log outlasted the marks that counted it |
+| [A resumed model died for want of its old `TMPDIR`](bugs/resumed-model-dies-without-the-old-tmpdir.md) | the site had removed it with the allocation |
+| [A file that was never made blocked a resume](bugs/file-that-was-never-made-blocks-a-resume.md) | an attempt in a missing directory was recorded |
+| [A reader of the history halted a resume](bugs/reader-of-the-history-halts-a-resume.md) | nobody tried the ranks' locks first |
+| [A stop made an archive that could not be resumed](bugs/stop-makes-an-archive-that-cannot-be-resumed.md) | an open file was replaced between a capture and the cut |
+| [A stop dropped a pending `SIGUSR1`](bugs/stop-drops-pending-user-signal.md) | signals were counted for one leg |
+| [A resume gave a late rank a private copy of a shared file](bugs/resume-gives-late-rank-a-private-copy.md) | its capture saw a deletion from after the cut |
+| [A paused resume cut a running job's files](bugs/paused-resume-cuts-a-running-jobs-files.md) | a resume had no lease |
+| [A resume that was cut off rolled the running job back](bugs/cut-off-resume-rolls-back-the-running-job.md) | the same, on NFS |
+| [The batch script could not resume an earlier release's job](bugs/batch-script-cannot-resume-an-earlier-release.md) | it always gave `--on-event` |
