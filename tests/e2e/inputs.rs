@@ -1,5 +1,7 @@
 //! A file that the job only reads is known by its contents.
 
+mod mappings;
+
 use regrow_tests::{Job, Program};
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -72,6 +72,8 @@ impl Checkpointer {
             ignore_fds: &fd::UNCAPTURED,
             placeholder_fds: &outside.placeholders(),
             copied_memory: &outside.recorded_mappings(),
+            substitutes: &outside.substitutes(),
+            surroundings: Outside::SURROUNDINGS,
             shared_memory: &outside.shared_mappings(),
             forgets_directory: outside.knows_working_directory(),
             leaves_out_children: outside.has_background_children(),

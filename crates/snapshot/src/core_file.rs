@@ -79,10 +79,10 @@ pub fn write_core(file: BorrowedFd, info: &siginfo_t, context: &ucontext_t) -> R
 fn store(file: BorrowedFd, pagemap: &Pagemap, area: &Area, offset: u64) -> Result<u64> {
     let (whole, mut is_written) = (area.start..area.end, area.name == b"[vdso]");
     let is_anonymous = area.inode == 0 && !is_written;
-    pagemap.for_each_run(whole.clone(), &mut |run| {
+    pagemap.for_each_run(whole.clone(), is_anonymous, &mut |run| {
         is_written = true;
-        let offset = offset + run.addresses.start - area.start;
-        if is_anonymous { copy(file, run.addresses, offset) } else { Ok(()) }
+        let offset = offset + run.start - area.start;
+        if is_anonymous { copy(file, run, offset) } else { Ok(()) }
     })?;
     // A debugger reads the rest from the file, once the first page has shown it to be the right one.
     let first_page = if area.offset == 0 { PAGE } else { 0 };

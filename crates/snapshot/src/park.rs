@@ -17,7 +17,7 @@ use crate::restore::{self, abandon};
 use crate::scratch::Table;
 use crate::sys::{self, Handler, SignalAction, syscall};
 use crate::thread::Thread;
-use crate::{owners, procfs, step_out, waits};
+use crate::{loader, owners, procfs, step_out, waits};
 
 /// glibc's own SIGSETXID. It will not let a program block, catch or wait for this signal, so even a
 /// thread that "blocks everything" parks. Its handler ignores the signal when it is queued, as ours are.
@@ -244,7 +244,7 @@ extern "C" fn handle(signal: i32, info: &libc::siginfo_t, frame: &mut libc::ucon
         }
     } else if step_out::is_in_vdso(frame) {
         step_out::begin(frame, park);
-    } else {
+    } else if !loader::is_at_lock(frame) {
         park();
         owners::adopt_awaited(frame);
         waits::report_parking(frame);

@@ -31,7 +31,7 @@ pub struct Process {
 /// These have effects when they are taken or sent: the first sets its interval timer again, and the others end each other.
 const NOT_TAKEN: [i32; 7] =
     [libc::SIGALRM, libc::SIGKILL, libc::SIGCONT, libc::SIGSTOP, libc::SIGTSTP, libc::SIGTTIN, libc::SIGTTOU];
-const OF_GLIBC: u64 = 3 << 31;
+const NOT_OURS: u64 = !(1 << (PARK_SIGNAL - 1));
 
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
 const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
@@ -41,7 +41,7 @@ impl Process {
     pub fn save(parked: &Parked, text: &mut Table<u8>) -> Result<Process> {
         // A timer that fires meanwhile must be saved as a timer or as a signal: not both, not neither.
         let mut pending = save_pending(parked, text)?;
-        let timers = loop {
+        let mut timers = loop {
             let timers = Timers::save(text)?;
             let before = std::mem::replace(&mut pending, save_pending(parked, text)?);
             if before == pending {
@@ -49,8 +49,9 @@ impl Process {
             }
         };
         let not_taken = NOT_TAKEN.iter().fold(0, |set, signal| set | 1 << (signal - 1));
-        let with_values = (!not_taken | timers.signals()) & !OF_GLIBC;
+        let with_values = (!not_taken | timers.signals()) & NOT_OURS;
         let queued = Queued::save(with_values, pending, parked, text)?;
+        queued.iter().flatten().filter_map(Queued::timer).try_for_each(|id| timers.look_again(id))?;
         let mask = umask(Mode::empty());
         umask(mask);
         let mut features = 0u64;
@@ -111,11 +112,10 @@ impl Process {
 
 /// Notes each thread's pending signals in the thread, and returns those of the process.
 fn save_pending(parked: &Parked, text: &mut Table<u8>) -> Result<u64> {
-    let not_ours = !(1 << (PARK_SIGNAL - 1));
     for thread in parked.threads() {
-        thread.pending.store(procfs::signal_set(thread.captured_tid, "SigPnd:", text)? & not_ours, SeqCst);
+        thread.pending.store(procfs::signal_set(thread.captured_tid, "SigPnd:", text)? & NOT_OURS, SeqCst);
     }
-    Ok(procfs::hex(procfs::value(text, "ShdPnd:")?)? & not_ours)
+    Ok(procfs::hex(procfs::value(text, "ShdPnd:")?)? & NOT_OURS)
 }
 
 #[derive(Clone, Copy, Default)]

@@ -79,7 +79,7 @@ impl Queued {
         }
     }
 
-    fn timer(&self) -> Option<i32> {
+    pub fn timer(&self) -> Option<i32> {
         (self.info[CODE] == libc::SI_TIMER).then_some(self.info[TIMER])
     }
 }

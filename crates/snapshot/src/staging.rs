@@ -7,6 +7,7 @@ use rustix::io::{Errno, Result};
 use rustix::mm::{Advice, madvise};
 
 use crate::capture::Workspace;
+use crate::process::Limit;
 use crate::scratch::Window;
 use crate::sys::{self, PAGE, syscall};
 
@@ -53,8 +54,15 @@ impl Sink {
         let status = fstat(self.fd)?;
         // A file that was sized but never written has no pages to map.
         let existing = (status.st_size as u64).min(status.st_blocks as u64 * 512) / PAGE * PAGE;
-        if existing > self.mapped {
-            self.window.widen(existing as usize)?;
+        // A limit on address space is for the program to use up.
+        if Limit::get(libc::RLIMIT_AS as usize).soft != u64::MAX
+            || self.window.widen(existing as usize).is_err()
+        {
+            if std::mem::take(&mut self.mapped) > 0 {
+                self.window = Window::new(self.fd)?;
+            }
+            return Ok(());
+        } else if existing > self.mapped {
             let start = self.window.start().wrapping_add(self.mapped as usize);
             // Read faults map many pages at a time, and map those of a memfd writable.
             // SAFETY: populating changes no contents. If the kernel is too old, the copy faults instead.

@@ -64,6 +64,11 @@ impl Timers {
         Ok(timers)
     }
 
+    /// For a timer whose signal has been saved. It may have sent that since it was itself.
+    pub fn look_again(&mut self, id: i32) -> Result<()> {
+        self.posix.iter_mut().filter(|timer| timer.id == id).try_for_each(PosixTimer::read_setting)
+    }
+
     /// The set of signals that the POSIX timers send.
     pub fn signals(&self) -> u64 {
         let signals = self.posix.iter().map(|timer| timer.event.signal);
@@ -100,9 +105,12 @@ impl PosixTimer {
             (event.notify, event.tid) = (libc::SIGEV_THREAD_ID, decimal(tid)? as i32);
         }
         let mut timer = PosixTimer { id: decimal(id)? as i32, clock, event, setting: [0; 4] };
+        timer.read_setting().map(|()| Some(timer))
+    }
+
+    fn read_setting(&mut self) -> Result<()> {
         // SAFETY: the kernel fills `setting`.
-        unsafe { syscall!(SYS_timer_gettime, timer.id, timer.setting.as_mut_ptr())? };
-        Ok(Some(timer))
+        unsafe { syscall!(SYS_timer_gettime, self.id, self.setting.as_mut_ptr()) }.map(drop)
     }
 
     fn restore(&self, parked: &Parked) -> Result<()> {

@@ -192,6 +192,21 @@ fn a_mapped_file_is_known_by_its_contents_and_not_by_its_inode_or_time() {
 }
 
 #[test]
+fn files_and_services_of_the_machine_need_not_be_the_same_at_a_restore() {
+    let subject = crashed("machine.c");
+    fs::write(subject.path("work/machine-changed"), "new").unwrap();
+    fs::remove_file(subject.path("work/machine-deleted")).unwrap();
+    let first = subject.restore();
+    assert!(was_killed(&first), "{first:?}");
+    assert_eq!(finished(subject.restore()), "done\n");
+}
+
+#[test]
+fn memory_comes_back_with_the_flags_that_it_had_and_no_others() {
+    Subject::new("joined.c").assert_survives(1);
+}
+
+#[test]
 fn a_restore_that_is_refused_names_the_file_and_changes_none() {
     let subject = crashed("files.c");
     let log = fs::read(subject.path("work/log")).unwrap();

@@ -24,7 +24,7 @@ fn mapped() -> Vec<Vec<u8>> {
     paths.filter(is_users).collect()
 }
 
-fn version_at(path: &[u8]) -> Option<Version> {
+pub(super) fn version_at(path: &[u8]) -> Option<Version> {
     version(open_path(CWD, path).ok()?.as_fd())
 }
 

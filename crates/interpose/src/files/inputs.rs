@@ -1,9 +1,10 @@
 //! Files that the rank only reads. Job scripts stage those anew, and users touch them against a purge, so a successor
-//! takes any file at the same path that has the same contents (`regrow_undo::inputs`).
+//! that cannot find one takes any file at the same path that has the same contents (`regrow_undo::inputs`).
 
+use super::attach::BRIEF;
 use super::claims::{Action, Claim, Key};
 use super::file_times::FileTime;
-use super::location::{open_path, reopen};
+use super::location::{THOROUGH, open_path, reopen};
 use super::table::{Found, Kind, State};
 use crate::Session;
 use crate::syscall::borrow;
@@ -121,22 +122,27 @@ impl Session<'_> {
         .then_some(copy)
     }
 
-    /// The file that was `found`, or else its copy. One that the rank may write is first looked for wherever it may have gone.
+    /// The file that was `found`, or else its copy. The two may come to differ, so the file itself is first looked for
+    /// wherever it may have gone: thoroughly if the rank may write it, or if the job may have moved it.
     pub(super) fn find_or_copy(&mut self, found: &Found, patience: Duration) -> Option<OwnedFd> {
+        if let file @ Some(_) = found.at.find(Duration::ZERO) {
+            return file;
+        }
         let is_read_only = found.flags & O_ACCMODE == O_RDONLY;
-        (found.at.find(Duration::ZERO))
-            .or_else(|| is_read_only.then(|| self.find_copy_of_input(found))?)
-            .or_else(|| found.at.find(patience))
-            .or_else(|| {
-                (!is_read_only && patience >= super::location::THOROUGH)
-                    .then(|| self.find_copy_of_input(found))?
-            })
+        let Some(copy) =
+            (is_read_only || patience >= THOROUGH).then(|| self.find_copy_of_input(found)).flatten()
+        else {
+            return found.at.find(patience);
+        };
+        let name = found.at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let is_thorough = !is_read_only || self.in_job_directory(|log| log.has_another_removed(name));
+        found.at.find(if is_thorough { THOROUGH } else { BRIEF }).or(Some(copy))
     }
 
     /// Live. The file server no longer knows the file at `fd`. A copy that has taken its path takes its place.
     pub(super) fn replace_stale_input(&mut self, fd: RawFd) {
         let found = self.outside.files.table[fd].found.clone();
-        if self.find_copy_of_input(&found).is_some() && self.reattach(fd, super::location::THOROUGH).is_ok() {
+        if self.find_copy_of_input(&found).is_some() && self.reattach(fd, THOROUGH).is_ok() {
             self.retake_locks();
         }
     }

@@ -177,6 +177,7 @@ impl Session<'_> {
         };
         let open = files.table.files().filter(|file| file.state != State::Scratch);
         open.for_each(|file| renew_host(&mut file.found.at));
+        files.mappings.values_mut().for_each(|mapping| renew_host(&mut mapping.file.at));
         let of_script = self.outside.script.named().iter_mut().map(|it| &mut it.found.at);
         for at in of_script.filter(|at| at.is_on_another_host() && is_still_here(at)) {
             at.host = Some(super::this_host());

@@ -213,6 +213,7 @@ impl Session<'_> {
             return self.ask(call, asked, Filled::Whole(0, 0));
         }
         self.settle();
+        self.outside.files.note_news();
         let recalled = self.recorder.recall();
         let is_live = matches!(recalled, Recalled::Live);
         attempt.is_live = is_live;

@@ -7,21 +7,24 @@
 //!
 //! Any other mapping is a read that lasts until it is unmapped, and a receipt then says whether the file changed
 //! meanwhile. A large one is replayed from the real file, which must still be as it was.
+//!
+//! A capture only looks. A successor alone puts another file behind a mapping, and always by [`exchange`].
 
 use super::claims::{Action, Claim, Log, Tick};
 use super::location::{THOROUGH, path_of, reopen};
 use super::mapped_pages::{self, PAGE, Pages};
 use super::semaphores;
+use super::stand_ins::{self, areas_in};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::threads::{self, Patience};
 use crate::undoing::others;
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use regrow_snapshot::SharedMemory;
+use regrow_snapshot::{Replacement, STAND_IN, SharedMemory, Substitute};
 use regrow_undo::copies::{Fate, Fates};
 use regrow_undo::identity::FileId;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
@@ -32,6 +35,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const MOST_COPIED: usize = 8 << 20;
+/// No checkpoint takes a larger shared mapping of a file that has been deleted.
+const MOST_RESCUED: usize = 1 << 30;
 /// How long to search for a file that seemed deleted, and may only have lost one of its names.
 const FOR_ORPHAN: Duration = Duration::from_secs(1);
 /// Away from the numbers that the program would be given.
@@ -66,6 +71,8 @@ pub struct Mapping {
     is_whole: bool,
     /// Its file had been deleted by the latest capture, which has all of it.
     is_orphaned: bool,
+    /// Likewise, but a copy had taken its path, which that capture names instead.
+    has_substitute: bool,
     /// A successor has not found that file, and keeps the copy for as long as nobody claims a change to it.
     is_lost: bool,
     /// Its file is a scratch file, which replay really writes and checkpoints contain. So it is never a copy of that.
@@ -123,12 +130,28 @@ impl Mapping {
 
     /// Live. `None` if the file has been deleted.
     fn file_now(&mut self) -> Option<OwnedFd> {
-        let Range { start, end } = self.addresses();
-        let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
-        let is_deleted = path.as_ref().is_ok_and(|path| path.as_bytes().ends_with(b" (deleted)"));
+        let path = self.name_in_kernel();
+        let is_deleted = path.as_deref().is_some_and(is_gone);
         // A copy may take the path of one that has been deleted.
-        path.into_iter().filter(|_| !is_deleted).for_each(|path| self.file.at.path = path.into_bytes());
-        self.file.at.find(if is_deleted { Duration::ZERO } else { Duration::from_millis(100) })
+        path.into_iter().filter(|_| !is_deleted).for_each(|path| self.file.at.path = path);
+        self.file
+            .at
+            .find(if is_deleted { Duration::ZERO } else { Duration::from_millis(100) })
+            .filter(|file| !is_gone(&path_of(file.as_raw_fd())))
+    }
+
+    /// `None` if the kernel has it in several parts.
+    fn name_in_kernel(&self) -> Option<Vec<u8>> {
+        let Range { start, end } = self.addresses();
+        Some(
+            rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new())
+                .ok()?
+                .into_bytes(),
+        )
+    }
+
+    fn span(&self) -> Range<u64> {
+        self.addresses().start as u64..self.addresses().end as u64
     }
 
     fn occupy(self, slot: usize, mappings: &mut Mappings) {
@@ -139,7 +162,27 @@ impl Mapping {
     }
 }
 
-fn addresses(call: Syscall) -> Range<usize> {
+/// NFS keeps a deleted file under a hidden name, for as long as this machine uses it.
+fn is_gone(name: &[u8]) -> bool {
+    name.ends_with(b" (deleted)") || name[super::pinned::start_of_last(name)..].starts_with(b".nfs")
+}
+
+/// Makes an `mmap` over a mapping of another file. What the program has stored there stays, even as other threads store more.
+fn exchange(mmap: Syscall) -> Returned {
+    let [address, len, .., offset] = mmap.args.map(|it| it as u64);
+    let new = Replacement {
+        address,
+        len,
+        protection: mmap.int(2),
+        flags: mmap.int(3),
+        file: borrow(mmap.int(4)),
+        offset,
+    };
+    // SAFETY: the memory is the program's, and callers describe it as it is.
+    unsafe { new.make() }.map_or_else(|errno| failure(errno.raw_os_error()), |()| address as i64)
+}
+
+pub(super) fn addresses(call: Syscall) -> Range<usize> {
     call.args[0]..call.args[0].saturating_add(call.args[1]).saturating_add(PAGE - 1) / PAGE * PAGE
 }
 
@@ -162,20 +205,38 @@ pub fn has_file(range: Range<usize>) -> bool {
 /// Comes before a call that changes the memory at its first argument: `munmap`, `mprotect`, `mremap`, `madvise`, or a fixed `mmap`.
 /// The result is the call's, if it has been made.
 pub fn before_remapping(call: Syscall) -> Option<Returned> {
-    let is_advice = call.number == SYS_madvise && !matches!(call.int(2), MADV_DONTNEED | MADV_REMOVE);
+    let is_advice = call.number == SYS_madvise
+        && !matches!(call.int(2), MADV_DONTNEED | MADV_DONTNEED_LOCKED | MADV_REMOVE);
     let is_lock = matches!(call.number, SYS_mlock | SYS_mlock2 | SYS_mlockall);
     if call.number == SYS_mremap && !threads::is_rank() {
         return others::before_mremap(call, has_file(addresses(call)));
-    } else if is_advice || is_lock || !has_file(addresses(call)) {
+    } else if is_advice || is_lock {
         return None;
     }
-    if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
+    let is_tracked = has_file(addresses(call));
+    let may_stand_in =
+        matches!(call.number, SYS_madvise | SYS_mremap) && stand_ins::may_be_in(&addresses(call));
+    if !is_tracked && !may_stand_in {
+        return None;
+    } else if call.number == SYS_mprotect && call.int(2) & PROT_WRITE != 0 && others::is_child() {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         crate::unwatched::begin("made an inherited mapping writable");
     } else if threads::is_rank() {
         return threads::enter(Patience::Endless, |session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));
-            (call.number == SYS_mremap).then(|| session.move_mapping(call))
+            if stand_ins::would_uncover(call, addresses(call)) {
+                session.recorder.halt(
+                    "it needs more of a deleted file than its checkpoint could see in its mapping".into(),
+                );
+            }
+            // No capture may come between the notes above and the call.
+            let result = match call.number {
+                SYS_mmap => return None,
+                SYS_mremap => session.move_mapping(call),
+                _ => call.execute(),
+            };
+            may_stand_in.then(stand_ins::list);
+            Some(result)
         })?;
     }
     None
@@ -213,8 +274,15 @@ pub fn shared_file_at(address: usize) -> Option<(Vec<u8>, u64)> {
 
 /// The addresses of the mappings whose contents a checkpoint must hold.
 pub fn recorded(mappings: &Mappings) -> Vec<Range<u64>> {
-    let recorded = mappings.values().filter(|mapping| mapping.is_recorded).map(Mapping::addresses);
-    recorded.map(|range| range.start as u64..range.end as u64).collect()
+    let is_held = |it: &&Mapping| {
+        it.is_recorded || it.is_orphaned && !it.may_store() && it.len_in_file() <= MOST_RESCUED
+    };
+    mappings.values().filter(is_held).map(Mapping::span).collect()
+}
+
+pub fn substitutes(mappings: &Mappings) -> impl Iterator<Item = Substitute> {
+    let replaced = mappings.values().filter(|it| it.has_substitute);
+    replaced.map(|it| Substitute { addresses: it.span(), inode: it.inode.1, path: it.file.at.path.clone() })
 }
 
 /// The shared mappings that a checkpoint does not hold.
@@ -222,7 +290,7 @@ pub fn shared(mappings: &Mappings) -> Vec<SharedMemory> {
     let shared =
         mappings.values().filter(|it| it.call.int(3) & MAP_SHARED != 0 && !it.is_recorded && !it.is_scratch);
     let describe = |mapping: &Mapping| SharedMemory {
-        addresses: mapping.addresses().start as u64..mapping.addresses().end as u64,
+        addresses: mapping.span(),
         may_store: mapping.may_store(),
         is_watched: mapping.is_watched,
     };
@@ -231,20 +299,8 @@ pub fn shared(mappings: &Mappings) -> Vec<SharedMemory> {
 
 /// The calls that would make the mappings of a scratch file again, but for their descriptor. Only the kernel keeps a list of those.
 pub(super) fn mappings_of_scratch(fd: RawFd) -> Vec<Syscall> {
-    let inode = examine(borrow(fd), b"").map_or(0, |status| status.stx_ino).to_string();
-    let parse = |line: &str| {
-        let [range, access, offset, _, number] = *Vec::from_iter(line.split_whitespace()).first_chunk()?;
-        let hexadecimal = |text| usize::from_str_radix(text, 16).ok();
-        let (start, end) = range.split_once('-')?;
-        let (start, end, offset) = (hexadecimal(start)?, hexadecimal(end)?, hexadecimal(offset)?);
-        let flag = |letter, flag: i32| if access.contains(letter) { flag as usize } else { 0 };
-        let protection = flag('r', PROT_READ) | flag('w', PROT_WRITE) | flag('x', PROT_EXEC);
-        let flags = flag('s', MAP_SHARED) | flag('p', MAP_PRIVATE) | MAP_FIXED as usize;
-        let is_of_file = number == inode && line.ends_with(&*show(&path_of(fd)));
-        is_of_file
-            .then_some(Syscall { number: SYS_mmap, args: [start, end - start, protection, flags, 0, offset] })
-    };
-    show(&std::fs::read("/proc/self/maps").unwrap_or_default()).lines().filter_map(parse).collect()
+    let own = (examine(borrow(fd), b"").map_or(0, |status| status.stx_ino), &path_of(fd));
+    areas_in(0..usize::MAX).iter().filter(|it| (it.inode, &it.name) == own).map(|it| it.call).collect()
 }
 
 impl Session<'_> {
@@ -255,30 +311,17 @@ impl Session<'_> {
             [O_RDONLY, O_RDWR].iter().position(|&it| it == table[*fd].found.flags & (O_ACCMODE | O_PATH))
         };
         let fd = descriptions.iter().copied().max_by_key(access).expect("one was linked");
-        // What the program has stored in a private mapping stays. This way to it ignores the protection.
-        let len = if call.int(3) & MAP_SHARED == 0 { call.args[1] } else { 0 };
-        let memory =
-            || rustix::fs::open(c"/proc/thread-self/mem", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
-        let pages = || {
-            let mut bytes = vec![0; len];
-            let read = memory().map(|memory| rustix::io::pread(memory, &mut bytes[..], call.args[0] as u64));
-            bytes.truncate(read?.unwrap_or(0));
-            Ok::<_, rustix::io::Errno>(bytes)
-        };
-        let (stored, result, now) = (pages(), self.map(call.with(4, fd as usize)), pages());
-        let kept = stored.and_then(|stored| {
-            let (now, memory) = (now?, memory()?);
-            let pairs = stored.chunks(PAGE).zip(now.chunks(PAGE)).zip((call.args[0] as u64..).step_by(PAGE));
-            let mut differing = pairs.filter(|((stored, now), _)| stored != now);
-            differing.try_for_each(|((stored, _), at)| rustix::io::pwrite(&memory, stored, at).map(drop))
-        });
-        if result < 0 || kept.is_err() {
+        if self.map_by(exchange, call.with(4, fd as usize)) < 0 {
             let name = self.outside.files.table[fd].name();
             self.recorder.halt(format!("{name} cannot be mapped into its memory again"));
         }
     }
 
     pub(super) fn map(&mut self, call: Syscall) -> Returned {
+        self.map_by(|call| call.execute(), call)
+    }
+
+    fn map_by(&mut self, execute: fn(Syscall) -> Returned, call: Syscall) -> Returned {
         let fd = call.int(4);
         if self.outside.files.table[fd].state == State::Scratch {
             if self.outside.children.has_replayed() {
@@ -302,7 +345,7 @@ impl Session<'_> {
                 true => session.sync_stores(borrow(fd), &at.path),
                 false => version(borrow(fd)),
             };
-            (call.execute(), seen, since, is_protected)
+            (execute(call), seen, since, is_protected)
         });
         if result < 0 {
             return result;
@@ -319,6 +362,7 @@ impl Session<'_> {
             is_recorded: false,
             is_whole: true,
             is_orphaned: false,
+            has_substitute: false,
             is_lost: false,
             is_scratch: false,
             is_replayed,
@@ -340,7 +384,7 @@ impl Session<'_> {
         let copy = (mapping.is_recorded && is_replayed).then(|| {
             // A file that is followed may grow.
             let len = if is_followed { mapping.addresses().len() } else { len };
-            rustix::fs::memfd_create("mapped", MemfdFlags::CLOEXEC)
+            rustix::fs::memfd_create(STAND_IN, MemfdFlags::CLOEXEC)
                 .and_then(|copy| rustix::fs::ftruncate(&copy, len as u64).map(|()| copy))
                 .unwrap_or_else(|_| self.halt_for_address(&mapping))
         });
@@ -374,7 +418,7 @@ impl Session<'_> {
             };
             let file = source.0.as_ref().map_or(-1, AsRawFd::as_raw_fd);
             // The address is only a hint, since another thread may have taken it.
-            let address = source.1.with(0, result as usize).with(4, file as usize).execute();
+            let address = execute(source.1.with(0, result as usize).with(4, file as usize));
             if address < 0 {
                 self.halt_for_address(&mapping);
             }
@@ -409,7 +453,7 @@ impl Session<'_> {
             self.halt_for_copy(fd);
         }
         let name = show(&mapping.file.at.path);
-        if mapping.is_replayed {
+        if mapping.is_replayed || mapping.is_lost {
             self.recorder
                 .halt(format!("it wrote to {name} through a shared mapping, which cannot be replayed"));
         }
@@ -462,7 +506,8 @@ impl Session<'_> {
             self.outside.files.mappings.insert(slot, mapping);
             return self.end_mapping(slot);
         }
-        (mapping.is_recorded, mapping.is_whole, mapping.digest, mapping.pages) = (false, false, None, None);
+        (mapping.is_recorded, mapping.digest, mapping.pages) = (false, None, None);
+        mapping.is_whole &= call.number == SYS_madvise;
         self.outside.files.is_detached |= mapping.is_replayed;
         if call.number == SYS_mprotect {
             self.note_if_writable(&mut mapping, call.int(2));
@@ -540,7 +585,7 @@ impl Session<'_> {
         for slot in self.slots_of(fd) {
             let mut mapping = self.outside.files.mappings.remove(&slot).expect("the slot is in use");
             match anew {
-                Some(anew) if mapping.is_recorded => self.replace_copy(&mapping, anew),
+                Some(anew) if mapping.is_recorded => self.put_behind(&mapping, anew),
                 None if !mapping.is_replayed => {}
                 _ => self.halt_for_mapping(&mapping),
             }
@@ -626,9 +671,8 @@ impl Session<'_> {
         let file = (!mapping.is_lost).then(|| self.open_again(&mapping.file, patience).ok()).flatten();
         mapping.is_lost = file.is_none();
         if let Some(file) = file {
-            self.replace_copy(&mapping, &file);
-            mapping.inode = examine(file.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
             let pages = Pages::new(version(file.as_fd()) != mapping.seen);
+            self.take_file(&mut mapping, &file);
             (mapping.pages, mapping.is_replayed) = (Some(pages), false);
             // Closing any descriptor of a file drops its locks.
             drop(file);
@@ -739,19 +783,12 @@ impl Session<'_> {
         })
     }
 
-    /// Live, before a capture, which could not bring back a large mapping of a file that has been replaced.
-    fn move_to_copy_of_input(&mut self, mapping: &mut Mapping) {
-        let is_read = !mapping.is_recorded && !mapping.is_scratch && !mapping.may_store();
-        if is_read
+    /// Whether a copy has taken the path of a file that is gone, and that is too large to put in every checkpoint.
+    fn has_substitute(&mut self, mapping: &Mapping) -> bool {
+        let is_read = !mapping.is_scratch && !mapping.may_store() && mapping.len_in_file() > MOST_COPIED;
+        is_read
             && mapping.file.input.is_some_and(|it| Some(it.version) == mapping.seen)
-            && mapping.is_whole
-            && mapping.file.at.find(Duration::ZERO).is_none()
-            && let Some(copy) = self.find_copy_of_input(&mapping.file)
-            && let (Ok(id), Ok(copy)) = (FileId::of(copy.as_fd()), reopen(copy.as_raw_fd(), OFlags::RDONLY))
-        {
-            self.replace_copy(mapping, &copy);
-            mapping.file.at.id = id;
-        }
+            && self.find_copy_of_input(&mapping.file).is_some()
     }
 
     /// Checks the file, and puts it in the place of a copy.
@@ -766,26 +803,45 @@ impl Session<'_> {
             return;
         }
         let file = self.open_mapped(mapping);
-        if mapping.is_recorded {
-            self.replace_copy(mapping, &file);
-        }
+        self.take_file(mapping, &file);
     }
 
-    /// What the program has stored in a private mapping stays.
-    fn replace_copy(&mut self, mapping: &Mapping, file: &OwnedFd) {
-        let call = mapping.call;
-        let len =
-            if call.int(2) & PROT_WRITE == 0 { 0 } else { mapping.len_in_file().next_multiple_of(PAGE) };
-        // SAFETY: these pages are mapped, writable, and within the file, both before the call and after it.
-        let memory = || unsafe { buffer(call.args[0], len) };
-        let stored = memory().to_vec();
-        let flags = call.int(3) & !MAP_FIXED_NOREPLACE | MAP_FIXED;
-        if call.with(3, flags as usize).with(4, file.as_raw_fd() as usize).execute() < 0 {
-            self.halt_for_mapping(mapping);
+    /// From now on the mapping is of `file`, which has been found to be its own or as good.
+    fn take_file(&mut self, mapping: &mut Mapping, file: &OwnedFd) {
+        self.put_behind(mapping, file);
+        let at = &mut mapping.file.at;
+        let id = FileId::of(file.as_fd()).unwrap_or(at.id);
+        if id != at.id || at.is_on_another_host() {
+            mapping.seen = version(file.as_fd());
         }
-        let differing =
-            memory().chunks_mut(PAGE).zip(stored.chunks(PAGE)).filter(|(page, stored)| page != stored);
-        differing.for_each(|(page, stored)| page.copy_from_slice(stored));
+        (at.id, at.path, at.host) = (id, path_of(file.as_raw_fd()), at.host.map(|_| super::this_host()));
+        mapping.inode = examine(file.as_fd(), b"").as_ref().map_or((0, 0), inode_of);
+        (mapping.is_orphaned, mapping.has_substitute) = (false, false);
+    }
+
+    /// Replay or a restore may have mapped a stand-in, or whatever had the file's path and contents.
+    fn put_behind(&mut self, mapping: &Mapping, file: &OwnedFd) {
+        let (call, path) = (mapping.call.with(4, file.as_raw_fd() as usize), path_of(file.as_raw_fd()));
+        let is_done = if mapping.pages.is_some() {
+            // Its private pages are replay's.
+            call.with(3, (call.int(3) & !MAP_FIXED_NOREPLACE | MAP_FIXED) as usize).execute() >= 0
+        } else if let Some(name) = mapping.name_in_kernel().filter(|_| mapping.is_whole) {
+            !is_gone(&path) && name == path || exchange(call) >= 0
+        } else {
+            let own = mapping.addresses();
+            let mut parts = areas_in(own.clone());
+            parts.retain(|it| it.name != path && (it.is_stand_in() || it.name == mapping.file.at.path));
+            parts.iter().all(|part| {
+                let (start, end) = (part.addresses().start.max(own.start), part.addresses().end.min(own.end));
+                let call = call.with(0, start).with(1, end - start).with(2, part.call.args[2]);
+                // Another file may have been mapped over that part.
+                slots_in(start..end).count() == 1
+                    && exchange(call.with(5, call.args[5] + start - own.start)) >= 0
+            })
+        };
+        if !is_done {
+            self.halt_for_address(mapping);
+        }
     }
 
     pub(super) fn note_versions_of_mappings(&mut self) {
@@ -797,16 +853,15 @@ impl Session<'_> {
         for mapping in mappings.values_mut().filter(|mapping| !mapping.is_replayed && !mapping.is_retraced) {
             mapping.pages.iter_mut().for_each(Pages::forget);
             mapping.since = now;
-            self.move_to_copy_of_input(mapping);
-            match mapping.file_now() {
-                Some(file) if version(file.as_fd()) != mapping.seen => {
-                    let goes_by_time = mapping.pages.is_none() && !is_for_storing(mapping.call);
-                    let synced = (goes_by_time && !mapping.is_scratch)
-                        .then(|| self.sync_mapped(mapping, file.as_fd()));
-                    mapping.seen = synced.flatten().or_else(|| version(file.as_fd()));
-                    mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
-                }
-                file => mapping.is_orphaned = file.is_none(),
+            let file = mapping.file_now();
+            mapping.has_substitute = file.is_none() && self.has_substitute(mapping);
+            mapping.is_orphaned = file.is_none() && !mapping.has_substitute;
+            if let Some(file) = file.filter(|file| version(file.as_fd()) != mapping.seen) {
+                let goes_by_time = mapping.pages.is_none() && !is_for_storing(mapping.call);
+                let synced =
+                    (goes_by_time && !mapping.is_scratch).then(|| self.sync_mapped(mapping, file.as_fd()));
+                mapping.seen = synced.flatten().or_else(|| version(file.as_fd()));
+                mapping.digest = mapping.digest.and_then(|_| self.digest_of(mapping, file.as_fd()));
             }
             if mapping.pages.is_none()
                 && !mapping.may_store()
@@ -835,6 +890,7 @@ impl Session<'_> {
 
     /// This process has just been restored.
     pub(super) fn detach_mappings(&mut self) {
+        stand_ins::list();
         self.outside
             .files
             .mappings
@@ -869,14 +925,10 @@ impl Session<'_> {
             {
                 mapping.seen = Some(version);
             }
-            let Some((path, _)) =
-                shared_file_at(mapping.addresses().start).filter(|_| is_first && mapping.is_watched)
-            else {
+            if !(is_first && mapping.is_watched) || shared_file_at(mapping.addresses().start).is_none() {
                 continue;
-            };
-            let file =
-                mapping.file.at.find(Duration::ZERO).or_else(|| self.find_copy_of_input(&mapping.file));
-            let file = file.filter(|it| path_of(it.as_raw_fd()) == path);
+            }
+            let file = self.find_or_copy(&mapping.file, Duration::ZERO);
             let now = file.as_ref().and_then(|file| version(file.as_fd()));
             if let Some(file) = file
                 && (now == mapping.seen
@@ -885,8 +937,11 @@ impl Session<'_> {
                         Ok(is_changed_by_job(log, key, 0)? || is_changed_by_job(last, last_key, since)?)
                     }))
             {
+                // Only a file that has been moved is mapped anew, and so has to be opened.
+                let is_moved = path_of(file.as_raw_fd()) != mapping.file.at.path;
+                let opened = is_moved.then(|| self.open_again(&mapping.file, THOROUGH).ok()).flatten();
+                self.take_file(mapping, &opened.unwrap_or(file));
                 (mapping.seen, mapping.is_replayed) = (now, false);
-                mapping.file.at.id = FileId::of(file.as_fd()).unwrap_or(mapping.file.at.id);
             } else if !mapping.file.at.is_on_another_host() {
                 self.halt_for_mapping(mapping);
             }

@@ -15,7 +15,7 @@ use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 /// Libraries read these on first use, in whichever thread that happens to be, so one sequence of receipts cannot hold it.
-const SYSTEM: [&[u8]; 16] = [
+const SYSTEM: [&[u8]; 17] = [
     b"/usr/lib",
     b"/usr/lib32",
     b"/usr/lib64",
@@ -32,7 +32,10 @@ const SYSTEM: [&[u8]; 16] = [
     b"/bin",
     b"/etc",
     b"/proc/sys",
+    SSSD,
 ];
+/// Where the name service keeps the caches that its clients map.
+pub(super) const SSSD: &[u8] = b"/var/lib/sss";
 /// Exceptions: these tell one machine, or one moment, from another.
 const TELLING: [&[u8]; 5] =
     [b"/etc/hostname", b"/etc/machine-id", b"/proc/sys/kernel/random", b"/dev/urandom", b"/dev/random"];
@@ -256,7 +259,7 @@ pub fn expect_replay() {
 
 /// The rank is about to open a file whose contents are not recorded. Each machine writes its own `/etc` as it runs.
 fn require_same_in_replay(path: &[u8]) {
-    if !MAY_BE_IN_REPLAY.load(Relaxed) || !is_in_system(path) || is_within(path, &[b"/etc", b"/proc"]) {
+    if !MAY_BE_IN_REPLAY.load(Relaxed) || !is_in_system(path) || is_within(path, &[b"/etc", b"/proc", SSSD]) {
         return;
     }
     let is_newer = |status: rustix::fs::Stat| {

@@ -321,7 +321,13 @@ fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Opti
     let file = rustix::fs::memfd_create(if others.is_empty() { IMAGE } else { CROWDED }, MemfdFlags::CLOEXEC)
         .ok()?;
     regrow_snapshot::launcher_gave(board().input(), fd::OUTPUTS);
-    let options = Options { ignore_fds: &fd::UNCAPTURED, leaves_out_children: true, ..Options::default() };
+    let options = Options {
+        ignore_fds: &fd::UNCAPTURED,
+        substitutes: &crate::files::machine::substitutes(),
+        surroundings: crate::files::machine::SURROUNDINGS,
+        leaves_out_children: true,
+        ..Options::default()
+    };
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),
         Err(error) => refusal(&error.to_string()),

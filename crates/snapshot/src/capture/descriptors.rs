@@ -5,14 +5,21 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{self, CWD, FileType, Mode, OFlags, SeekFrom, Stat};
 use rustix::io::{self, Errno, FdFlags, Result};
+use rustix::net::{AddressFamily, SocketType, sockopt};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
-use super::Options;
 use super::writer::Writer;
-use crate::image::{Descriptor, IN_MEMORY, Lock, LockKind, Record, Source};
+use super::{Options, Origin, Surroundings};
+use crate::image::{
+    DISCONNECTED, Descriptor, FileIdentity, IN_MEMORY, Lock, LockKind, OF_THREADS, Record, Source,
+    is_generated,
+};
 use crate::procfs::{self, Lossy, ProcPath};
 use crate::scratch::{LEFT_OUT, Table};
 use crate::{launcher, sys};
+
+/// An image holds no open file of the machine's that is larger.
+const MOST_HELD: u64 = 32 << 20;
 
 #[derive(Clone, Copy)]
 pub struct OpenFile {
@@ -40,7 +47,7 @@ pub fn save(
         }
     }
     list(|fd| ignored.contains(&fd) || placeholders.contains(&fd), files)?;
-    (0..files.len()).try_for_each(|index| save_one(writer, files, index, text))
+    (0..files.len()).try_for_each(|index| save_one(writer, options.surroundings, files, index, text))
 }
 
 fn list(is_left_out: impl Fn(RawFd) -> bool, files: &mut Table<OpenFile>) -> Result<()> {
@@ -62,14 +69,20 @@ fn closes_on_exec(fd: RawFd) -> bool {
     io::fcntl_getfd(sys::borrow(fd)).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC))
 }
 
-fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Table<u8>) -> Result<()> {
+fn save_one(
+    writer: &mut Writer,
+    surroundings: Surroundings,
+    files: &[OpenFile],
+    index: usize,
+    text: &mut Table<u8>,
+) -> Result<()> {
     let (file, fd) = (&files[index], files[index].fd);
     let mut buffer = [0; libc::PATH_MAX as usize];
     let name = file.name(&mut buffer)?;
     if procfs::contains(name, LEFT_OUT) {
         return Ok(());
     }
-    let source = match source(files, index, name, text)? {
+    let source = match source(surroundings, files, index, name, text)? {
         Ok(source) => source,
         Err(what) => return writer.refuse(format_args!("{what} ({}, descriptor {fd})", Lossy(name))),
     };
@@ -80,6 +93,11 @@ fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Ta
     match source {
         _ if writer.has_refused() => Ok(()),
         Source::Path(_) => save_locks(writer, file, text),
+        Source::OfMachine { path, .. } if is_generated(path) => save_generated_contents(writer, file, path),
+        Source::OfMachine { .. } => {
+            save_contents(writer, fd, 0, |chunk, at| io::pread(file.borrow(), chunk, at))?;
+            save_locks(writer, file, text)
+        }
         Source::Unlinked { .. } => save_unlinked_contents(writer, file, files),
         Source::Pipe { capacity } => save_pipe_contents(writer, file, files, capacity),
         _ => Ok(()),
@@ -88,6 +106,7 @@ fn save_one(writer: &mut Writer, files: &[OpenFile], index: usize, text: &mut Ta
 
 /// The inner error says what the descriptor is, if it cannot come back.
 fn source<'n>(
+    surroundings: Surroundings,
     files: &[OpenFile],
     index: usize,
     name: &'n [u8],
@@ -104,6 +123,7 @@ fn source<'n>(
     let first_or_sibling = |first| earlier().next().map_or(first, |other| Source::Sibling(other.fd));
     let last_slash = name.iter().rposition(|&byte| byte == b'/').unwrap_or(0);
     let size = file.status.st_size as u64;
+    let is_of_machine = (surroundings.origin)(name) == Origin::Machine || name.starts_with(OF_THREADS);
 
     Ok(match FileType::from_raw_mode(file.status.st_mode) {
         _ if name == b"anon_inode:[eventfd]" => {
@@ -114,15 +134,30 @@ fn source<'n>(
                 semaphore: procfs::value(info, "eventfd-semaphore:") == Ok(b"1"),
             })
         }
+        FileType::Socket if let Some(source) = service_behind(file, surroundings) => Ok(source),
         FileType::Socket => Err("a socket"),
         FileType::Fifo if name.starts_with(b"pipe:") && is_private_pipe(file, files)? => {
             Ok(first_or_sibling(Source::Pipe { capacity: pipe::fcntl_getpipe_size(file.borrow())? as u32 }))
         }
         FileType::Fifo => Err("a pipe to another process"),
         _ if !name.starts_with(b"/") => Err("a kernel object"),
+        FileType::RegularFile | FileType::Directory if is_of_machine && is_generated(name) => {
+            Ok(Source::OfMachine {
+                path: name.strip_suffix(b" (deleted)").unwrap_or(name),
+                identity: FileIdentity { size: 0, hash: 0 },
+            })
+        }
         FileType::RegularFile if file.is_unlinked(name) => {
             let directory = if name.starts_with(IN_MEMORY) { IN_MEMORY } else { &name[..last_slash] };
             Ok(first_or_sibling(Source::Unlinked { directory, size }))
+        }
+        FileType::RegularFile
+            if is_of_machine
+                && size <= MOST_HELD
+                && file.access() == OFlags::RDONLY
+                && let Ok(identity) = FileIdentity::of(file.borrow()) =>
+        {
+            Ok(Source::OfMachine { path: name, identity })
         }
         FileType::Directory if file.is_unlinked(name) => Err("a deleted directory"),
         _ if launcher::can_be_reopened(&file.status) => Ok(Source::Path(name)),
@@ -181,6 +216,34 @@ impl OpenFile {
         let _ = fs::fcntl_setfl(self.borrow(), self.flags);
         seen.is_ok_and(|flags| flags != other.flags)
     }
+}
+
+/// What a socket comes back as, if it is connected to a service of the machine's. A question by UDP is waited out, since
+/// the resolver would count it as failed.
+fn service_behind(socket: &OpenFile, surroundings: Surroundings) -> Option<Source<'static>> {
+    let mut peer = [0u8; size_of::<libc::sockaddr_storage>()];
+    let mut len = peer.len() as libc::socklen_t;
+    // SAFETY: the kernel fills at most `len` bytes.
+    unsafe { sys::syscall!(SYS_getpeername, socket.fd, peer.as_mut_ptr(), &raw mut len) }.ok()?;
+    let is_datagram = sockopt::socket_type(socket.borrow()).ok()? == SocketType::DGRAM;
+    let is_local = sockopt::socket_domain(socket.borrow()).ok()? == AddressFamily::UNIX;
+    let peer = peer.get(..len as usize)?;
+    let is_service = (is_local || !is_datagram) && (surroundings.is_service)(peer);
+    (is_service || procfs::contains(peer, DISCONNECTED)).then_some(Source::Disconnected { is_datagram })
+}
+
+/// The last word of what may be gone by the restore: a thread, or the control group of an allocation. Only those are read,
+/// since to read some of the kernel's other files has effects.
+fn save_generated_contents(writer: &mut Writer, file: &OpenFile, path: &[u8]) -> Result<()> {
+    const MOST: u64 = 64 << 10;
+    let may_go = path.starts_with(OF_THREADS) || path.starts_with(b"/sys/fs/cgroup/");
+    // A read through the program's own description would lose its place.
+    let Some(Ok(own)) = may_go.then(|| procfs::open(ProcPath::of_fd(file.fd).as_c_str())) else {
+        return Ok(());
+    };
+    save_contents(writer, file.fd, 0, |chunk, at| {
+        Ok(if at < MOST { io::read(&own, chunk).unwrap_or(0) } else { 0 })
+    })
 }
 
 /// Whether the other end is in this process too, or closed everywhere.

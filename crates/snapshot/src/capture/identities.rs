@@ -1,7 +1,7 @@
 //! Hashes each mapped file once, so that later captures only `stat` it.
 //!
-//! One that nobody may write, such as a kept copy of the job's code, is not even looked up again, since its server may
-//! hang. Should it change all the same, a restore finds that it differs, and refuses.
+//! A kept copy of the job's code is not even looked up again, since its server may hang, and its path says what it holds.
+//! Should it change all the same, a restore finds that it differs, and refuses.
 
 use std::ffi::CStr;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,7 +11,6 @@ use rustix::io::Result;
 
 use super::descriptors::OpenFile;
 use crate::image::FileIdentity;
-use crate::procfs::Area;
 use crate::scratch::Table;
 use crate::{procfs, sys};
 
@@ -20,13 +19,12 @@ type Version = (u64, u64, i64, i64, u64);
 
 pub struct Identities {
     by_version: Table<(Version, FileIdentity)>,
-    /// Of the files that nobody may write, by [`mapped_as`].
+    /// Of the kept copies, by the digests of their paths.
     fixed: Table<(u64, FileIdentity)>,
 }
 
-/// A digest of what the kernel says of a mapping's file without asking its server.
-fn mapped_as(area: &Area) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one((area.device, area.inode, area.name))
+fn digest(path: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(path)
 }
 
 impl Identities {
@@ -37,15 +35,21 @@ impl Identities {
         Ok(Self { by_version: Table::new()?, fixed: Table::new()? })
     }
 
-    pub fn of_fixed(&self, area: &Area) -> Option<FileIdentity> {
-        let wanted = mapped_as(area);
+    pub fn of_fixed(&self, path: &[u8]) -> Option<FileIdentity> {
+        let wanted = digest(path);
         self.fixed.iter().find(|(known, _)| *known == wanted).map(|&(_, identity)| identity)
     }
 
-    pub fn of(&mut self, area: &Area, path: &CStr, status: &Stat, open: &[OpenFile]) -> Result<FileIdentity> {
+    pub fn of(
+        &mut self,
+        is_kept: bool,
+        path: &CStr,
+        status: &Stat,
+        open: &[OpenFile],
+    ) -> Result<FileIdentity> {
         let identity = self.of_version(path, status, open)?;
-        if status.st_mode & 0o222 == 0 && self.fixed.len() < Self::MOST {
-            self.fixed.push((mapped_as(area), identity))?;
+        if is_kept && self.fixed.len() < Self::MOST {
+            self.fixed.push((digest(path.to_bytes()), identity))?;
         }
         Ok(identity)
     }

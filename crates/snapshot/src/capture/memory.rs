@@ -12,7 +12,8 @@ use super::descriptors::OpenFile;
 use super::identities::Identities;
 use super::pagemap::Pagemap;
 use super::writer::Writer;
-use crate::image::{ADVICE, Backing, Mapping, Pages, Record, Settings};
+use super::{Options, Origin};
+use crate::image::{ADVICE, Backing, Mapping, Pages, Record, Settings, is_generated};
 use crate::procfs::{self, Area, Lossy};
 use crate::scratch::{LEFT_OUT, Table};
 use crate::sys::{USER_TOP, syscall};
@@ -20,7 +21,7 @@ use crate::sys::{USER_TOP, syscall};
 enum Treatment<'a> {
     /// Map it again, and copy the pages that the process has written to its own copy.
     Remap(Backing<'a>),
-    /// Its file is gone or may go, so copy all of it. It comes back as anonymous memory.
+    /// Its file is gone or may go, so copy all of it. It comes back with a stand-in.
     CopyWhole,
     Refuse(&'static str),
 }
@@ -36,7 +37,11 @@ pub fn note_call(number: i64, arguments: &[usize; 6]) {
     let sets_flags = match number {
         libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_mlockall => true,
         libc::SYS_madvise => ADVICE.iter().any(|&(advice, _)| advice == arguments[2] as i32),
-        libc::SYS_mmap => arguments[3] as i32 & (libc::MAP_GROWSDOWN | libc::MAP_LOCKED) != 0,
+        // `malloc` reserves so much for each thread, and never resizes it.
+        libc::SYS_mmap if matches!(arguments[1..3], [0x400_0000 | 0x800_0000, 0]) => false,
+        libc::SYS_mmap => {
+            arguments[3] as i32 & (libc::MAP_GROWSDOWN | libc::MAP_LOCKED | libc::MAP_NORESERVE) != 0
+        }
         _ => false,
     };
     if sets_flags {
@@ -46,7 +51,7 @@ pub fn note_call(number: i64, arguments: &[usize; 6]) {
 
 pub fn save(
     writer: &mut Writer,
-    options: &super::Options,
+    options: &Options,
     open: &[OpenFile],
     identities: &mut Identities,
     text: &mut Table<u8>,
@@ -60,14 +65,15 @@ pub fn save(
     for area in areas(listing) {
         let (area, flags) = (area?, all_flags.next().unwrap_or_default());
         let has = |flag: &[u8]| procfs::words(flags).any(|word| word == flag);
-        let advice = (0..).zip(ADVICE).map(|(bit, (_, flag))| u8::from(has(flag)) << bit).sum();
-        let settings = Settings { is_locked: has(b"lo"), advice };
+        let advice: u8 = (0..).zip(ADVICE).map(|(bit, (_, flag))| u8::from(has(flag)) << bit).sum();
+        let settings = Settings { is_locked: has(b"lo"), is_unreserved: has(b"nr"), advice };
         let of_the_kernel = area.start >= USER_TOP || area.is_vdso_part() || area.name == b"[uprobes]";
         if of_the_kernel || procfs::contains(area.name, LEFT_OUT) {
             continue;
         }
         let is_stack = stack.contains(&area.start);
-        has_flags |= advice != 0 || settings.is_locked || has(b"gd") && !is_stack;
+        // The kernel itself gives the stacks of threads `nh`.
+        has_flags |= advice.count_ones() > has(b"nh").into() || settings.is_locked || has(b"gd") && !is_stack;
         let mapping = |backing| {
             Record::Mapping(Mapping {
                 start: area.start,
@@ -79,7 +85,13 @@ pub fn save(
         };
         let overlaps = |range: &Range<u64>| range.start < area.end && area.start < range.end;
         let is_copied = area.name.starts_with(b"/") && options.copied_memory.iter().any(overlaps);
-        let otherwise = || if is_copied { Treatment::CopyWhole } else { treatment(&area, open, identities) };
+        let substitute =
+            options.substitutes.iter().find(|it| it.inode == area.inode && overlaps(&it.addresses));
+        let name = substitute.map_or(area.name, |it| &it.path);
+        let otherwise = || match is_copied {
+            true => Treatment::CopyWhole,
+            false => treatment(&Area { name, ..area }, (options.surroundings.origin)(name), open, identities),
+        };
         match treatment_if_unlinked(&area, open).unwrap_or_else(otherwise) {
             Treatment::Refuse(what) => writer.refuse(format_args!("{what} ({})", Lossy(area.name)))?,
             _ if writer.has_refused() => {}
@@ -95,18 +107,20 @@ pub fn save(
                     copy_written(writer, &area, &pagemap)?;
                 }
             }
+            // A child of `fork` must still share it.
+            Treatment::CopyWhole if area.shared && i32::from(area.protection) & libc::PROT_WRITE != 0 => {
+                writer.record(&mapping(Backing::SharedAnonymous))?;
+                copy_readable(writer, &area, area.start..area.end, false)?;
+            }
             Treatment::CopyWhole => {
-                // A child of `fork` must still share it.
-                let is_for_children = area.shared && i32::from(area.protection) & libc::PROT_WRITE != 0;
-                writer.record(&mapping(if is_for_children {
-                    Backing::SharedAnonymous
-                } else {
-                    Backing::Anonymous
-                }))?;
-                // Pages beyond the end of the file cannot be read, by us or by the program.
-                let contents =
-                    while_readable(&area, || writer.readable_pages(area.start, area.end - area.start))?;
-                writer.record(&Record::Pages(Pages { address: area.start, contents, huge: false }))?;
+                writer.record(&mapping(Backing::StandIn))?;
+                let mut done = area.start;
+                pagemap.for_each_run(area.start..area.end, false, &mut |run| {
+                    let before = std::mem::replace(&mut done, run.end)..run.start;
+                    copy_readable(writer, &area, before, true)?;
+                    copy_readable(writer, &area, run, false)
+                })?;
+                copy_readable(writer, &area, done..area.end, true)?;
             }
         }
     }
@@ -163,7 +177,12 @@ fn treatment_if_unlinked<'a>(area: &Area, open: &[OpenFile]) -> Option<Treatment
     })
 }
 
-fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities) -> Treatment<'a> {
+fn treatment<'a>(
+    area: &Area<'a>,
+    origin: Origin,
+    open: &[OpenFile],
+    identities: &mut Identities,
+) -> Treatment<'a> {
     let Area { name: path, offset, shared, .. } = *area;
     match path {
         b"[stack]" => return Treatment::Remap(Backing::Stack),
@@ -177,7 +196,9 @@ fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities
         _ => {}
     }
     let writes_file = shared && i32::from(area.protection) & libc::PROT_WRITE != 0;
-    if !writes_file && let Some(identity) = identities.of_fixed(area) {
+    if !writes_file && origin == Origin::Machine && !is_generated(path) {
+        return Treatment::CopyWhole;
+    } else if !writes_file && let Some(identity) = identities.of_fixed(path) {
         return Treatment::Remap(Backing::File { path, offset, shared, identity });
     }
     let mut buffer = ArrayVec::new();
@@ -190,7 +211,7 @@ fn treatment<'a>(area: &Area<'a>, open: &[OpenFile], identities: &mut Identities
     if writes_file {
         return Treatment::Refuse("a shared, writable mapping of a file");
     }
-    match identities.of(area, c_path, &status, open) {
+    match identities.of(origin == Origin::Kept, c_path, &status, open) {
         Ok(identity) => Treatment::Remap(Backing::File { path, offset, shared, identity }),
         Err(_) if shared => Treatment::Refuse("a shared mapping of a file that cannot be read"),
         Err(_) => Treatment::CopyWhole,
@@ -206,24 +227,33 @@ fn look_up<'b>(path: &[u8], buffer: &'b mut ArrayVec<u8, 4096>) -> Option<(&'b C
 }
 
 fn copy_written(writer: &mut Writer, area: &Area, pagemap: &Pagemap) -> Result<()> {
-    pagemap.for_each_run(area.start..area.end, &mut |run| {
-        let (start, end) = (run.addresses.start, run.addresses.end);
+    pagemap.for_each_run(area.start..area.end, area.inode == 0, &mut |run| {
+        let (start, end) = (run.start, run.end);
         // SAFETY: the pages exist and are readable, and no thread is running that could unmap them.
-        let contents =
-            while_readable(&Area { start, end, ..*area }, || unsafe { writer.pages(start, end - start) })?;
-        writer.record(&Record::Pages(Pages { address: start, contents, huge: run.huge }))
+        let copy = || unsafe { writer.pages(start, end - start) };
+        let contents = while_readable(start..end, area.protection.into(), copy)?;
+        writer.record(&Record::Pages(Pages { address: start, contents, are_of_file: false }))
     })
 }
 
+/// Pages beyond the end of a file cannot be read, by us or by the program.
+fn copy_readable(writer: &mut Writer, area: &Area, part: Range<u64>, are_of_file: bool) -> Result<()> {
+    if part.is_empty() {
+        return Ok(());
+    }
+    let copy = || writer.readable_pages(part.start, part.end - part.start);
+    let contents = while_readable(part.clone(), area.protection.into(), copy)?;
+    writer.record(&Record::Pages(Pages { address: part.start, contents, are_of_file }))
+}
+
 /// Pages keep their contents under `PROT_NONE`.
-fn while_readable<T>(area: &Area, copy: impl FnOnce() -> Result<T>) -> Result<T> {
-    let protection = i32::from(area.protection);
+pub fn while_readable<T>(pages: Range<u64>, protection: i32, copy: impl FnOnce() -> Result<T>) -> Result<T> {
     if protection & libc::PROT_READ != 0 {
         return copy();
     }
     // SAFETY: this adds an access, then takes away only that, while nothing else runs.
     let protect =
-        |protection| unsafe { syscall!(SYS_mprotect, area.start, area.end - area.start, protection) };
+        |protection| unsafe { syscall!(SYS_mprotect, pages.start, pages.end - pages.start, protection) };
     protect(protection | libc::PROT_READ)?;
     let copied = copy();
     protect(protection)?;
@@ -237,20 +267,23 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     #[test]
-    fn a_file_that_nobody_may_write_is_looked_up_once_and_any_other_every_time() {
+    fn a_kept_file_is_looked_up_once_and_any_other_every_time() {
         let (home, mut identities) = (tempfile::tempdir().unwrap(), Identities::new().unwrap());
-        for (mode, is_remembered) in [(0o555, true), (0o755, false)] {
+        for (mode, origin) in [(0o555, Origin::Kept), (0o444, Origin::Job), (0o755, Origin::Job)] {
             let path = home.path().join(format!("{mode:o}"));
             fs::write(&path, "code").unwrap();
             fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
             let line = format!("1000-2000 r-xp 00000000 00:2a {mode}   {}", path.display());
             let mut is_remapped = |line: &str| {
                 let area = Area::parse(line.as_bytes()).unwrap();
-                matches!(treatment(&area, &[], &mut identities), Treatment::Remap(Backing::File { .. }))
+                matches!(
+                    treatment(&area, origin, &[], &mut identities),
+                    Treatment::Remap(Backing::File { .. })
+                )
             };
             assert!(is_remapped(&line));
             fs::remove_file(&path).unwrap();
-            assert_eq!(is_remapped(&line), is_remembered);
+            assert_eq!(is_remapped(&line), origin == Origin::Kept);
             assert!(!is_remapped(&format!("{line} (deleted)")));
         }
     }

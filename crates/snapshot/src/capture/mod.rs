@@ -16,6 +16,7 @@ use rustix::thread::{Timespec, nanosleep};
 use self::descriptors::OpenFile;
 use self::identities::Identities;
 pub use self::memory::note_call;
+pub(crate) use self::memory::while_readable;
 use self::writer::Writer;
 use crate::error::{Doing, Failure};
 use crate::image::{self, Record};
@@ -40,9 +41,11 @@ pub struct Options<'a> {
     pub ignore_fds: &'a [RawFd],
     /// Descriptors that come back as empty files in memory, for the caller to put the right files in their places.
     pub placeholder_fds: &'a [RawFd],
-    /// Mappings of files that lie within these come back as anonymous memory, whatever has become of the files.
-    /// One that is shared and writable stays so.
+    /// Mappings of files that lie within these come back with stand-ins, whatever has become of the files.
+    /// One that is shared and writable stays so, as anonymous memory.
     pub copied_memory: &'a [std::ops::Range<u64>],
+    pub substitutes: &'a [Substitute],
+    pub surroundings: Surroundings,
     /// What the caller knows of shared mappings of files.
     pub shared_memory: &'a [SharedMemory],
     /// Come back in `/`, for the caller to enter the right working directory.
@@ -55,6 +58,41 @@ pub struct Options<'a> {
     pub unrestorable: Option<&'a str>,
     /// Without it, staging takes as much memory as the image.
     pub wait_for_room: Option<WaitForRoom<'a>>,
+}
+
+/// A file that holds the same as a mapped one, and that a restore is to map in its place.
+#[derive(Clone, Debug)]
+pub struct Substitute {
+    pub addresses: std::ops::Range<u64>,
+    /// Of the file that is mapped now.
+    pub inode: u64,
+    pub path: Vec<u8>,
+}
+
+/// Whose a file is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A restore needs the same at its path.
+    Job,
+    /// Likewise, and its path says what it holds.
+    Kept,
+    /// Another machine may have other contents or none, and so may this one later. The image holds it.
+    Machine,
+}
+
+/// How to tell what belongs to the machine. By default nothing does.
+#[derive(Clone, Copy)]
+pub struct Surroundings {
+    /// Takes a path. It is called while threads are parked, as the next is.
+    pub origin: fn(&[u8]) -> Origin,
+    /// Takes the `sockaddr` of a socket's peer. Such a socket comes back closed, as if its server had been restarted.
+    pub is_service: fn(&[u8]) -> bool,
+}
+
+impl Default for Surroundings {
+    fn default() -> Self {
+        Self { origin: |_| Origin::Job, is_service: |_| false }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +129,7 @@ impl Workspace {
     }
 }
 
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 /// The thread that is writing an image, or zero.
 static COPIER: AtomicUsize = AtomicUsize::new(0);
 
@@ -113,7 +152,6 @@ pub fn capture(
     options: &Options,
     while_paused: &mut dyn FnMut(),
 ) -> Result<Captured, CaptureError> {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
 
     // Whatever allocates or takes a lock on first use has its first use here.
@@ -138,6 +176,16 @@ pub fn capture(
         Some(len) => Ok(Captured::Original { len, unrestorable }),
         None => Err(CaptureError::Unsupported(unrestorable)),
     }
+}
+
+/// Runs `action` while no other thread does, under the rules of a capture.
+pub(crate) fn while_parked(action: &mut dyn FnMut() -> Result<(), Errno>) -> Result<(), Errno> {
+    let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut text = Table::new()?;
+    let _blocked = SignalsBlocked::new();
+    let own = Link::for_this_thread();
+    let parked = Parked::all(&own, &mut text)?;
+    if parked.is_complete() { action() } else { Err(Errno::BUSY) }
 }
 
 enum Outcome {
@@ -167,9 +215,12 @@ fn pause(
         scratch::note_restore();
         parked.resume(message);
         Loader::get().hand_over(&parked);
-        crate::owners::rename_owners(|former| {
-            parked.threads().find(|it| it.captured_tid == former).map(|it| it.tid.load(Relaxed))
-        });
+        let present =
+            |former| parked.threads().find(|it| it.captured_tid == former).map(|it| it.tid.load(Relaxed));
+        crate::owners::rename_owners(present);
+        if crate::restore::thread_files::reopen(present).is_err() {
+            abandon("its descriptors could not be listed");
+        }
         if process.restore(&parked).is_err() {
             abandon("the kernel refused a timer, a signal or a limit");
         }
@@ -289,6 +340,8 @@ fn save_process(
         bounds,
         auxiliary_vector: procfs::read(c"/proc/self/auxv", text)?,
         directory,
+        // SAFETY: this only asks.
+        refuses_huge_pages: unsafe { syscall!(SYS_prctl, libc::PR_GET_THP_DISABLE)? } as u64,
         stack_pointer: main.context.stack_pointer() as u64,
         thread_pointer: main.pointer as u64,
     }))

@@ -8,11 +8,6 @@ use rustix::io::{Errno, Result};
 use crate::procfs;
 use crate::sys::{PAGE, syscall};
 
-pub struct Run {
-    pub addresses: Range<u64>,
-    pub huge: bool,
-}
-
 pub struct Pagemap {
     file: OwnedFd,
     /// The kinds of page that `PAGEMAP_SCAN` is to skip, or `None` if the kernel has no such call.
@@ -24,7 +19,6 @@ const IS_FILE: u64 = 1 << 2;
 const IS_PRESENT: u64 = 1 << 3;
 const IS_SWAPPED: u64 = 1 << 4;
 const IS_ZERO_PAGE: u64 = 1 << 5;
-const IS_HUGE: u64 = 1 << 6;
 const IS_GUARD: u64 = 1 << 8;
 
 /// The kernel's `struct pm_scan_arg`.
@@ -49,15 +43,24 @@ impl Pagemap {
     pub fn open() -> Result<Pagemap> {
         let mut pagemap = Pagemap { file: procfs::open(c"/proc/thread-self/pagemap")?, skipped: None };
         // Linux has had the call since 6.7, and has told of guard pages since 6.15.
-        pagemap.skipped = [IS_FILE | IS_ZERO_PAGE | IS_GUARD, IS_FILE | IS_ZERO_PAGE]
+        pagemap.skipped = [IS_FILE | IS_GUARD, IS_FILE]
             .into_iter()
             .find(|&skipped| pagemap.scan(0..PAGE, skipped, &mut |_| Ok(())).is_ok());
         Ok(pagemap)
     }
 
-    pub fn for_each_run(&self, within: Range<u64>, visit: &mut dyn FnMut(Run) -> Result<()>) -> Result<()> {
+    /// The kernel may put its page of zeroes in the place of any that holds only those. That can be left out only of
+    /// memory that `is_anonymous`.
+    pub fn for_each_run(
+        &self,
+        within: Range<u64>,
+        is_anonymous: bool,
+        visit: &mut dyn FnMut(Range<u64>) -> Result<()>,
+    ) -> Result<()> {
         match self.skipped {
-            Some(skipped) => self.scan(within, skipped, visit),
+            Some(skipped) => {
+                self.scan(within, if is_anonymous { skipped | IS_ZERO_PAGE } else { skipped }, visit)
+            }
             None => self.read(within, visit),
         }
     }
@@ -67,7 +70,7 @@ impl Pagemap {
         &self,
         mut within: Range<u64>,
         skipped: u64,
-        visit: &mut dyn FnMut(Run) -> Result<()>,
+        visit: &mut dyn FnMut(Range<u64>) -> Result<()>,
     ) -> Result<()> {
         let mut found = [[0u64; 3]; 128];
         while !within.is_empty() {
@@ -80,14 +83,14 @@ impl Pagemap {
                 inverted: skipped,
                 all_of: skipped,
                 any_of: IS_PRESENT | IS_SWAPPED,
-                reported: IS_HUGE,
+                reported: IS_PRESENT,
                 ..Scan::default()
             };
             // SAFETY: the kernel writes to `scan`, and to at most `found_len` entries of `found`.
             let count = unsafe { syscall!(SYS_ioctl, self.file.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan)? };
             within.start = scan.walk_end;
-            for &[start, end, kinds] in &found[..count] {
-                visit(Run { addresses: start..end, huge: kinds & IS_HUGE != 0 })?;
+            for &[start, end, _] in &found[..count] {
+                visit(start..end)?;
                 within.start = within.start.max(end);
             }
         }
@@ -95,7 +98,7 @@ impl Pagemap {
     }
 
     /// For older kernels: eight bytes for every page, touched or not.
-    fn read(&self, within: Range<u64>, visit: &mut dyn FnMut(Run) -> Result<()>) -> Result<()> {
+    fn read(&self, within: Range<u64>, visit: &mut dyn FnMut(Range<u64>) -> Result<()>) -> Result<()> {
         const PRESENT_OR_SWAPPED: u64 = 3 << 62;
         const FILE_OR_GUARD: u64 = 1 << 61 | 1 << 58;
         let mut entries = [[0u8; 8]; 1024];
@@ -110,12 +113,12 @@ impl Pagemap {
                 if entry & PRESENT_OR_SWAPPED != 0 && entry & FILE_OR_GUARD == 0 {
                     run_start.get_or_insert(address);
                 } else if let Some(start) = run_start.take() {
-                    visit(Run { addresses: start..address, huge: false })?;
+                    visit(start..address)?;
                 }
                 address += PAGE;
             }
         }
-        run_start.map_or(Ok(()), |start| visit(Run { addresses: start..address, huge: false }))
+        run_start.map_or(Ok(()), |start| visit(start..address))
     }
 }
 
@@ -140,11 +143,11 @@ mod tests {
         };
         for pagemap in [Pagemap::open().unwrap(), Pagemap { skipped: None, ..Pagemap::open().unwrap() }] {
             let mut found = Vec::new();
-            let mut note = |run: Run| {
-                found.extend((run.addresses.start - start) / PAGE..(run.addresses.end - start) / PAGE);
+            let mut note = |run: Range<u64>| {
+                found.extend((run.start - start) / PAGE..(run.end - start) / PAGE);
                 Ok(())
             };
-            pagemap.for_each_run(start..start + PAGES * PAGE, &mut note).unwrap();
+            pagemap.for_each_run(start..start + PAGES * PAGE, true, &mut note).unwrap();
             assert_eq!(found, written);
         }
     }

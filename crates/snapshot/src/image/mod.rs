@@ -25,7 +25,7 @@ use crate::layout::Layout;
 use crate::platform::Platform;
 
 /// Ends with the version of the layout.
-const MAGIC: u64 = u64::from_le_bytes(*b"regrowP3");
+const MAGIC: u64 = u64::from_le_bytes(*b"regrowP4");
 pub const CONTENTS_AT: u64 = 4096;
 
 pub struct Header {
@@ -47,6 +47,19 @@ impl Header {
 
 /// The directory of an unlinked file that came from `memfd_create`.
 pub const IN_MEMORY: &[u8] = b"/memfd:";
+
+/// The name of a file in memory that is mapped in the place of another.
+pub const STAND_IN: &str = "stand-in";
+
+/// Begins the abstract name that the peer of a [`Source::Disconnected`] had.
+pub const DISCONNECTED: &[u8] = b"regrow-disconnected-";
+
+pub const OF_THREADS: &[u8] = b"/proc/self/task/";
+
+/// Whether the kernel makes up what the file holds.
+pub fn is_generated(path: &[u8]) -> bool {
+    path.starts_with(b"/proc/") || path.starts_with(b"/sys/")
+}
 
 /// Bytes of the image.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -85,6 +98,8 @@ pub struct Process<'a> {
     pub bounds: [u64; 11],
     pub auxiliary_vector: &'a [u8],
     pub directory: &'a [u8],
+    /// As `PR_GET_THP_DISABLE` gives it.
+    pub refuses_huge_pages: u64,
     /// Where the main thread resumes.
     pub stack_pointer: u64,
     pub thread_pointer: u64,
@@ -100,17 +115,27 @@ pub struct Mapping<'a> {
     pub backing: Backing<'a>,
 }
 
-/// What `mlock` and `madvise` have set for a mapping.
+/// What `mmap`, `mlock` and `madvise` have set for a mapping.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Settings {
     pub is_locked: bool,
+    /// `MAP_NORESERVE`. The kernel joins only mappings that agree in all of these, and `mremap` needs them joined.
+    pub is_unreserved: bool,
     /// A bit for each of [`ADVICE`].
     pub advice: u8,
 }
 
 /// The advice that lasts, with its name among the `VmFlags` of `/proc/self/smaps`.
-pub const ADVICE: [(i32, &[u8]); 3] =
-    [(libc::MADV_DONTFORK, b"dc"), (libc::MADV_WIPEONFORK, b"wf"), (libc::MADV_DONTDUMP, b"dd")];
+pub const ADVICE: [(i32, &[u8]); 8] = [
+    (libc::MADV_DONTFORK, b"dc"),
+    (libc::MADV_WIPEONFORK, b"wf"),
+    (libc::MADV_DONTDUMP, b"dd"),
+    (libc::MADV_HUGEPAGE, b"hg"),
+    (libc::MADV_NOHUGEPAGE, b"nh"),
+    (libc::MADV_SEQUENTIAL, b"sr"),
+    (libc::MADV_RANDOM, b"rr"),
+    (libc::MADV_MERGEABLE, b"mg"),
+];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Backing<'a> {
@@ -140,13 +165,16 @@ pub enum Backing<'a> {
     },
     /// Anonymous memory that a child of `fork` would share.
     SharedAnonymous,
+    /// A private mapping of a [`STAND_IN`] for a file. Pages that the image lacks could not be read, and still cannot.
+    StandIn,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pages {
     pub address: u64,
     pub contents: Extent,
-    pub huge: bool,
+    /// They are those of a [`Backing::StandIn`] itself, which the process has not stored into.
+    pub are_of_file: bool,
 }
 
 /// What makes two files the same on different machines, where inodes and times differ.
@@ -208,6 +236,15 @@ pub enum Source<'a> {
     },
     /// An empty file in memory, so that nothing done to it can reach a real one.
     Placeholder,
+    /// A file of the machine's, whose contents follow. They stand in for it where it is not the same.
+    OfMachine {
+        path: &'a [u8],
+        identity: FileIdentity,
+    },
+    /// A socket whose other end has been closed.
+    Disconnected {
+        is_datagram: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

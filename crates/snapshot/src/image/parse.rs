@@ -82,6 +82,7 @@ impl<'a> Image<'a> {
                 Record::Contents { fd, offset, contents: extent } => {
                     let room = match sources.get(&fd) {
                         Some(Source::Unlinked { size, .. }) => size.saturating_sub(offset),
+                        Some(Source::OfMachine { .. }) => u64::MAX,
                         Some(Source::Pipe { capacity }) => u64::from(*capacity),
                         _ => return Err(Damaged("it has contents for no file")),
                     };
@@ -93,7 +94,7 @@ impl<'a> Image<'a> {
                 }
                 Record::Lock(lock) => {
                     ensure(
-                        matches!(sources.get(&lock.fd), Some(Source::Path { .. })),
+                        matches!(sources.get(&lock.fd), Some(Source::Path { .. } | Source::OfMachine { .. })),
                         "it has a lock on no file",
                     )?;
                     locks.push(lock);
@@ -156,6 +157,7 @@ fn add_pages(regions: &mut [Region], pages: Pages, contents_end: u64) -> Result<
         Backing::File { shared: true, .. } | Backing::Unlinked { shared: true, .. } | Backing::Shared { .. }
     );
     ensure(!shared, "it has pages in a shared mapping")?;
+    ensure(!pages.are_of_file || matches!(backing, Backing::StandIn), "it has pages for no file")?;
     region.pages.push(pages);
     Ok(())
 }

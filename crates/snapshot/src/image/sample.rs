@@ -27,8 +27,8 @@ pub fn manifest() -> Vec<u8> {
             settings: Default::default(),
             backing: Backing::Stack,
         }),
-        Record::Pages(Pages { address: start, contents: page(1), huge: false }),
-        Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), huge: false }),
+        Record::Pages(Pages { address: start, contents: page(1), are_of_file: false }),
+        Record::Pages(Pages { address: start + 2 * PAGE, contents: page(2), are_of_file: false }),
         Record::Process(Process {
             platform: Platform::get(),
             layout: Layout::own(),
@@ -37,6 +37,7 @@ pub fn manifest() -> Vec<u8> {
             bounds: [start; 11],
             auxiliary_vector: &[0; 16],
             directory: b"/",
+            refuses_huge_pages: 0,
             stack_pointer: start + 8,
             thread_pointer: start + 2 * PAGE,
         }),

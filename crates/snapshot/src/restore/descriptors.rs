@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{self, FlockOperation, MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::pipe::{self, PipeFlags};
 
 use super::Locate;
@@ -16,7 +17,10 @@ use super::script::Script;
 use super::{as_path, file_error};
 use crate::RestoreError;
 use crate::error::{Doing, Failure};
-use crate::image::{Descriptor, IN_MEMORY, Image, Lock, LockKind, Source};
+use crate::image::{
+    DISCONNECTED, Descriptor, FileIdentity, IN_MEMORY, Image, Lock, LockKind, OF_THREADS, Source,
+    is_generated,
+};
 use crate::procfs::{self, ProcPath};
 use crate::sys::{self, syscall};
 
@@ -132,6 +136,20 @@ impl<'a> Descriptors<'a> {
                 let path = locate(path).map_err(RestoreError::Missing)?;
                 open_as(&path, descriptor).map_err(file_error("reopen", &path))?
             }
+            Source::OfMachine { path, identity } => match open_if_same(path, identity, descriptor) {
+                Some(same) => same,
+                None => {
+                    let name = if path.starts_with(OF_THREADS) { path } else { b"of-another-machine" };
+                    let stand_in =
+                        File::from(fs::memfd_create(name, MemfdFlags::empty()).doing("create a stand-in")?);
+                    fill(&stand_in, true)?;
+                    let flags = descriptor.flags & !(OFlags::DIRECTORY | OFlags::DIRECT).bits();
+                    reopen(&stand_in, &Descriptor { flags, ..*descriptor }).doing("open a stand-in")?
+                }
+            },
+            Source::Disconnected { is_datagram } => {
+                create_disconnected(is_datagram, descriptor).doing("create a socket")?
+            }
             Source::Unlinked { directory, size } => {
                 let unlinked = File::from(create_unlinked(directory, size).doing("create an unlinked file")?);
                 fill(&unlinked, true)?;
@@ -212,6 +230,22 @@ fn open_as(path: &[u8], descriptor: &Descriptor) -> Result<OwnedFd, Errno> {
         fs::seek(&fd, SeekFrom::Start(descriptor.offset))?;
     }
     Ok(fd)
+}
+
+/// The files of threads are opened [once those are back](super::thread_files).
+fn open_if_same(path: &[u8], identity: FileIdentity, descriptor: &Descriptor) -> Option<OwnedFd> {
+    let file = (!path.starts_with(OF_THREADS)).then(|| open_as(path, descriptor).ok())??;
+    (is_generated(path) || FileIdentity::of(&file) == Ok(identity)).then_some(file)
+}
+
+/// Its peer had a name, by which a later capture knows it.
+fn create_disconnected(is_datagram: bool, descriptor: &Descriptor) -> Result<OwnedFd, Errno> {
+    let kind = if is_datagram { SocketType::DGRAM } else { SocketType::STREAM };
+    let (socket, peer) = socketpair(AddressFamily::UNIX, kind, SocketFlags::empty(), None)?;
+    let name = [DISCONNECTED, &fs::fstat(&peer)?.st_ino.to_ne_bytes()].concat();
+    rustix::net::bind(&peer, &rustix::net::SocketAddrUnix::new_abstract_name(&name)?)?;
+    fs::fcntl_setfl(&socket, OFlags::from_bits_retain(descriptor.flags))?;
+    Ok(socket)
 }
 
 /// Opens a file that has no name again, with its own flags and offset. Either end of a pipe can be had so.

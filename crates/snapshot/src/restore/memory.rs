@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::descriptors::{Descriptors, Numbers};
@@ -15,11 +15,13 @@ use super::vdso::Vdso;
 use super::{Locate, as_path, file_error};
 use crate::RestoreError;
 use crate::error::Doing;
-use crate::image::{ADVICE, Backing, FileIdentity, Image, Mapping, Region};
+use crate::image::{ADVICE, Backing, FileIdentity, Image, Mapping, Region, STAND_IN};
 use crate::sys::USER_TOP;
 
 /// Memory is filled in pieces, so that pages which the kernel has just zeroed are still in the cache.
 const PIECE: u64 = 2 << 20;
+/// The kernel refuses one request for more than the machine has, but joins any number of smaller ones.
+const MOST_AT_ONCE: u64 = 1 << 30;
 const PUNCH_HOLE: u64 = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE) as u64;
 
 pub struct AddressSpace<'a> {
@@ -29,6 +31,9 @@ pub struct AddressSpace<'a> {
     files: HashMap<(&'a [u8], bool), OwnedFd>,
     /// Where each unlinked file is for now, by the number that it is to have.
     unlinked: HashMap<RawFd, RawFd>,
+    /// One file for all that need one, and where each begins in it, by its address.
+    stand_in: OwnedFd,
+    stand_in_offsets: HashMap<u64, u64>,
 }
 
 impl<'a> AddressSpace<'a> {
@@ -58,7 +63,18 @@ impl<'a> AddressSpace<'a> {
                 check_mapped(file, &locate(path).map_err(RestoreError::Missing)?, identity)?;
             }
         }
-        Ok(Self { image, vdso: Vdso::prepare(image, numbers)?, files, unlinked: HashMap::new() })
+        let (mut stand_in_offsets, mut len) = (HashMap::new(), 0);
+        for Region { mapping, .. } in
+            image.regions.iter().filter(|it| matches!(it.mapping.backing, Backing::StandIn))
+        {
+            stand_in_offsets.insert(mapping.start, len);
+            len += mapping.end - mapping.start;
+        }
+        let stand_in = rustix::fs::memfd_create(STAND_IN, MemfdFlags::empty())
+            .and_then(|file| rustix::fs::ftruncate(&file, len).map(|()| file))
+            .doing("create a stand-in")?;
+        let (stand_in, vdso) = (numbers.move_aside(stand_in)?, Vdso::prepare(image, numbers)?);
+        Ok(Self { image, vdso, files, unlinked: HashMap::new(), stand_in, stand_in_offsets })
     }
 
     /// The file that the captured process was started from.
@@ -95,6 +111,8 @@ impl<'a> AddressSpace<'a> {
         script.call(libc::SYS_munmap, &[0, own.start]);
         script.call(libc::SYS_munmap, &[own.end, USER_TOP - own.end]);
         self.vdso.put_in_place(script);
+        let refusal = self.image.process.refuses_huge_pages;
+        script.attempt(libc::SYS_prctl, &[libc::PR_SET_THP_DISABLE as u64, refusal & 1, refusal & !1]);
 
         let mut places = self.image.regions.iter().flat_map(|it| &it.pages).map(|it| offset + it.contents.at);
         let first = places.clone().is_sorted().then(|| places.next()).flatten();
@@ -109,7 +127,10 @@ impl<'a> AddressSpace<'a> {
     fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64, freed: &mut u64) {
         let Mapping { start, end, protection, settings, backing } = region.mapping;
         let (flags, fd, offset, name) = match backing {
-            Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0, &b"memory"[..]),
+            Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0, &b"memory"[..]),
+            Backing::StandIn => {
+                (MAP_PRIVATE, self.stand_in.as_raw_fd(), self.stand_in_offsets[&start], &b"a stand-in"[..])
+            }
             Backing::SharedAnonymous => (MAP_SHARED | MAP_ANONYMOUS, -1, 0, &b"shared memory"[..]),
             Backing::Stack => (MAP_PRIVATE | MAP_ANONYMOUS | MAP_GROWSDOWN, -1, 0, &b"the stack"[..]),
             Backing::File { path, offset, shared, .. } => (
@@ -134,12 +155,15 @@ impl<'a> AddressSpace<'a> {
 
         script
             .on_failure(&format!("{} could not be mapped and filled at {start:#x}", as_path(name).display()));
-        script.call(
-            libc::SYS_mmap,
-            &[start, len, while_filling, (flags | MAP_FIXED) as u64, fd as u64, offset],
-        );
-        if region.pages.iter().any(|pages| pages.huge) {
-            script.attempt(libc::SYS_madvise, &[start, len, libc::MADV_HUGEPAGE as u64]);
+        let flags = flags | MAP_FIXED | if settings.is_unreserved { MAP_NORESERVE } else { 0 };
+        let is_counted = !settings.is_unreserved && while_filling & libc::PROT_WRITE as u64 != 0;
+        let step = if is_counted { MOST_AT_ONCE } else { len };
+        for done in (0..len).step_by(step as usize) {
+            let len = step.min(len - done);
+            script.call(
+                libc::SYS_mmap,
+                &[start + done, len, while_filling, flags as u64, fd as u64, offset + done],
+            );
         }
         for (_, (advice, _)) in (0..).zip(ADVICE).filter(|(bit, _)| settings.advice >> bit & 1 == 1) {
             script.attempt(libc::SYS_madvise, &[start, len, advice as u64]);
@@ -150,6 +174,11 @@ impl<'a> AddressSpace<'a> {
                 let at = image_offset + pages.contents.at + done;
                 script.attempt(libc::SYS_madvise, &[address, len, libc::MADV_POPULATE_WRITE as u64]);
                 script.call_expecting(libc::SYS_pread64, &[image as u64, address, len, at], len);
+                if pages.are_of_file {
+                    let to = offset + (address - start);
+                    script.call_expecting(libc::SYS_pwrite64, &[fd as u64, address, len, to], len);
+                    script.call(libc::SYS_madvise, &[address, len, libc::MADV_DONTNEED as u64]);
+                }
                 let used = ((at + len) / PIECE * PIECE).saturating_sub(*freed);
                 if used > 0 {
                     script.attempt(libc::SYS_fallocate, &[image as u64, PUNCH_HOLE, *freed, used]);
@@ -159,6 +188,13 @@ impl<'a> AddressSpace<'a> {
         }
         if while_filling != protection {
             script.call(libc::SYS_mprotect, &[start, len, protection]);
+        }
+        if matches!(backing, Backing::StandIn) {
+            let ends = region.pages.iter().map(|it| it.address + it.contents.len);
+            let starts = region.pages.iter().map(|it| it.address).chain([end]);
+            for (from, to) in [start].into_iter().chain(ends).zip(starts).filter(|(from, to)| from < to) {
+                script.call(libc::SYS_mprotect, &[from, to - from, libc::PROT_NONE as u64]);
+            }
         }
         // A lower `ulimit -l` is no reason to refuse a restore.
         if settings.is_locked {

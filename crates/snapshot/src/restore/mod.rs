@@ -8,6 +8,7 @@ mod descriptors;
 mod executable;
 mod memory;
 mod script;
+pub(crate) mod thread_files;
 mod vdso;
 
 use std::convert::Infallible;
@@ -100,7 +101,9 @@ fn try_restore(
     }
     check_own_process()?;
     // The captured limits come back at the end. Until then, nothing of ours should be in the way.
-    for kind in [libc::RLIMIT_NOFILE, libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_NPROC] {
+    for kind in
+        [libc::RLIMIT_NOFILE, libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_NPROC, libc::RLIMIT_FSIZE]
+    {
         Limit { soft: u64::MAX, hard: u64::MAX }
             .set_as_far_as_allowed(kind as usize)
             .doing("raise a limit")?;

@@ -9,7 +9,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
 use std::sync::Mutex;
 
-use regrow_snapshot::{CaptureError, Captured, Options, Staging};
+use regrow_snapshot::{CaptureError, Captured, Options, Origin, Staging, Surroundings};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, getpid, kill_process};
 
@@ -19,6 +19,15 @@ regrow_snapshot::interpose_locks!();
 const IMAGE_OFFSET: u64 = 1001;
 
 static STAGING: Mutex<Option<(RawFd, Staging)>> = Mutex::new(None);
+
+const SURROUNDINGS: Surroundings = Surroundings {
+    origin: |path| if is_machines(path) { Origin::Machine } else { Origin::Job },
+    is_service: is_machines,
+};
+
+fn is_machines(name: &[u8]) -> bool {
+    name.windows(9).any(|part| part == b"/machine-")
+}
 
 fn mode() -> String {
     env::var("PROBE_MODE").unwrap()
@@ -33,8 +42,12 @@ pub extern "C" fn probe_capture() -> i64 {
         (fd, Staging::new(fd))
     });
     let ignored: Vec<RawFd> = env::var("PROBE_IGNORE_FD").iter().map(|fd| fd.parse().unwrap()).collect();
-    let options =
-        Options { ignore_fds: &ignored, force: env::var("PROBE_FORCE").is_ok(), ..Options::default() };
+    let options = Options {
+        ignore_fds: &ignored,
+        force: env::var("PROBE_FORCE").is_ok(),
+        surroundings: SURROUNDINGS,
+        ..Options::default()
+    };
     let mut pauses = 0;
     match regrow_snapshot::capture(staging, &options, &mut || pauses += 1) {
         Ok(Captured::Original { len, unrestorable }) => {
