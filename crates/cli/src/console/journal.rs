@@ -11,16 +11,18 @@
 
 use super::lock::Lock;
 use super::streams::{Entry, StreamId};
+use regrow_nfs::OpenFresh;
 use regrow_protocol::{Mark, ORIGIN};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const JOURNAL: &str = "output.journal";
+const DRAFT: &str = ".journal-";
 /// There from a resume until a console begins to collect.
 const UNSEEN: &str = "unseen";
 
@@ -49,6 +51,7 @@ pub struct Reader {
     path: PathBuf,
     tag: u32,
     file: Option<BufReader<File>>,
+    inode: u64,
     /// Whether `file` may be somewhere other than at `offset`, or have read ahead what was still being written.
     is_stale: bool,
     /// Where the next record should be.
@@ -68,6 +71,7 @@ impl Reader {
             path: job.join(JOURNAL),
             tag: id as u32,
             file: None,
+            inode: 0,
             is_stale: true,
             offset: 0,
             record: Vec::new(),
@@ -109,9 +113,16 @@ impl Reader {
     }
 
     fn look_again(&mut self) -> io::Result<bool> {
-        // Reopening refreshes NFS's cache. A journal that has been removed is still written, by whoever has it open.
-        match File::open(&self.path) {
-            Ok(file) => self.file = Some(BufReader::with_capacity(BUFFER, file)),
+        // A new console may have moved it. A journal that has been removed is still written, by whoever has it open.
+        match regrow_nfs::open(&self.path) {
+            Ok(file) => {
+                // The old file may have had records that its copy lacks.
+                let inode = file.metadata()?.ino();
+                if std::mem::replace(&mut self.inode, inode) != inode {
+                    self.offset = 0;
+                }
+                self.file = Some(BufReader::with_capacity(BUFFER, file));
+            }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
@@ -192,15 +203,14 @@ impl Writer {
     /// `None` while another console is the writer. Otherwise `recall` is shown every entry so far.
     pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
         let Some(lock) = Lock::take(job)? else { return Ok(None) };
-        let open = || OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(JOURNAL));
-        if lock.has_ousted() {
-            // A late append through NFS would land on this console's. It goes to the old file instead.
-            let copy = tempfile::NamedTempFile::new_in(job)?;
-            open().and_then(|_| std::fs::copy(job.join(JOURNAL), &copy))?;
-            copy.as_file().sync_data()?;
-            copy.persist(job.join(JOURNAL))?;
+        let open = || OpenOptions::new().create(true).append(true).mode(0o600).open_fresh(job.join(JOURNAL));
+        if lock.has_predecessor() {
+            open()?;
+            move_journal(job, &lock)?;
         }
         let file = BufWriter::with_capacity(BUFFER, open()?);
+        // Otherwise that may be the file of a later console.
+        lock.confirm()?;
         let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
         while let Some(Item { stream, entry, .. }) = reader.next()? {
             let end = ends.entry(stream).or_insert(Mark::START);
@@ -243,8 +253,28 @@ impl Writer {
     }
 }
 
+/// An earlier console's append may land through NFS at any time. It goes to the old file, and this one's to a copy.
+fn move_journal(job: &Path, lock: &Lock) -> io::Result<()> {
+    let mut copy = tempfile::NamedTempFile::with_prefix_in(DRAFT, job)?;
+    let names = regrow_nfs::read_dir(job)?.collect::<io::Result<Vec<_>>>()?;
+    // So may its rename, which fails once the draft has gone. A later console is sure to find this draft in turn.
+    lock.confirm()?;
+    for draft in names.iter().filter(|it| it.file_name().as_encoded_bytes().starts_with(DRAFT.as_bytes())) {
+        if Some(&*draft.file_name()) != copy.path().file_name()
+            && let Err(error) = std::fs::remove_file(draft.path())
+            && error.kind() != ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+    }
+    io::copy(&mut regrow_nfs::open(job.join(JOURNAL))?, copy.as_file_mut())?;
+    copy.as_file().sync_data()?;
+    copy.persist(job.join(JOURNAL))?;
+    Ok(())
+}
+
 pub fn mark_unseen(job: &Path) -> io::Result<()> {
-    OpenOptions::new().create(true).append(true).mode(0o600).open(job.join(UNSEEN)).map(drop)
+    OpenOptions::new().create(true).append(true).mode(0o600).open_fresh(job.join(UNSEEN)).map(drop)
 }
 
 /// Whether the journal is as a resume left it, and no console has printed it.

@@ -3,10 +3,12 @@
 //! NFS 3 keeps a lost machine's lock until that machine is back. So on NFS the holder also touches the file, and if it stops,
 //! the others go on to a new one: `console.lock.1`, and so on. Only the last counts. The holder may merely have been paused,
 //! so it looks for a later file before it acknowledges anything.
+//!
+//! NFS 4 takes the lock from a holder that is cut off, and does not tell it. So each holder on NFS makes a new file.
 
-use regrow_undo::identity::system_of;
-use rustix::fs::{NFS_SUPER_MAGIC, Timespec, Timestamps, UTIME_NOW};
-use std::fs::{self, File, OpenOptions, TryLockError};
+use regrow_nfs::OpenFresh;
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
@@ -28,29 +30,38 @@ pub struct Lock {
 impl Lock {
     /// `None` while another console has it.
     pub fn take(directory: &Path) -> io::Result<Option<Lock>> {
-        let mut number = last_number(directory)?;
+        let (mut number, mut passed) = (last_number(directory)?, Vec::new());
         loop {
             let path = path_of(directory, number);
-            let file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
-            let is_on_nfs = system_of(file.as_fd())? == NFS_SUPER_MAGIC;
+            let open = |is_new| {
+                OpenOptions::new().create_new(is_new).create(true).append(true).mode(0o600).open_fresh(&path)
+            };
+            let (is_new, file) = match open(true) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => (false, open(false)?),
+                file => (true, file?),
+            };
+            let is_on_nfs = regrow_nfs::is_regular(file.as_fd())?;
             // Without locks, the daemons still give their output to one console only.
-            if regrow_job::try_lock(&file)? {
+            let is_locked = regrow_job::try_lock(&file)?;
+            if is_locked && (is_new || !is_on_nfs) {
                 let touched = is_on_nfs.then(|| touch(&file)).transpose()?;
                 return Ok(Some(Lock { file, directory: directory.into(), number, touched }));
-            } else if !is_on_nfs || !is_abandoned(&file, directory)? {
+            } else if !(is_locked || is_on_nfs && is_abandoned(&file, directory)?) {
                 return Ok(None);
             }
+            // Its lock keeps others from racing for the next.
+            passed.push(file);
             number += 1;
         }
     }
 
     pub fn is_held_in(directory: &Path) -> bool {
-        (last_number(directory).and_then(|number| File::open(path_of(directory, number))))
+        (last_number(directory).and_then(|number| regrow_nfs::open(path_of(directory, number))))
             .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
-    /// Whether a console that never let go may still write.
-    pub fn has_ousted(&self) -> bool {
+    /// Whether an earlier console may still write.
+    pub fn has_predecessor(&self) -> bool {
         self.number > 0
     }
 
@@ -76,10 +87,9 @@ fn path_of(directory: &Path, number: u32) -> PathBuf {
     directory.join(if number == 0 { NAME.into() } else { format!("{NAME}.{number}") })
 }
 
-/// A listing comes from the server, where a look at one name may come from a cache.
 fn last_number(directory: &Path) -> io::Result<u32> {
     let number = |name: &str| name.strip_prefix(NAME)?.strip_prefix('.')?.parse().ok();
-    fs::read_dir(directory)?
+    regrow_nfs::read_dir(directory)?
         .try_fold(0, |last, entry| Ok(last.max(entry?.file_name().to_str().and_then(number).unwrap_or(0))))
 }
 
