@@ -1,5 +1,6 @@
 //! Carries out `regrow kill`. The daemon tells nobody, so the failure has to be detected like a real one.
 
+use crate::blocking::Pending;
 use crate::daemon_state::DaemonState;
 use crate::rank_process::RankProcess;
 use regrow_control::View;
@@ -10,12 +11,16 @@ use std::time::Duration;
 
 /// Lets the decision pass through this machine first, so that all of a rack fails at once.
 const LAST_WORDS: Duration = Duration::from_millis(500);
+/// How long the job directory may put the failure off.
+const LONGEST_DISOWNING: Duration = Duration::from_secs(3);
 /// A silent daemon lasts this many failure timeouts. Its end would be a hint to those who watch it.
 const SILENT_TIMEOUTS: u32 = 5;
 
 #[derive(Default)]
 pub struct Rehearsal {
     doomed_since: Option<Time>,
+    /// The link to the file server stays up, so no call of this machine's lands late.
+    disowning: Option<Pending<()>>,
 }
 
 impl Rehearsal {
@@ -33,9 +38,11 @@ impl Rehearsal {
         let Some(&failure) = orders.doomed_machines.get(&state.me) else { return };
         let since = *self.doomed_since.get_or_insert_with(|| {
             tracing::warn!("this machine fails now, in a rehearsal");
+            self.disowning = Some(crate::life::disown_calls(state, 2 * LONGEST_DISOWNING));
             now
         });
-        if now < since + LAST_WORDS {
+        self.disowning.take_if(|it| it.poll().is_some());
+        if now < since + if self.disowning.is_some() { LONGEST_DISOWNING } else { LAST_WORDS } {
             return;
         }
         state.rank_processes.values().for_each(RankProcess::kill);

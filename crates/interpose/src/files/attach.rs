@@ -41,7 +41,7 @@ impl Session<'_> {
         self.require_no_late_call(false);
         self.require_unchanged_copies();
         self.end_doubt_if_ahead();
-        self.publish_writes();
+        self.store_and_publish_writes();
         self.outside.files.stdin_offset = self.measure_stdin();
         if !self.outside.files.is_detached {
             self.look_for_descendants();

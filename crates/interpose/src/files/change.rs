@@ -9,6 +9,7 @@
 
 use super::ask::Asked;
 use super::claims::{Action, Claim, Rival, Stage, Tick, key};
+use super::late::effects;
 use super::location::{Location, proc_path, reopen};
 use super::names::Name;
 use super::paths::Place;
@@ -164,6 +165,10 @@ impl Session<'_> {
         claims: &[Claim],
         make: impl FnOnce(&mut Self) -> (T, Vec<Claim>),
     ) -> T {
+        // The change would hide that one has landed.
+        if !in_doubt && self.outside.files.has_call_in_flight(claims) {
+            self.review_calls_in_flight(false);
+        }
         self.outside.files.remade.note_change(claims);
         self.remember(asked.question, |session| {
             // Until then, an earlier incarnation may still be about to make it.
@@ -181,6 +186,32 @@ impl Session<'_> {
             let outcome = postcard::to_stdvec(&result).expect("a Vec has room");
             session.claim(Stage::Ended, changed, Some((session.outside.files.claims.change, outcome)));
             result
+        })
+    }
+
+    /// Live, within [`once`](Self::once). A program would ignore a file server's error, or take it for an answer. The change
+    /// may have been made all the same, so `make` is called again, and told that it is in doubt.
+    pub(super) fn change_despite_outage<T>(
+        &mut self,
+        is_on_server: bool,
+        in_doubt: bool,
+        claims: &[Claim],
+        mut make: impl FnMut(&mut Self, bool) -> (Returned, T),
+    ) -> (Returned, T) {
+        // A file that has been deleted stays stale.
+        let outage = |result| {
+            crate::outage::outage_of(result)
+                .filter(|&errno| is_on_server && errno != rustix::io::Errno::STALE)
+        };
+        let made = make(self, in_doubt);
+        if outage(made.0).is_none() {
+            return made;
+        }
+        self.wait_out("change a file", |session| {
+            session.outside.files.claims.was_begun = true;
+            session.claim(Stage::Doubted, claims.to_vec(), None);
+            let made = make(session, true);
+            outage(made.0).map_or(Ok(made), Err)
         })
     }
 
@@ -214,6 +245,11 @@ impl Session<'_> {
         // This may take long, so others are not made to wait for it.
         self.await_lease_for(call, names.iter().any(is_on_server));
         let threshold = names.first().and_then(|_| self.outside.files.claims.threshold());
+        if self.outside.files.claims.is_remote {
+            let edited = || overwritten_by(call).map(|file| super::path_of(file.as_raw_fd()));
+            self.outside.files.claims.subject =
+                names.first().map(Name::path).or_else(edited).unwrap_or_default();
+        }
         self.claim(Stage::Begun, claims.to_vec(), None);
         let pinned = names.first().and_then(|_| Pinned::of(call));
         if pinned.as_ref().is_some_and(|pinned| !pinned.keeps_to(names)) {
@@ -241,9 +277,13 @@ impl Session<'_> {
         let mut is_replayed = true;
         let result = self.once(asked, in_doubt, &claims, |session| {
             is_replayed = false;
-            let is_made =
-                in_doubt && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
-            let result = if is_made { 0 } else { session.execute_claimed(call, &claims, &[]) };
+            let is_on_server = edit.as_ref().is_some_and(|edit| edit.file.host.is_none());
+            let (result, ()) =
+                session.change_despite_outage(is_on_server, in_doubt, &claims, |session, in_doubt| {
+                    let is_made = in_doubt
+                        && edit.as_ref().is_some_and(|edit| session.was_edited(call, place, edit, since));
+                    (if is_made { 0 } else { session.execute_claimed(call, &claims, &[]) }, ())
+                });
             resized.into_iter().for_each(|fd| session.sync_run(fd));
             // Even one that fails may have changed the file's times, unless it had no right to.
             let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());
@@ -272,6 +312,17 @@ impl Session<'_> {
     ) -> bool {
         let doing = format!("changing {}", show(&before.file.path));
         self.refresh_for(call);
+        let state = match call.number {
+            SYS_openat | SYS_truncate | SYS_ftruncate => {
+                Some(effects::State::Length(before.claim.range.start))
+            }
+            // That only makes room.
+            SYS_fallocate if call.int(1) & !FALLOC_FL_KEEP_SIZE == 0 => None,
+            _ => Some(effects::State::Opaque),
+        };
+        if let Some(state) = state.filter(|_| !before.is_void) {
+            self.note_call_in_flight(&before.file, &before.claim, state);
+        }
         let Some(now) = self.look_at(call, place).filter(|now| now.file.id == before.file.id) else {
             self.recorder.halt(format!("it failed while {doing}, and that name is no longer the same file's"))
         };

@@ -93,6 +93,26 @@ pub struct Entry {
     pub claims: Vec<Claim>,
     /// Which change it was, and its encoded result, which prove to a successor that it was made.
     pub outcome: Option<(Key, Vec<u8>)>,
+    /// Of a change that has not ended, if the directory is on a file server.
+    origin: Option<Origin>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub computer: Vec<u8>,
+    pub host: u32,
+    /// Of the file, for the user.
+    pub path: Vec<u8>,
+}
+
+/// A change that an incarnation has claimed, and never ended.
+#[derive(Serialize, Deserialize)]
+pub struct Unended {
+    pub incarnation: u32,
+    pub origin: Origin,
+    /// By that computer's calendar.
+    pub time: Duration,
+    pub claims: Vec<Claim>,
 }
 
 /// Another rank's claim on what this one was changing.
@@ -112,7 +132,11 @@ pub struct Log {
     pub change: Key,
     /// Whether an earlier incarnation may have got as far as the call of the change that is in doubt.
     pub was_begun: bool,
+    /// The file of the change that is about to be claimed.
+    pub subject: Vec<u8>,
     pub(super) incarnation: u32,
+    /// Whether this incarnation has ended a change.
+    has_ended_any: bool,
     part: u32,
     part_began: Duration,
     /// Whether the directory is on a file server, which has only what is synced.
@@ -145,7 +169,7 @@ impl Log {
     /// Lets others see that this rank has started, and shares the directory with them.
     pub fn begin(&mut self, incarnation: u32) -> Result<()> {
         (self.incarnation, self.part, self.part_began, self.ticks.latest) = (incarnation, 0, clock(), None);
-        self.is_remote = true;
+        (self.is_remote, self.has_ended_any) = (true, false);
         let file = self.open(self.own_part(0).as_bytes(), OFlags::APPEND)?;
         self.is_remote = !regrow_undo::is_on_own_disk(file.as_fd());
         Ok(())
@@ -171,8 +195,15 @@ impl Log {
         }
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
         let open = || rustix::fs::open(&path[..], flags | OFlags::CLOEXEC, mode);
+        // NFS asks its server about a file that it opens, but not about an absence that it has cached.
+        let first = open().or_else(|errno| match errno {
+            Errno::NOENT if !flags.contains(OFlags::CREATE) => {
+                regrow_nfs::refresh_at(rustix::fs::CWD, &path).and_then(|()| open())
+            }
+            _ => Err(errno),
+        });
         // Each of the two directories and the file may appear just after it was looked for.
-        (0..3).fold(open(), |opened, _| {
+        (0..3).fold(first, |opened, _| {
             let creates = flags.contains(OFlags::CREATE);
             if !matches!((&opened, creates), (Err(Errno::ACCESS), _) | (Err(Errno::NOENT), true)) {
                 return opened;
@@ -272,12 +303,18 @@ impl Log {
     fn append(&mut self, stage: Stage, claims: &[Claim], outcome: Option<(Key, Vec<u8>)>) -> Result<()> {
         let is_news = stage == Stage::Ended && !claims.is_empty();
         let tick = if is_news { self.tick_after(claims) } else { self.latest_tick() }?;
-        let entry = frame(&Entry { stage, tick, time: calendar(), claims: claims.to_vec(), outcome });
+        let origin = (self.is_remote && stage != Stage::Ended).then(|| Origin {
+            computer: regrow_nfs::this_computer(),
+            host: super::this_host(),
+            path: self.subject.clone(),
+        });
+        let entry = frame(&Entry { stage, tick, time: calendar(), claims: claims.to_vec(), outcome, origin });
         let len = self.with_file(Kept::Part, |log, file| {
             log.write(file, &entry)?;
             rustix::fs::tell(file)
         })?;
         self.ticks.note_logged(entry.len());
+        self.has_ended_any |= stage == Stage::Ended;
         if len >= FULL.0 && clock() >= self.part_began + FULL.1 {
             self.note_closed();
             let _ = self
@@ -442,6 +479,39 @@ impl Log {
         let changes = |entry: &Entry| !had_ended(entry) && entry.overlapping(&any, since).any(is_of_name);
         Ok(self.open_rivals(&any)?.iter().any(is_of_name)
             || self.has_entry(|rank| rank != self.rank, since, changes)? == Some(true))
+    }
+
+    /// What the rank's incarnations before `incarnation` had under way on other computers, since one last ended a change.
+    pub(super) fn unended(&self, incarnation: u32) -> Result<Vec<Unended>> {
+        let (parts, mut all) = (self.parts()?.remove(&self.rank).unwrap_or_default(), Vec::new());
+        for parts in parts
+            .chunk_by(|one, other| one.0 == other.0)
+            .rev()
+            .filter(|it| it[0].0 < incarnation && !self.has_ended_any)
+        {
+            match self.entries_left(self.rank, parts, Tick::MAX)?.0.into_iter().next() {
+                Some(Entry { origin: Some(origin), time, claims, .. }) => {
+                    all.push(Unended { incarnation: parts[0].0, origin, time, claims })
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        all.retain(|it| it.origin.computer != regrow_nfs::this_computer());
+        Ok(all)
+    }
+
+    /// Whether one of these `ranks` has finished changing `what` at `since` or later. `None` if that may have been dropped.
+    pub(super) fn has_ended(
+        &self,
+        ranks: impl Fn(u32) -> bool,
+        what: &Claim,
+        since: Tick,
+    ) -> Result<Option<bool>> {
+        self.has_entry(ranks, since, |entry| {
+            entry.stage == Stage::Ended
+                && entry.overlapping(std::slice::from_ref(what), since).any(Claim::is_exact)
+        })
     }
 
     /// Whether one of these `ranks` has an entry that `is_wanted`, as its latest or from `since` on. `None` if that may have been dropped.

@@ -11,6 +11,11 @@
 //! The successor then goes on if it can prove that no harm is left, and otherwise halts the job.
 //!
 //! Either list may lack the call. So a successor also looks whether bytes that it has written over have come back.
+//!
+//! A call that another computer has sent to an NFS server is left to `in_flight`.
+
+pub mod effects;
+mod in_flight;
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
@@ -50,23 +55,40 @@ pub struct Remade {
     /// The files in which this incarnation has made writes again.
     watched: Vec<Watched>,
     doubted: Vec<Doubted>,
+    in_flight: Vec<in_flight::Watch>,
+    /// Whether the rank has ever changed a file.
+    has_changed: bool,
 }
 
 impl Remade {
     /// A new leg has new lists, and its clock starts again.
     pub(super) fn enter_leg(&mut self) {
-        *self = Remade { doubted: std::mem::take(&mut self.doubted), ..Remade::default() };
+        self.forget_incarnation();
         self.doubted.iter_mut().for_each(|it| it.since = 0);
+    }
+
+    fn forget_incarnation(&mut self) {
+        (self.is_due, self.notes, self.own, self.watched) = Default::default();
     }
 
     /// Live or in replay, for each write at a known offset.
     pub(super) fn note_write(&mut self, file: FileId, start: u64, bytes: &[u8]) {
+        self.has_changed = true;
+        if !self.in_flight.is_empty() {
+            let claim =
+                Claim { key: key(&file), range: start..start + bytes.len() as u64, action: Action::Write };
+            self.in_flight.iter_mut().for_each(|it| it.follow_write(&claim, bytes));
+        }
         let doubted = self.doubted.iter_mut().filter(|it| it.at.id == file);
-        doubted.flat_map(|it| &mut it.pieces).for_each(|piece| piece.follow(start, bytes));
+        doubted
+            .flat_map(|it| &mut it.pieces)
+            .for_each(|piece| overlay(piece.start, &mut piece.new, start, bytes));
     }
 
     /// Likewise for any other change, after which it is not known what the file should hold.
     pub(super) fn note_change(&mut self, claims: &[Claim]) {
+        self.has_changed = true;
+        self.in_flight.iter_mut().for_each(|it| it.follow_change(claims));
         self.doubted.retain(|it| claims.iter().all(|claim| claim.key != it.at.key()));
     }
 }
@@ -87,22 +109,25 @@ struct Piece {
 }
 
 impl Piece {
-    fn follow(&mut self, start: u64, bytes: &[u8]) {
-        let first = start.max(self.start);
-        let end = (start + bytes.len() as u64).min(self.start + self.new.len() as u64);
-        if first < end {
-            self.new[(first - self.start) as usize..(end - self.start) as usize]
-                .copy_from_slice(&bytes[(first - start) as usize..(end - start) as usize]);
-        }
-    }
-
-    /// Any other change is no late write's, but a user's or a script's.
     fn has_come_back(&self, file: &OwnedFd) -> bool {
         let mut found = vec![0; self.new.len()];
         rustix::io::pread(file, &mut found[..], self.start) == Ok(found.len())
-            && found != self.new
-            && (0..found.len()).all(|at| [self.old[at], self.new[at]].contains(&found[at]))
+            && has_come_back(&self.old, &self.new, &found)
     }
+}
+
+/// Applies a write of `bytes` at `start` to a `copy` of the file from `offset` on.
+fn overlay(offset: u64, copy: &mut [u8], start: u64, bytes: &[u8]) {
+    let (first, end) = (start.max(offset), (start + bytes.len() as u64).min(offset + copy.len() as u64));
+    if first < end {
+        copy[(first - offset) as usize..(end - offset) as usize]
+            .copy_from_slice(&bytes[(first - start) as usize..(end - start) as usize]);
+    }
+}
+
+/// Any other change is no late write's, but a user's or a script's.
+fn has_come_back(old: &[u8], new: &[u8], found: &[u8]) -> bool {
+    found != new && (0..found.len()).all(|at| [old[at], new[at]].contains(&found[at]))
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -150,6 +175,7 @@ fn name_in(call: Syscall) -> Vec<u8> {
 }
 
 fn last_read(file: RawFd) -> Option<Timespec> {
+    regrow_nfs::refresh_at(borrow(file), b"").ok()?;
     let status = rustix::fs::fstat(borrow(file)).ok()?;
     Some(Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as i64 })
 }
@@ -307,8 +333,15 @@ impl Session<'_> {
         let own = Maker { incarnation, known: self.in_job_directory(read_list).len() };
         let notes = self.in_job_directory(|log| log.read(&notes_name(log.rank), u64::MAX));
         let notes = frames(&mut notes.unwrap_or_default().0);
-        let doubted = std::mem::take(&mut self.outside.files.remade.doubted);
-        self.outside.files.remade = Remade { own, notes, doubted, ..Remade::default() };
+        let remade = &mut self.outside.files.remade;
+        remade.forget_incarnation();
+        (remade.own, remade.notes) = (own, notes);
+        if self.outside.files.claims.is_remote {
+            self.load_calls_in_flight();
+            if self.outside.files.leg.is_new {
+                self.note_calls_of_last_leg();
+            }
+        }
     }
 
     /// Call before a capture, and before the program ends.
@@ -317,6 +350,7 @@ impl Session<'_> {
         if self.outside.files.remade.own.incarnation > 0 && (is_ending || self.outside.has_had_helpers) {
             self.require_no_late_helper();
         }
+        self.review_calls_in_flight(is_ending);
         if !self.outside.files.remade.notes.is_empty() {
             self.settle_late_calls();
         }

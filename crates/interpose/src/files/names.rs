@@ -4,6 +4,7 @@ use super::ask::Asked;
 use super::change::{Intent, at};
 use super::claims::{Action, Claim, Rival, Tick, key};
 use super::file_times::{FileTime, calendar};
+use super::late::effects;
 use super::location::{Location, THOROUGH, open_path};
 use super::paths::{Place, descriptor_named};
 use super::table::{Inode, State, examine, inode_of};
@@ -215,8 +216,12 @@ impl Session<'_> {
     ) -> Returned {
         let (since, names) = &intent.before;
         self.once(asked, intent.in_doubt, &claims, |session| {
-            let is_made = intent.in_doubt && session.was_made(&names[0], effect, *since, true);
-            let result = if is_made { 0 } else { session.execute_claimed(call, &claims, names) };
+            let is_on_server = names[0].directory.host.is_none();
+            let (result, ()) =
+                session.change_despite_outage(is_on_server, intent.in_doubt, &claims, |session, in_doubt| {
+                    let is_made = in_doubt && session.was_made(&names[0], effect, *since, true);
+                    (if is_made { 0 } else { session.execute_claimed(call, &claims, names) }, ())
+                });
             (result, if result < 0 { Vec::new() } else { claims.clone() })
         })
     }
@@ -231,6 +236,11 @@ impl Session<'_> {
         let Some(directory) = name.directory.find(THOROUGH) else {
             self.recorder.halt(format!("it failed while {doing}, and that directory cannot be found again"))
         };
+        let state = match effect {
+            Effect::Exchange(_) => effects::State::Opaque,
+            _ => effects::State::Name(name.last.clone(), effect == Effect::Make),
+        };
+        self.note_call_in_flight(&name.directory, &name.claim(Action::Write), state);
         self.await_proof(&doing, |session| {
             let now = session.persist(&format!("look up {}", show(&name.path())), |_| {
                 unless_absent(regrow_nfs::refresh_at(directory.as_fd(), b""))?;

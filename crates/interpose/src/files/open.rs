@@ -112,6 +112,14 @@ enum Target {
 }
 
 impl Target {
+    fn is_on_server(&self) -> bool {
+        match self {
+            Target::Nothing => false,
+            Target::New(name, _) => name.directory.host.is_none(),
+            Target::Emptied(edit) => edit.file.host.is_none(),
+        }
+    }
+
     fn claims(&self) -> Vec<Claim> {
         match self {
             Target::Nothing => Vec::new(),
@@ -235,7 +243,7 @@ impl Session<'_> {
             examine(at(place.directory), call.path(1))
                 .is_ok_and(|it| mode_t::from(it.stx_mode) & S_IFMT == S_IFDIR)
         };
-        let mut open = |session: &mut Self| {
+        let mut open = |session: &mut Self, in_doubt: bool| {
             // A directory is refused to a call that could create a file.
             let call = call
                 .with(2, (if is_new || is_directory() { made_with } else { made_with & !O_CREAT }) as usize);
@@ -250,7 +258,7 @@ impl Session<'_> {
                 }
                 Target::Nothing => {
                     session.list_in_inventory(call);
-                    call.execute()
+                    session.look_for_program(|| call.path(1), || call.execute())
                 }
                 Target::New(name, path) => {
                     let call = path.as_ref().map_or(call, |path| call.with(1, path.as_ptr() as usize));
@@ -261,9 +269,10 @@ impl Session<'_> {
             session.opened(result, inode)
         };
         let opened = match target {
-            Target::Nothing => self.remember(asked.question, open),
+            Target::Nothing => self.remember(asked.question, |session| open(session, false)),
             _ => self.once(asked, in_doubt, &claims, |session| {
-                let opened: Opened = open(session);
+                let opened: Opened =
+                    session.change_despite_outage(target.is_on_server(), in_doubt, &claims, open);
                 let changed = if opened.0 < 0 { Vec::new() } else { claims.clone() };
                 (opened, changed)
             }),

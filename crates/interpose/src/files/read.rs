@@ -156,6 +156,7 @@ impl Session<'_> {
             result = len as Returned;
         }
         let len = result.max(0) as usize;
+        self.check_read(fd, start, &buffer[..len]);
         let is_cut = len == most && most < buffer.len();
         if is_ordinary
             && result >= 0

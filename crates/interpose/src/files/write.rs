@@ -14,6 +14,7 @@
 //! A file server's client may drop writes in an outage. So a live rank holds those too, until they are synced.
 
 use super::claims::{Action, Claim, Stage, Tick, key};
+use super::late::effects;
 use super::location::{refresh, reopen};
 use super::mapped_words::{BusyWords, MappedWords};
 use super::table::{Kind, State, is_listed};
@@ -58,6 +59,8 @@ pub struct Run {
     /// Where this incarnation leaves the same for its successor.
     on_board: BusyWords,
     pub overwrites: super::overwrites::Overwrites,
+    /// In doubt: the writes that no receipt shows to have returned, in order.
+    unanswered: Vec<(RawFd, Range<u64>)>,
 }
 
 impl Run {
@@ -276,7 +279,8 @@ impl Session<'_> {
                 self.await_lease_in_run(fd, start..start + bytes.len() as u64);
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);
                 let result = self.write_despite_outage(fd, start..start + bytes.len() as u64, write);
-                if result == bytes.len() as i64 {
+                // On NFS the receipt tells a successor that this write is no longer on its way.
+                if result == bytes.len() as i64 && !self.is_uncached(fd) {
                     self.recorder.pass();
                 } else {
                     self.recorder.note(Some(question.encode(&result, &[])));
@@ -285,6 +289,9 @@ impl Session<'_> {
             }
             Recalled::Live => {
                 self.recorder.pass();
+                if self.outside.files.table[fd].found.at.host.is_none() {
+                    self.outside.files.run.unanswered.push((fd, start..start + bytes.len() as u64));
+                }
                 bytes.len() as i64
             }
             Recalled::Missed => bytes.len() as i64,
@@ -453,6 +460,8 @@ impl Session<'_> {
         });
         let claims = claims.collect();
         self.recorder.await_lease();
+        let files = &mut self.outside.files;
+        files.claims.subject.clone_from(&files.table[fd].found.at.path);
         self.claim(Stage::Begun, claims, None);
         self.outside.files.run.claimed.get_or_insert_with(clock);
         self.list_before_change(fd);
@@ -496,8 +505,17 @@ impl Session<'_> {
     /// The program may be watching a file for the sign of a rank that in turn is waiting for this one's claim to end.
     pub(crate) fn publish_old_writes(&mut self) {
         if self.outside.files.run.claimed.is_some_and(|claimed| clock() > claimed + MOST_UNPUBLISHED.0) {
-            self.publish_writes();
+            self.store_and_publish_writes();
         }
+    }
+
+    /// A file server stamps a file when it gets the bytes. If their claim had ended by then, a rank that has locked
+    /// another part would take that stamp for an outsider's (`lock_gaps`).
+    pub(super) fn store_and_publish_writes(&mut self) {
+        if self.outside.files.run.claimed.is_some() && !self.locked_files().is_empty() {
+            self.written_files().into_iter().for_each(|fd| self.sync_run(fd));
+        }
+        self.publish_writes();
     }
 
     /// A rank that only writes needs no new receipt, however far it gets. Once it has written more than its files hold,
@@ -596,7 +614,11 @@ impl Session<'_> {
         self.claim(Stage::Doubted, self.unpublished_claims(), None);
         let spans =
             Vec::from_iter(written.iter().map(|&fd| self.outside.files.table[fd].written.as_ref()?.span()));
-        written.iter().for_each(|&fd| self.doubt_writes(fd, self.since_for(fd)));
+        let in_flight = self.note_write_in_flight();
+        written
+            .iter()
+            .filter(|fd| !in_flight.contains(fd))
+            .for_each(|&fd| self.doubt_writes(fd, self.since_for(fd)));
         let missing: Vec<_> = written.iter().map(|&fd| (fd, self.missing_writes(fd))).collect();
         for (fd, missing) in missing.iter().filter(|(_, missing)| !missing.is_empty()) {
             let file = &self.outside.files.table[*fd];
@@ -614,7 +636,9 @@ impl Session<'_> {
             }
             let range = claims[0].range.start..claims[claims.len() - 1].range.end;
             let name = self.outside.files.table[*fd].found.at.path.clone();
-            self.note_remade(vec![Claim { key, range, action: Action::Write }], name);
+            if !in_flight.contains(fd) {
+                self.note_remade(vec![Claim { key, range, action: Action::Write }], name);
+            }
         }
         for (fd, claim) in surplus {
             let file = &self.outside.files.table[fd];
@@ -638,6 +662,29 @@ impl Session<'_> {
         self.outside.files.run.claimed = Some(clock());
         self.publish_writes();
         self.outside.files.run.note_made();
+    }
+
+    /// On NFS each write has returned before the next is sent. So only the first that is missing, or the one before it, can
+    /// be on its way. Returns the files of those that are watched for that.
+    fn note_write_in_flight(&mut self) -> Vec<RawFd> {
+        let mut last = [None, None];
+        for (fd, range) in std::mem::take(&mut self.outside.files.run.unanswered) {
+            let held =
+                self.outside.files.table[fd].written.as_ref().and_then(|it| it.held_back.get(&range.start));
+            let Some((_, bytes)) = held.filter(|_| self.is_uncached(fd)) else { continue };
+            let state = effects::State::Bytes(range.start, bytes.clone());
+            let is_there = effects::Effect::new(state.clone(), false).look(borrow(fd)).as_ref() == Ok(&state);
+            last = [last[1].take(), Some((fd, range, state))];
+            if !is_there {
+                break;
+            }
+        }
+        let watched = last.into_iter().flatten().filter_map(|(fd, range, state)| {
+            let at = self.outside.files.table[fd].found.at.clone();
+            self.note_call_in_flight(&at, &Claim { key: at.key(), range, action: Action::Write }, state)
+                .then_some(fd)
+        });
+        watched.collect()
     }
 
     fn surplus(&mut self, fd: RawFd) -> Option<Range<u64>> {

@@ -1,0 +1,365 @@
+//! The last call of a computer that was cut off from an NFS server lands whenever the link heals, and nothing can fence it.
+//! If only the reply was lost, it may be made a second time.
+//!
+//! ```text
+//! JOB/in-flight/n017.7.1f3a    a call that rank 7 may have had under way on n017. It outlasts failures and legs
+//! ```
+//!
+//! The rank's successors look at that file before each capture and as they end, until the computer is heard of again
+//! (`regrow_nfs::Heard`), or the user deletes the record. A write that has landed over later ones is undone if nobody has
+//! read the file since. Any other harm halts the job. One that could still be done when the rank ends is a doubt.
+
+use super::effects::{Effect, State};
+use super::{BRIEF, last_read, read_list};
+use crate::files::claims::{Claim, Log, Tick, Unended, frames, key};
+use crate::files::file_times::calendar;
+use crate::files::location::{Location, THOROUGH, reopen};
+use crate::files::{Files, join, parent, show, sleep};
+use crate::syscall::borrow;
+use crate::{Session, doubt};
+use regrow_nfs::Heard;
+use regrow_shm::{Board, fd};
+use rustix::fs::{OFlags, Timespec};
+use rustix::io::Result;
+use serde::{Deserialize, Serialize};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::time::Duration;
+
+/// How long a request may trail a later one of the same computer.
+const TRAIL: Duration = Duration::from_secs(2);
+/// The daemons of one leg start within this time of each other.
+const LAUNCH: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    by: Unended,
+    at: Location,
+    claim: Claim,
+    state: State,
+    /// The directory of the claims of the leg in which it was found, and the time there.
+    found: (Vec<u8>, Tick),
+    /// When a resume found it, which knows nothing of it but its claim.
+    resumed: Option<Duration>,
+}
+
+pub struct Watch {
+    name: String,
+    record: Record,
+    effect: Effect,
+    /// The cut and the file's time of last access, when it was last seen unharmed.
+    unread: Option<(u64, Timespec)>,
+    /// It has been seen changed, and not by this rank.
+    has_company: bool,
+}
+
+/// What is known of a call's computer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Unheard,
+    /// It has been started again, or the user has switched it off.
+    Gone,
+    /// It has reached the server since, so the call has landed if it ever will.
+    Returned,
+    /// It has said that the call succeeded, long after it was made.
+    Landed,
+}
+
+fn job() -> Vec<u8> {
+    parent(&Board(borrow(fd::BOARD)).undo()).into()
+}
+
+fn directory() -> Log {
+    let mut log = Log::default();
+    (log.directory, log.is_remote) = (join(&job(), b"in-flight"), true);
+    log
+}
+
+fn records(is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Watch>> {
+    let (log, mut all) = (directory(), Vec::new());
+    for name in log.list(b".")?.into_iter().filter(|name| !name.starts_with('.') && is_wanted(name)) {
+        let (bytes, _) = log.read(name.as_bytes(), u64::MAX)?.unwrap_or_default();
+        all.extend(postcard::from_bytes(&bytes).map(|record| Watch::new(name, record)));
+    }
+    Ok(all)
+}
+
+fn is_of(rank: u32, name: &str) -> bool {
+    name.rsplit('.').nth(1) == Some(&rank.to_string())
+}
+
+impl Watch {
+    fn new(name: String, mut record: Record) -> Watch {
+        let state = match &mut record.state {
+            State::Bytes(start, bytes) => State::Bytes(*start, std::mem::take(bytes)),
+            state => state.clone(),
+        };
+        Watch {
+            name,
+            effect: Effect::new(state, record.resumed.is_some()),
+            record,
+            unread: None,
+            has_company: false,
+        }
+    }
+
+    pub fn follow_write(&mut self, written: &Claim, bytes: &[u8]) {
+        if written.overlaps(&self.record.claim) {
+            self.effect.follow_write(written.range.start, bytes);
+        }
+    }
+
+    pub fn follow_change(&mut self, claims: &[Claim]) {
+        let claims = Vec::from_iter(claims.iter().filter(|it| it.overlaps(&self.record.claim)));
+        if !claims.is_empty() && self.record.resumed.is_none() {
+            self.effect.follow_change(&claims, &self.record.claim);
+        }
+    }
+
+    fn path(&self) -> Vec<u8> {
+        match &self.record.state {
+            State::Name(name, _) => join(&self.record.at.path, name),
+            _ => self.record.at.path.clone(),
+        }
+    }
+
+    fn since(&self, log: &Log) -> Tick {
+        if self.record.found.0 == log.directory { self.record.found.1 } else { 0 }
+    }
+
+    fn fate(&self, log: &mut Log) -> Result<Fate> {
+        let Record { by, claim, found, resumed, .. } = &self.record;
+        let is_this = |(incarnation, late): &(u32, Vec<Claim>)| {
+            *incarnation == by.incarnation && late.iter().any(|it| it.overlaps(claim))
+        };
+        let is_listed_here = found.0 == log.directory && resumed.is_none() && is_of(log.rank, &self.name);
+        if is_listed_here && frames(&mut read_list(log)?).iter().any(is_this) {
+            return Ok(Fate::Landed);
+        }
+        Ok(match Heard::read(&job(), &by.origin.computer)?.filter(|heard| heard.time > by.time) {
+            Some(heard) if heard.host != by.origin.host => Fate::Gone,
+            // What had landed by then was taken back.
+            Some(heard) if resumed.is_some_and(|resumed| heard.time < resumed + LAUNCH) => Fate::Gone,
+            Some(_) => Fate::Returned,
+            None if directory().read(self.name.as_bytes(), 0)?.is_none() => Fate::Gone,
+            None => Fate::Unheard,
+        })
+    }
+
+    fn story(&self) -> String {
+        let (path, computer) = (self.path(), show(&self.record.by.origin.computer));
+        format!(
+            "has a file in danger: {computer} was changing {} when it was lost, and the job has changed that since",
+            show(&path)
+        )
+    }
+
+    fn doubt_future(&self) {
+        doubt::note(&format!(
+            "{}. Switch that machine off before it reaches the file server again, and then check the file",
+            self.story()
+        ));
+    }
+}
+
+impl Files {
+    pub(in crate::files) fn has_call_in_flight(&self, claims: &[Claim]) -> bool {
+        self.remade.in_flight.iter().any(|it| claims.iter().any(|claim| claim.overlaps(&it.record.claim)))
+    }
+}
+
+impl Session<'_> {
+    /// Call as a later incarnation begins. The image has the watches from before its capture.
+    pub(super) fn load_calls_in_flight(&mut self) {
+        let known = Vec::from_iter(self.outside.files.remade.in_flight.iter().map(|it| it.name.clone()));
+        let new = self.in_job_directory(|log| {
+            records(|name| is_of(log.rank, name) && !known.iter().any(|it| it == name))
+        });
+        self.outside.files.remade.in_flight.extend(new);
+    }
+
+    /// Live, for a change in doubt. Says whether a predecessor may have sent that to an NFS server from another computer.
+    pub(in crate::files) fn note_call_in_flight(
+        &mut self,
+        at: &Location,
+        claim: &Claim,
+        state: State,
+    ) -> bool {
+        if at.host.is_some() {
+            return false;
+        }
+        let mut senders = self.in_job_directory(|log| log.unended(log.incarnation));
+        senders.retain(|by| by.claims.iter().any(|it| it.overlaps(claim)));
+        let is_on_nfs =
+            |file: OwnedFd| regrow_undo::identity::system_of(file.as_fd()) == Ok(libc::NFS_SUPER_MAGIC);
+        if senders.is_empty() || !at.find(THOROUGH).is_some_and(is_on_nfs) {
+            return false;
+        }
+        self.outside.files.remade.is_due = false;
+        let found = (self.outside.files.claims.directory.clone(), self.new_tick());
+        for by in senders {
+            self.watch(Record {
+                by,
+                at: at.clone(),
+                claim: claim.clone(),
+                state: state.clone(),
+                found: found.clone(),
+                resumed: None,
+            });
+        }
+        true
+    }
+
+    /// Call in a new leg. A rank that got no successor in the last has left only its claim.
+    pub(super) fn note_calls_of_last_leg(&mut self) {
+        let mut leg = Log::new((self.outside.files.claims.rank, 0));
+        leg.directory = match Board(borrow(fd::BOARD)).leg() {
+            ..=1 => join(&job(), b"claims"),
+            this => join(&job(), format!("legs/{}/claims", this - 1).as_bytes()),
+        };
+        for by in self.in_job_directory(|_| leg.unended(u32::MAX)) {
+            let at = Location { path: by.origin.path.clone(), ..Location::default() };
+            let is_on_nfs =
+                rustix::fs::statfs(parent(&at.path)).is_ok_and(|it| it.f_type == libc::NFS_SUPER_MAGIC);
+            if let Some(claim) = by.claims.first().filter(|_| is_on_nfs).cloned() {
+                self.watch(Record {
+                    by,
+                    at,
+                    claim,
+                    state: State::Opaque,
+                    found: Default::default(),
+                    resumed: Some(calendar()),
+                });
+            }
+        }
+    }
+
+    fn watch(&mut self, record: Record) {
+        let (rank, computer) = (self.outside.files.claims.rank, show(&record.by.origin.computer));
+        let name = format!("{computer}.{rank}.{:x}", key(&(record.by.time, &record.claim)));
+        if self.outside.files.remade.in_flight.iter().all(|it| it.name != name) {
+            let (log, bytes) = (directory(), postcard::to_stdvec(&record).expect("a Vec has room"));
+            self.in_job_directory(|_| log.write(log.open(name.as_bytes(), OFlags::empty())?, &bytes));
+            let read = record.at.find(Duration::ZERO).and_then(|file| last_read(file.as_raw_fd()));
+            let unread = read.map(|read| (self.recorder.cut(), read));
+            self.outside.files.remade.in_flight.push(Watch { unread, ..Watch::new(name, record) });
+        }
+    }
+
+    /// Live. The program must not be given bytes that a late write has put back.
+    pub(in crate::files) fn check_read(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
+        let files = &self.outside.files;
+        let shows = |it: &Watch| {
+            it.record.at.id == files.table[fd].found.at.id && !it.effect.lost_in(start, bytes).is_empty()
+        };
+        if files.remade.in_flight.iter().any(|it| !it.has_company && shows(it)) {
+            self.review_calls_in_flight(false);
+        }
+    }
+
+    /// It makes no receipt.
+    pub(in crate::files) fn review_calls_in_flight(&mut self, is_ending: bool) {
+        // In replay a file may be ahead of the rank, or behind it.
+        let files = &self.outside.files;
+        if !is_ending && (files.is_detached || files.run.is_in_doubt || self.recorder.is_replaying_receipts())
+        {
+            return;
+        }
+        let _lifted = crate::lift_limits();
+        for mut watch in std::mem::take(&mut self.outside.files.remade.in_flight) {
+            // To close the file would drop such a lock.
+            if !is_ending && self.has_process_lock(&watch.record.at) || self.review(&mut watch, is_ending) {
+                self.outside.files.remade.in_flight.push(watch);
+            } else {
+                let _ = rustix::fs::unlink(directory().path(watch.name.as_bytes()));
+            }
+        }
+        if is_ending && self.outside.files.remade.has_changed && self.outside.files.claims.is_remote {
+            self.review_calls_of_others();
+        }
+    }
+
+    /// Says whether the call may yet land.
+    fn review(&mut self, watch: &mut Watch, is_ending: bool) -> bool {
+        let fate = self.in_job_directory(|log| watch.fate(log));
+        if fate == Fate::Returned {
+            sleep(TRAIL);
+        }
+        let doing = format!("look at {}", show(&watch.path()));
+        let (file, found) = match watch.record.resumed {
+            Some(_) => (None, State::Opaque),
+            None => {
+                // No call can harm a file that has been deleted.
+                let Some(file) = watch.record.at.follow(BRIEF) else { return fate == Fate::Unheard };
+                let read = last_read(file.as_raw_fd());
+                watch.unread = watch.unread.filter(|unread| Some(unread.1) == read);
+                let found = self.despite_outage(&doing, || watch.effect.look(file.as_fd()));
+                (Some(file), found.unwrap_or(State::Opaque))
+            }
+        };
+        let (shows, would_harm) = (watch.effect.shows_in(&found), watch.effect.would_harm(&found));
+        watch.has_company |= would_harm && !watch.effect.is_overtaken();
+        // This reads every rank's claims.
+        if shows || !would_harm && (is_ending || fate != Fate::Unheard) {
+            let claimed = self.in_job_directory(|log| {
+                log.has_ended(|rank| rank != log.rank, &watch.record.claim, watch.since(log))
+            });
+            watch.has_company |= claimed == Some(true);
+        }
+        if shows && !watch.has_company {
+            if file.as_ref().and_then(|file| self.repair(watch, file, &found)).is_none() {
+                self.halt_for_late_call(&watch.path());
+            }
+            return self.review(watch, is_ending);
+        }
+        // Then the job may have read it, and written over it again.
+        let may_be_read = fate == Fate::Landed && would_harm && watch.unread.is_none();
+        let is_untold = found == State::Opaque && would_harm && fate == Fate::Returned;
+        let may_show = watch.has_company && (shows || !would_harm) && fate != Fate::Gone;
+        if may_be_read || is_untold || may_show && (is_ending || fate != Fate::Unheard) {
+            doubt::note(&format!(
+                "{}. That machine's change may have come last. Check the file",
+                watch.story()
+            ));
+        } else if fate == Fate::Unheard && would_harm && is_ending {
+            watch.doubt_future();
+        } else if fate == Fate::Unheard && would_harm {
+            self.warn_once("in flight", || {
+                format!("{}. Switch that machine off and delete JOB/in-flight/{}, or the job will end with a doubt", watch.story(), watch.name)
+            });
+        }
+        watch.unread = file.and_then(|file| Some((self.recorder.cut(), last_read(file.as_raw_fd())?)));
+        fate == Fate::Unheard
+    }
+
+    /// Writes the rank's own bytes again, if it is proved that nobody has read the late ones.
+    fn repair(&mut self, watch: &mut Watch, file: &OwnedFd, found: &State) -> Option<()> {
+        let (State::Bytes(start, bytes), (cut, _)) = (found, watch.unread?) else { return None };
+        self.recorder.await_lease();
+        // An archive may have been taken of the late bytes.
+        (self.recorder.cut() == cut && watch.effect.is_mendable()).then_some(())?;
+        let file = reopen(file.as_raw_fd(), OFlags::RDWR | OFlags::DIRECT).ok()?;
+        let (lost, read) = (watch.effect.lost_in(*start, bytes), last_read(file.as_raw_fd())?);
+        watch.unread = Some((cut, self.mend(&file, &watch.record.claim, &lost, read)?));
+        Some(())
+    }
+
+    /// The rank that a call was of may end before this one changes the same bytes.
+    fn review_calls_of_others(&mut self) {
+        for watch in self.in_job_directory(|log| records(|name| !is_of(log.rank, name))) {
+            let is_concerned = self.in_job_directory(|log| {
+                let has_changed =
+                    log.has_ended(|rank| rank == log.rank, &watch.record.claim, watch.since(log))?;
+                Ok(has_changed == Some(true) && watch.fate(log)? == Fate::Unheard)
+            });
+            let would_harm = |file: OwnedFd| {
+                watch
+                    .effect
+                    .look(file.as_fd())
+                    .map_or(true, |found| found == State::Opaque || watch.effect.would_harm(&found))
+            };
+            if is_concerned && watch.record.at.find(BRIEF).is_some_and(would_harm) {
+                watch.doubt_future();
+            }
+        }
+    }
+}
