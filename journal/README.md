@@ -105,6 +105,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
 | [Inputs by their contents](inputs-by-contents.md) | a digest of each piece, once for the job |
 | [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
+| [What an image holds](what-an-image-holds.md) | a capture only looks, and keeps whatever is gone or belongs to the node |
 | [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
 | [Gaps in a lock](lock-gaps.md) | one check of every file that is used under a lock which was free; times in whole seconds |
 | [Locks of lost machines](locks-of-lost-machines.md) | ranks go on under a lock that is proved to be a replaced rank's, and waits for a file server are counted |
@@ -195,6 +196,24 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | Entry | What went wrong |
 |---|---|
 | [Several programs](bugs/several-programs.md) | `regrow run -- a : b` ran only the first program, and exited with 0 |
+| [A checkpoint lost a thread's stores](bugs/checkpoint-loses-a-threads-stores-with-no-failure.md) | it exchanged a live mapping for one of an identical copy |
+| [A checkpoint swapped a mapped file for its copy](bugs/checkpoint-swaps-mapped-file-for-its-copy.md) | whatever had the old path and equal contents was taken for it |
+| [The end of a replay lost a thread's stores](bugs/restore-loses-a-threads-stores-to-a-private-mapping.md) | the mapping was exchanged while the thread ran |
+| [Private pages followed their file after a restore](bugs/private-pages-follow-the-file-after-a-restore.md) | a page that equalled the file was taken for the file's |
+| [A mapping of a deleted file read zeroes](bugs/deleted-mapping-reads-zeroes.md) | it came back as anonymous memory |
+| [An input that was staged anew spoilt every later checkpoint](bugs/stale-identity-spoils-every-later-checkpoint.md) | a write-protected file's hash was remembered for good |
+| [`mremap` failed after a restore](bugs/mremap-fails-after-a-restore.md) | the restore gave memory other flags than it had |
+| [A checkpoint ran into `ulimit -v`](bugs/ulimit-v-halts-at-a-checkpoint.md) | all of staging was mapped into the rank |
+| [A successor was given a copy of a file that still existed](bugs/restart-swaps-open-file-for-its-copy.md) | an equal file at the old path came before the search |
+| [Replay read a stale mapping under a lock](bugs/replay-reads-stale-mapping-under-a-lock.md) | taking a lock did not count as news |
+| [A mapped input never resumed after a reboot](bugs/mapped-input-never-resumes-after-a-reboot.md) | only open files were told of the new boot id |
+| [nscd spoilt every checkpoint](bugs/nscd-spoils-every-checkpoint-and-archive.md) | the image had only the hash of the node's cache |
+| [A new locale spoilt an archive](bugs/new-locale-on-the-nodes-spoils-an-archive.md) | the system's mapped data was neither kept nor copied |
+| [SSSD prevented a stop](bugs/sssd-prevents-a-stop.md) | a capture refused the connection to the name service |
+| [A thread's open statistics spoilt an archive](bugs/open-statistics-of-a-thread-spoil-an-archive.md) | the path had the thread's old id |
+| [A restore lost a timer's expiry](bugs/resume-loses-a-timers-expiry.md) | the C library's own signal came back without its value |
+| [A restored thread hung in `newlocale`](bugs/resumed-thread-hangs-in-newlocale.md) | a lock of the C library's named the old thread |
+| [SSSD halted a recovery](bugs/sssd-halts-a-recovery.md) | the node's cache counted as a file of the job's |
 | [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
 | [A step of the calendar](bugs/calendar-step.md) | it ended a timed wait early |
 | [The log of `tee` ended at the first archive](bugs/tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
