@@ -88,12 +88,15 @@ impl Traces<&File> {
             let has = |kind| found.iter().any(|it| it.kind == kind);
             let are_servers = has(Kind::Server) && !has(Kind::Worker) && !has(Kind::Waiter);
             let patience = if are_servers || has_closed { LEAST_PATIENCE } else { patience };
-            let work = found.iter().fold((0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1));
-            let (began, before): (Instant, (u64, u64)) = *since.get_or_insert((Instant::now(), work));
+            let work = found
+                .iter()
+                .fold((0, 0, 0), |sum, it| (sum.0 + it.work.0, sum.1 + it.work.1, sum.2 + it.written));
+            let (began, before): (Instant, (u64, u64, u64)) = *since.get_or_insert((Instant::now(), work));
             let seconds = patience.as_secs();
             // One that waits for the console to take its output is not idle.
             let is_busy = work.0.abs_diff(before.0) > BUSY.0.saturating_mul(seconds)
                 || work.1.abs_diff(before.1) > BUSY.1.saturating_mul(seconds)
+                || work.2 != before.2
                 || self
                     .pipes
                     .iter()
@@ -180,6 +183,13 @@ impl Traces<&File> {
             let has_own_session = ![own_session, group].contains(&field(pid, SESSION));
             // The kernel hides the descriptors of a program that is set-group-ID, as `ssh-agent` is.
             let is_hidden = || fs::read_dir(process.join("fd")).is_err();
+            // MPICH waits for whatever has not let go of the job's output, as a true daemon does.
+            let is_attached = held.iter().any(|(target, link)| {
+                let is_passed_on =
+                    ["pipe:", "/memfd:"].iter().any(|it| target.to_string_lossy().starts_with(it));
+                is_passed_on && (link.ends_with("1") || link.ends_with("2"))
+            });
+            let has_output_file = || held.iter().any(|(_, link)| is_output_file(link, blocking));
             let kind = match &*name {
                 _ if stat.is_empty() || stat.starts_with('Z') && field(pid, THREADS) == Some(1) => {
                     return None;
@@ -188,11 +198,14 @@ impl Traces<&File> {
                 "sleep" => Kind::Waiter,
                 "tail" if follows(&command) && !read("wchan").contains("pipe") => Kind::Waiter,
                 "cat" if command == "/bin/cat\0" && held.len() == 2 => Kind::Relay,
+                _ if is_attached && has_output_file() => Kind::Worker,
                 _ if has_own_session && (is_hidden() || listens(&process, &held, blocking)) => Kind::Server,
                 _ => Kind::Worker,
             };
             let work = (sum(stat, 11, 4), sum(&read("io"), 0, 4));
-            Some(Leftover { name, kind, pid, parent: sum(stat, 1, 1) as u32, pidfd, work })
+            let is_watched_closely = kind == Kind::Server && (is_attached || has_output_file());
+            let written = if is_watched_closely { sum(&read("io"), 2, 2) } else { 0 };
+            Some(Leftover { name, kind, pid, parent: sum(stat, 1, 1) as u32, pidfd, work, written })
         };
         list("/proc".as_ref()).filter_map(examine).collect()
     }
@@ -219,6 +232,8 @@ struct Leftover {
     pidfd: Option<OwnedFd>,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
+    /// The bytes that it has written, if it is a server that may be working on a file. However few, they keep it from being idle.
+    written: u64,
 }
 
 /// They may be all that keeps the input of a filter open. Says whether there were any.
@@ -228,6 +243,13 @@ fn end_waiters(found: &[Leftover]) -> bool {
     let waiters = found.iter().filter(|it| it.kind == Kind::Waiter && is_orphan(it));
     let pidfds = waiters.filter_map(|it| it.pidfd.as_ref());
     pidfds.filter(|pidfd| rustix::process::pidfd_send_signal(pidfd, Signal::KILL).is_ok()).count() > 0
+}
+
+/// Whether the descriptor at this link in `/proc` can write to a file that has a name.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn is_output_file(link: &Path, _: &Blocking) -> bool {
+    fs::symlink_metadata(link).is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+        && fs::metadata(link).is_ok_and(|it| it.is_file() && it.nlink() > 0)
 }
 
 fn is_board(target: &Path) -> bool {

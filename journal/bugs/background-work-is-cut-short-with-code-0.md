@@ -1,0 +1,17 @@
+# A slow writer in the background was taken for an idle server
+
+## How it showed
+
+The documents admitted it, and an independent test showed it. A command with its own session and a listening socket wrote a line each second. The job left it after 10 s, with code 0. MPICH waits for it.
+
+## Cause
+
+Less than 100 kB in each second counted as idle.
+
+## Fix
+
+A process that still has the job's output, and has a file open for writing, is no server. A server that has either is idle only while it writes nothing at all.
+
+## Test
+
+`tests/cases/suspected/background-work-is-cut-short-with-code-0`.
