@@ -10,6 +10,7 @@ use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use libc::*;
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 
 const UNLISTED: u8 = 0;
@@ -36,6 +37,8 @@ const INPUT: u8 = 9;
 static STATES: [AtomicU8; 1 << 16] = [const { AtomicU8::new(UNLISTED) }; 1 << 16];
 /// Greater than every descriptor that has been listed.
 static END: AtomicUsize = AtomicUsize::new(0);
+/// The pipes that a script has filled for the program, as for a here-document. A child may take from those too.
+static FILLED: OnceLock<Vec<RawFd>> = OnceLock::new();
 /// Whether a call on a lent pipe has gone unrecorded.
 static HAS_MISSED: AtomicBool = AtomicBool::new(false);
 
@@ -58,8 +61,21 @@ fn is_listed(fd: RawFd) -> bool {
     state(fd) != UNLISTED
 }
 
-pub fn is_ranks_own(fd: RawFd) -> bool {
+fn is_followed(fd: RawFd) -> bool {
     !matches!(state(fd), UNLISTED | COPIED)
+}
+
+pub fn is_ranks_own(fd: RawFd) -> bool {
+    is_followed(fd) && !(FILLED.get().is_some_and(|filled| filled.contains(&fd)) && is_filled(fd))
+}
+
+/// Whether this is the reading end of a pipe that the process cannot write to.
+fn is_filled(fd: RawFd) -> bool {
+    let is_read_only =
+        |fd| rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| it.bits() as i32 & O_ACCMODE == O_RDONLY);
+    let are_all_read_only =
+        |open: Vec<RawFd>| open.into_iter().filter(|&it| inode(it) == inode(fd)).all(is_read_only);
+    files::path_of(fd).starts_with(b"pipe:") && files::open_descriptors().is_ok_and(are_all_read_only)
 }
 
 pub fn note_input(fd: RawFd) {
@@ -112,9 +128,11 @@ pub fn hand_over(is_replayed: bool, given: Given) -> Option<()> {
     (!is_given(REPLAYED, given)).then_some(())
 }
 
-/// Lists what the process has made before it was recorded.
+/// Lists what the process has made or inherited before it was recorded.
 pub fn adopt(descriptors: &[RawFd]) {
     let access = |fd| rustix::fs::fcntl_getfl(borrow(fd)).map(|flags| flags.bits() as i32 & O_ACCMODE);
+    let filled = descriptors.iter().copied().filter(|&fd| !is_input(fd) && is_filled(fd));
+    FILLED.get_or_init(|| filled.collect()).iter().for_each(|&fd| set(fd, OWN));
     for &fd in descriptors.iter().filter(|&&fd| fd > STDERR_FILENO) {
         let is_other_end = |&other: &RawFd| inode(other) == inode(fd) && access(other) != access(fd);
         match files::path_of(fd) {
@@ -168,7 +186,7 @@ pub fn note_opened(fd: RawFd) {
         }
         S_IFIFO => {
             let is_same =
-                |&end: &RawFd| is_ranks_own(end) && inode(end) == Some((status.st_dev, status.st_ino));
+                |&end: &RawFd| is_followed(end) && inode(end) == Some((status.st_dev, status.st_ino));
             if let Some(end) = (0..END.load(Relaxed) as RawFd).find(is_same) {
                 set(fd, state(end));
             }
