@@ -4,9 +4,9 @@ use regrow_tests::{Program, Reservation, repository, staged_build};
 use std::process::Command;
 
 /// Ranks 2 and 3 are on b.
-const SPARE: &str = "-n 6 -k 2 --host-list 'a,b,c,d spare'";
+pub const SPARE: &str = "-n 6 -k 2 --host-list 'a,b,c,d spare'";
 /// The same, and those two have to join others.
-const PACKED: &str = "-n 8 -k 2 --host-list a,b,c,d";
+pub const PACKED: &str = "-n 8 -k 2 --host-list a,b,c,d";
 const LEFT: &[&str] = &["which the job has left on the disk of another machine", "exit 70"];
 const FOREIGN: &[&str] = &["have a file of their own at /mnt/f", "exit 70"];
 
@@ -17,7 +17,7 @@ fn assert_says(options: &str, wrapper: &str, steps: &str, commands: &str, expect
 }
 
 #[track_caller]
-fn assert_says_after(
+pub fn assert_says_after(
     first: &str,
     options: &str,
     wrapper: &str,
@@ -665,7 +665,7 @@ fn a_file_that_was_made_anew_long_ago_is_not_left_behind() {
 
 /// Rank 3 writes `/mnt/f` on d and ends. Rank 2 then comes back to b, where both began.
 #[track_caller]
-fn assert_says_after_return(wrapper: &str, first: &str, last: &str, expected: &[&str]) {
+pub fn assert_says_after_return(wrapper: &str, first: &str, last: &str, expected: &[&str]) {
     let steps = format!("{first} *:wait:go 3:write:/mnt/f *:finalize 3:exit *:wait:end {last}");
     let commands = format!(
         r#"lose b; touch go; reach end; {AWAIT_END}
@@ -695,7 +695,7 @@ fn a_rank_that_comes_back_can_make_a_lost_file_anew() {
 
 /// Rank 0 writes `/mnt/f` on a, removes it on c, and is resumed on a.
 #[track_caller]
-fn assert_says_after_removal(away: &str, last: &str, expected: &[&str]) {
+pub fn assert_says_after_removal(away: &str, last: &str, expected: &[&str]) {
     let steps = format!("0:write:/mnt/f *:wait:go {away} 0:unlink:/mnt/f *:wait:end {last}");
     let commands = "stop; launch resume job --host-list c,b; touch go; reach end; \
                     stop; launch resume job --host-list a,b; touch end; ended";

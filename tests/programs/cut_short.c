@@ -24,7 +24,7 @@ static void stick_in_tee(void) {
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_tee, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, syscall(SYS_getpid) == getpid() ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, real_pid() == getpid() ? SECCOMP_RET_USER_NOTIF : SECCOMP_RET_ALLOW),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
     struct sock_fprog filter = {sizeof rules / sizeof *rules, rules};

@@ -23,7 +23,7 @@ int main(int argc, char **argv) {
     pthread_create(&thread, NULL, idle, NULL), pthread_join(thread, NULL);
     int extra = !strcmp(argv[2], "more") - !strcmp(argv[2], "fewer");
     for (int round = 0; !is_told("stop"); round++) {
-        int is_successor = syscall(SYS_getpid) != getpid();
+        int is_successor = real_pid() != getpid();
         read_clock(argv[1], round == 5 ? 3 + is_successor * extra : round % 10 == 3 ? 1000 : round % 20);
         usleep(1000);
         if (rank == 0 && round == 100) puts("under way");

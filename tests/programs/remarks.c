@@ -15,7 +15,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     signal(SIGTERM, complain);
-    const char *who = syscall(SYS_getpid) == getpid() ? "the first" : "a successor";
+    const char *who = real_pid() == getpid() ? "the first" : "a successor";
     if (rank == 0) fprintf(stderr, "remark: shallow\nremark: I am %s\nremark: shallow\n", who);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) fclose(fopen("ready", "w"));

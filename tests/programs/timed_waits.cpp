@@ -40,7 +40,7 @@ static void run_task(const std::string &how) {
 
 /* The first incarnation is left in this wait, and its successors do not have to wait with a limit at all. */
 static void run_endless_task() {
-    bool is_first = syscall(SYS_getpid) == getpid();
+    bool is_first = real_pid() == getpid();
     auto task = std::async(std::launch::async, [&] {
         if (is_first) usleep(100000);
         puts("waiting"), fflush(stdout);
@@ -57,7 +57,7 @@ static uint64_t time_laps() {
         std::promise<void> done;
         auto task = done.get_future();
         std::thread worker([&] { usleep(1000), done.set_value(); });
-        if (lap % 2 == (syscall(SYS_getpid) == getpid())) task.wait_for(microseconds(10)), task.wait();
+        if (lap % 2 == (real_pid() == getpid())) task.wait_for(microseconds(10)), task.wait();
         while (task.wait_for(hours(1)) != std::future_status::ready) {}
         digest = mix(digest, steady_clock::now().time_since_epoch().count());
         worker.join();
@@ -67,7 +67,7 @@ static uint64_t time_laps() {
 
 /* Sends readings from one place. A wait runs out after each, in the first incarnation or else in its successors. */
 static uint64_t wait_after_readings(long readings, bool is_in_first) {
-    bool is_waiting = is_in_first == (syscall(SYS_getpid) == getpid());
+    bool is_waiting = is_in_first == (real_pid() == getpid());
     uint64_t digest = 0;
     sem_t never;
     sem_init(&never, 0, 0);
@@ -82,7 +82,7 @@ static uint64_t wait_after_readings(long readings, bool is_in_first) {
 
 /* Only successors wait, with a reading before each wait. Says whether the reading after those is earlier than the last of them. */
 static bool runs_backwards() {
-    bool is_waiting = syscall(SYS_getpid) != getpid();
+    bool is_waiting = real_pid() != getpid();
     timespec latest, next;
     sem_t never;
     sem_init(&never, 0, 0);
@@ -100,7 +100,7 @@ static bool runs_backwards_after_a_nap(bool is_of_future) {
     auto latest = steady_clock::now(), end = latest + milliseconds(50);
     std::promise<void> never;
     auto task = never.get_future();
-    volatile bool is_waiting = syscall(SYS_getpid) != getpid();
+    volatile bool is_waiting = real_pid() != getpid();
     while (is_waiting && (latest = steady_clock::now()) < end) is_of_future ? task.wait_for(LIMIT) : task.wait_until(latest + LIMIT);
     return steady_clock::now() < latest;
 }

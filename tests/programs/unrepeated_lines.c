@@ -21,7 +21,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "handler")) signal(SIGTERM, complain);
     int turns = !strcmp(argv[1], "threads") ? 2 : !strcmp(argv[1], "midway");
     if (turns > 0) {
-        int first = syscall(SYS_getpid) != getpid();
+        int first = real_pid() != getpid();
 #pragma omp parallel num_threads(2)
         for (int turn = 0; turn < turns; turn++) {
             if (omp_get_thread_num() == (first + turn) % 2) printf("thread %d\n", omp_get_thread_num());

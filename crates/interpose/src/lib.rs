@@ -11,7 +11,7 @@
 //! | `route` | decides which of them concern us, without taking a lock |
 //! | `session` | records an answer, or repeats it |
 //! | `time`, `identity`, `canary`, `random_device`, `datagrams`, `files`, `children` | know what each call means |
-//! | `code` | makes the rank and its script run the kept copies of programs and libraries |
+//! | `code`, `library_ids` | make the rank and its script run the kept copies of programs and libraries |
 //! | `core_file` | leaves one when the rank crashes for the last time |
 //! | `script` | watches the processes around the rank, and brings them back with it |
 //! | `fence`, `doubt` | halt a restart, or end the job with code 1, for what cannot be recorded |
@@ -24,7 +24,6 @@
 //! This code runs inside `malloc` and inside stdio's locks. It makes its own system calls, leaves
 //! `errno` alone, and relies on the library that contains it to have an allocator of its own.
 
-mod affinity;
 mod background;
 mod canary;
 mod children;
@@ -90,6 +89,7 @@ pub fn divert_system_calls() {
     files::stdin::watch();
     script::watch();
     undoing::others::watch();
+    identity::watch();
 }
 
 /// These load MPI only when the script asks for it.
@@ -271,7 +271,7 @@ impl Session<'_> {
         self.prepare_files_for_capture();
         self.look_at_background();
         self.outside.reluctance = self.find_reluctance();
-        affinity::follow_daemon();
+        identity::cpus::follow_daemon();
         self.outside.alarm = None;
         self.outside.clocks.note_capture();
         time::freeze();
@@ -283,6 +283,7 @@ impl Session<'_> {
         time::thaw(is_restored);
         if is_restored {
             gate::note_process();
+            identity::tell_commands();
             // It knows file systems by the device numbers of the machine that it was on.
             self.outside.undo_recorder = None;
             self.outside.clocks.note_restore();

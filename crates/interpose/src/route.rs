@@ -5,6 +5,10 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+#[cfg(test)]
+mod tests;
+mod variants;
+
 use crate::children::{Start, pipes};
 use crate::files::turns::{self, Step};
 use crate::files::{self, Place};
@@ -16,6 +20,10 @@ use libc::*;
 
 /// Greater than the number of any call that concerns us.
 pub const NUMBERS: usize = 512;
+
+const LAST_NUMBER: i64 = NUMBERS as i64 - 1;
+/// Every call before this has a [`Kind`], or a reason in `tests` for having none.
+const FIRST_UNKNOWN: i64 = 467;
 
 /// The stubs look here before they save any register.
 pub static WATCHED: [bool; NUMBERS] = {
@@ -44,6 +52,8 @@ enum Kind {
     Termination,
     Identity,
     Machine,
+    /// Another call can do the same.
+    Variant,
     Start,
     Leave,
     Wait,
@@ -115,7 +125,27 @@ const fn kind(number: i64) -> Option<Kind> {
         }
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
         SYS_getpgrp | SYS_setpgid | SYS_setsid | SYS_timer_create | SYS_clock_getres => Kind::Identity,
-        SYS_getrandom | SYS_uname | SYS_sysinfo => Kind::Machine,
+        SYS_getpid
+        | SYS_kcmp
+        | SYS_ioprio_get
+        | SYS_ioprio_set
+        | SYS_perf_event_open
+        | SYS_sched_getparam
+        | SYS_sched_setparam
+        | SYS_sched_getscheduler
+        | SYS_sched_setscheduler
+        | SYS_sched_getattr
+        | SYS_sched_setattr
+        | SYS_sched_rr_get_interval
+        | SYS_get_robust_list
+        | SYS_move_pages
+        | SYS_migrate_pages
+        | SYS_process_vm_readv
+        | SYS_process_vm_writev => Kind::Identity,
+        SYS_getrandom | SYS_uname | SYS_sysinfo | SYS_getitimer | SYS_timer_gettime | SYS_timerfd_gettime
+        | SYS_adjtimex | SYS_clock_adjtime => Kind::Machine,
+        SYS_time | SYS_gettimeofday | SYS_getdents | SYS_eventfd | SYS_signalfd | SYS_getrlimit
+        | SYS_setrlimit | SYS_pkey_mprotect => Kind::Variant,
         SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => Kind::Start,
         SYS_execve | SYS_execveat | SYS_exit_group => Kind::Leave,
         SYS_wait4 | SYS_waitid | SYS_rt_sigsuspend => Kind::Wait,
@@ -132,10 +162,12 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_mlock | SYS_mlock2 | SYS_mlockall => Kind::Memory,
         SYS_connect | SYS_bind => Kind::Network,
         SYS_openat2 => Kind::Refused("`openat2` with flags in `resolve`"),
+        SYS_remap_file_pages => Kind::Refused("`remap_file_pages`"),
         SYS_io_setup => Kind::Refused("`io_setup`"),
         SYS_io_uring_setup => Kind::Refused("`io_uring_setup`"),
         SYS_open_by_handle_at => Kind::Refused("`open_by_handle_at`"),
         463..=466 => Kind::Refused("`setxattrat`, `getxattrat`, `listxattrat` and `removexattrat`"),
+        FIRST_UNKNOWN..=LAST_NUMBER => Kind::Refused("a system call that is newer than Regrow"),
 
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 => Kind::Descriptor,
         SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_lseek => Kind::Descriptor,
@@ -182,11 +214,14 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if regrow_undo::is_recorders_thread() {
         return Routed::Unwatched;
     }
+    if matches!(kind, Kind::Variant) {
+        return Routed::Answered(variants::answer(call));
+    }
     if let Some(result) = crate::last_words::before_call(call) {
         return Routed::Answered(result);
     }
     regrow_snapshot::note_call(call.number, &call.args);
-    if let Some(result) = code::route(call) {
+    if let Some(result) = code::route(call).or_else(|| identity::answer(call)) {
         return Routed::Answered(result);
     }
     if call.number == SYS_prlimit64
@@ -272,23 +307,25 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if pass.is_some() {
         result.get_or_insert_with(|| call.execute());
     }
-    undoing::times::show_to_others(call, result).map_or(Routed::Unwatched, Routed::Answered)
+    undoing::times::show_to_others(call, identity::finish(call, result))
+        .map_or(Routed::Unwatched, Routed::Answered)
+}
+
+/// Routes a call that takes the place of the program's, and makes it if need be. It must start no child.
+pub fn make(call: Syscall) -> Returned {
+    if let Routed::Answered(result) = route(call, 0) { result } else { call.execute() }
 }
 
 /// The call's result, or `None` if the C library should go on and make it.
 fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
     match kind {
         Kind::Loader | Kind::Clock | Kind::Deadline | Kind::Start | Kind::Pipe | Kind::Memory => None,
-        Kind::Sleep | Kind::Termination => None,
+        Kind::Sleep | Kind::Termination | Kind::Variant => None,
         Kind::Descriptor if call.number != SYS_getdents64 && !files::concerns_us(call) => None,
         _ if !threads::is_rank() => None,
         // Regrow lists the processes too, to learn who else has a scratch file or a semaphore.
         Kind::Descriptor if !files::concerns_us(call) && threads::is_inside() => None,
         Kind::Descriptor if !files::concerns_us(call) => script::ids::list_in_rank(call),
-        Kind::Identity if let Some(cpus) = crate::affinity::meant_by(call) => {
-            let call = call.with(1, size_of_val(&cpus)).with(2, cpus.as_ptr() as usize);
-            answer(call, kind).or_else(|| Some(call.execute()))
-        }
         Kind::Identity => children::address(call)
             .or_else(|| identity::translate_group(call))
             .or_else(|| identity::translate(call))
@@ -313,9 +350,8 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
             let (place, mut translated) = (kind.place(call)?, call);
             let mut paths = Vec::new();
             for Place { argument, .. } in [Some(place), files::second_place(call)].into_iter().flatten() {
-                if let Some(rest) = identity::in_own_proc(call.path(argument)) {
-                    let own = paths.push_mut([b"/proc/self", rest, b"\0"].concat());
-                    translated = translated.with(argument, own.as_ptr() as usize);
+                if let Some(real) = identity::real_path(call.path(argument)) {
+                    translated = translated.with(argument, paths.push_mut(real).as_ptr() as usize);
                 }
             }
             script::ids::check_in_rank(translated, Some(place));
@@ -325,15 +361,26 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
 }
 
 fn ask_machine(call: Syscall) -> Option<Returned> {
-    if call.number == SYS_sysinfo {
-        return turns::enter_for(Step::Call, Patience::Brief, |session| {
-            session.observe(call, 0, size_of::<sysinfo>())
-        });
-    }
-    if call.number == SYS_uname {
-        return turns::enter_for(Step::Call, Patience::Brief, |session| {
-            session.observe(call, 0, size_of::<utsname>())
-        });
+    let filled = match call.number {
+        SYS_sysinfo => Some((0, size_of::<sysinfo>())),
+        SYS_uname => Some((0, size_of::<utsname>())),
+        SYS_getitimer | SYS_timer_gettime | SYS_timerfd_gettime => Some((1, size_of::<itimerspec>())),
+        SYS_adjtimex => Some((0, size_of::<timex>())),
+        SYS_clock_adjtime => Some((1, size_of::<timex>())),
+        _ => None,
+    };
+    if let Some((argument, len)) = filled {
+        // The kernel reads some of these before it fills them.
+        // SAFETY: it would use this buffer.
+        let given = || unsafe { crate::syscall::buffer(call.args[argument], len) };
+        let mut answer = Some(given().to_vec()).filter(|it| !it.is_empty())?;
+        let result = turns::enter_for(Step::Call, Patience::Brief, |session| {
+            session.remember_filling(Question::about(call.number, 0), &mut answer, |_, answer| {
+                (call.with(argument, answer.as_mut_ptr() as usize).execute(), len)
+            })
+        })?;
+        given().copy_from_slice(&answer);
+        return Some(result);
     }
     files::in_pieces(call.args[1], files::MOST_RECORDED, |done, len| {
         let piece = call.with(0, call.args[0] + done).with(1, len);

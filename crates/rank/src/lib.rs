@@ -35,7 +35,6 @@ use program_buffer::ProgramBuffer;
 use regrow_interpose::Patience;
 use regrow_protocol::FirstPlacement;
 use regrow_protocol::rank::{Answer, HowMany, Query};
-use regrow_protocol::receipt::Outcome;
 use regrow_shm::Record;
 use runtime::{Runtime, through_signals, try_with, with};
 
@@ -90,22 +89,9 @@ pub fn warn(text: String) {
     }
 }
 
-/// The name of the machine, as recorded. A signal handler that has interrupted Regrow gets the host's, with no receipt.
+/// The name of the machine to which the rank was first dealt, wherever it is now.
 pub fn machine_name() -> String {
-    if runtime::is_ranks_child() {
-        return link::host_name();
-    }
-    let mut recorded = None;
-    try_with(Patience::Endless, |runtime| {
-        match runtime.call(|engine, link| {
-            let name = link.machine_name();
-            engine.poll_read(link, || Some(Outcome::Bytes(name.into_bytes())))
-        }) {
-            Some(Outcome::Bytes(name)) => recorded = Some(String::from_utf8_lossy(&name).into_owned()),
-            _ => runtime.diverge("it asked for its machine's name at another point"),
-        }
-    });
-    recorded.unwrap_or_else(link::host_name)
+    start::MACHINE.get().cloned().unwrap_or_else(link::host_name)
 }
 
 /// Seconds on a recorded clock that never runs backwards. A signal handler that has interrupted Regrow gets no receipt.

@@ -62,13 +62,6 @@ impl Link {
             rustix::event::pause();
         }
     }
-
-    pub fn machine_name(&self) -> String {
-        match self {
-            Link::Daemon(daemon) => daemon.setup().machine.clone(),
-            Link::Alone { .. } => host_name(),
-        }
-    }
 }
 
 pub fn host_name() -> String {

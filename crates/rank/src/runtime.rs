@@ -13,7 +13,6 @@ use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::ProgramBuffer;
 use crate::recorder::Recorder;
 use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread};
-use regrow_protocol::halt::diverged;
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
@@ -460,10 +459,6 @@ impl Runtime {
         let result = self.drive(Stay::Call, query, end_early, poll);
         self.check_mappings(true);
         result
-    }
-
-    pub fn diverge(&mut self, how: &str) -> ! {
-        self.link.halt(diverged(how))
     }
 
     fn drive<T>(

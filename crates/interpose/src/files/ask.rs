@@ -37,11 +37,6 @@ pub enum Filled {
 }
 
 impl Session<'_> {
-    /// Records a call that fills `len` bytes at `argument`.
-    pub(crate) fn observe(&mut self, call: Syscall, argument: usize, len: usize) -> Returned {
-        self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Whole(argument, len))
-    }
-
     /// Records a call that fills as many bytes at `argument` as it returns.
     pub(crate) fn observe_counted(&mut self, call: Syscall, argument: usize) -> Returned {
         self.ask(call, Asked::plain(Question::about(call.number, 0)), Filled::Counted(argument))

@@ -71,7 +71,7 @@ impl Library {
 }
 
 /// The first answer of `ask`, which gets the path, the base and the segments of each object that is loaded.
-fn find_object<T>(mut ask: impl FnMut(&[u8], usize, &[libc::Elf64_Phdr]) -> Option<T>) -> Option<T> {
+pub fn find_object<T>(mut ask: impl FnMut(&[u8], usize, &[libc::Elf64_Phdr]) -> Option<T>) -> Option<T> {
     type Visitor<'a> = &'a mut dyn FnMut(&[u8], usize, &[libc::Elf64_Phdr]) -> bool;
     unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, visitor: *mut c_void) -> c_int {
         // SAFETY: the loader describes an object that it has loaded, and `visitor` is the one below.

@@ -15,6 +15,7 @@ mod entry;
 mod library;
 mod randomness;
 mod sites;
+mod symbols;
 
 pub use entry::{entry, entry_keeping_flags};
 pub use library::{extent_around, loader_state};
@@ -79,6 +80,7 @@ pub fn install() -> Result<(), String> {
     let openmp = Library::named(b"/libgomp.so.1").and_then(|it| code.stubs(&it).ok());
     code.install()?;
     [jumps].into_iter().chain(openmp).try_for_each(redirect)?;
+    symbols::replace(&library).map_err(forbidden)?;
     randomness::divert().map_err(forbidden)?;
     crate::gate::install()
 }
@@ -153,6 +155,12 @@ const LOAD_RCX: [u8; 2] = [0x48, 0xb9];
 const JUMP_IF_NOT_ZERO: u8 = 0x75;
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 
+/// Stands in for [`entry`], and has the call made as it is.
+#[unsafe(naked)]
+unsafe extern "C" fn pass() {
+    std::arch::naked_asm!(".cfi_startproc", "cmp eax, eax", "ret", ".cfi_endproc")
+}
+
 struct Assembler {
     bytes: Vec<u8>,
     origin: usize,
@@ -198,7 +206,9 @@ impl Assembler {
         self.bytes.extend(SKIP_RED_ZONE);
         self.bytes.extend(LOAD_RCX);
         self.bytes.extend((syscall + SYSCALL_LEN).to_le_bytes());
-        self.call(entry::entry as *const () as usize);
+        // The library compares these ids with the kernel's, and hands them back to it. The program's own functions are replaced.
+        let is_for_itself = matches!(*number, Some(libc::SYS_getpid | libc::SYS_gettid));
+        self.call(if is_for_itself { pass as *const () } else { entry::entry as *const () } as usize);
         self.bytes.extend(UNSKIP_RED_ZONE);
         assert_eq!(self.bytes.len() - start, UNSKIPPED_AT);
         // The call is made here, since the kernel would trap it in the library.

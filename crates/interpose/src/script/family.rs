@@ -5,8 +5,14 @@ use rustix::fs::{Mode, OFlags};
 
 /// Empty if the process has gone.
 pub fn read(pid: u32, name: &str) -> Vec<u8> {
+    read_at(libc::AT_FDCWD, format!("/proc/{pid}/{name}").as_bytes())
+}
+
+/// The whole of a small file. Empty if it cannot be opened.
+pub fn read_at(directory: i32, path: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    if let Ok(file) = rustix::fs::open(format!("/proc/{pid}/{name}"), OFlags::CLOEXEC, Mode::empty()) {
+    let directory = if directory < 0 { rustix::fs::CWD } else { crate::syscall::borrow(directory) };
+    if let Ok(file) = rustix::fs::openat(directory, path, OFlags::CLOEXEC, Mode::empty()) {
         loop {
             bytes.reserve(bytes.len().max(512));
             if !matches!(rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes)), Ok(1..)) {
@@ -17,7 +23,7 @@ pub fn read(pid: u32, name: &str) -> Vec<u8> {
     bytes
 }
 
-/// Likewise.
+/// Empty if the process has gone.
 pub fn link(pid: u32, name: &str) -> Vec<u8> {
     rustix::fs::readlink(format!("/proc/{pid}/{name}"), Vec::new()).unwrap_or_default().into_bytes()
 }

@@ -24,7 +24,7 @@ mod waiting;
 
 pub use crate::unwatched::cannot_be_watched;
 pub use changes::{is_a_file, may_change, named_file};
-pub use family::{link, read};
+pub use family::{link, read, read_at};
 pub use fences::before_change;
 pub use keeping::{Script, awaits_rank, is_awaited, is_lost, leave_unrecorded, note_finalized};
 pub use nameless::is_deleted;

@@ -8,6 +8,7 @@ mod clock;
 mod coding;
 mod count;
 mod deadlines;
+mod others;
 mod places;
 pub mod python;
 mod readings;
@@ -164,20 +165,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         libc::SYS_clock_gettime if let Some(now) = read(call.int(0), Duration::ZERO) => {
             call.output(1, timespec(now));
         }
-        // Any other, such as the processor time of a second thread, is shown as the kernel has it.
-        libc::SYS_clock_gettime if source_of(call.int(0)).is_none() => {
-            let (result, now) = if_recorded(|session| {
-                session.remember(Question::about(call.number, 1), |_| {
-                    let mut now = [0i64; 2];
-                    let call = call.with(1, &raw mut now as usize);
-                    (identity::translate_thread(call).unwrap_or_else(|| call.execute()), now)
-                })
-            })?;
-            if result != 0 {
-                return Some(result);
-            }
-            call.output(1, now);
-        }
+        libc::SYS_clock_gettime if source_of(call.int(0)).is_none() => return Some(others::read(call)),
         libc::SYS_getrusage if call.int(0) == libc::RUSAGE_SELF => {
             match if_recorded(|session| session.read_usage()) {
                 Some(usage) => call.output(1, usage),
@@ -189,11 +177,12 @@ pub fn answer(call: Syscall) -> Option<Returned> {
             call.output(1, if_recorded(|session| session.read_usage_of_children())?.words());
         }
         libc::SYS_getrusage => {
-            let recorded = if_recorded(|session| session.observe(call, 1, size_of::<libc::rusage>()));
-            match recorded.unwrap_or_else(|| call.execute()) {
-                0 => unrecorded::carry_thread_usage(call),
-                failed => return Some(failed),
+            let (question, ask) = (Question::about(call.number, 0), || unrecorded::thread_usage(call));
+            match if_recorded(|session| session.remember(question, |_| ask())).unwrap_or_else(ask) {
+                (0, usage) => call.output(1, usage),
+                (failed, _) => return Some(failed),
             }
+            unrecorded::carry_thread_usage(call);
         }
         libc::SYS_times => {
             let (used, now) = if_recorded(|session| {
@@ -283,7 +272,7 @@ unsafe extern "C" fn getrusage(who: c_int, usage: *mut readings::Usage) -> c_int
 // The next three go straight to the kernel's code, so the C library has no system call to patch.
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_int {
+pub unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_int {
     // SAFETY: it is null, or has room for the answer, which the kernel has written if it returns zero.
     unsafe {
         let result = libc::syscall(libc::SYS_clock_getres, clock, resolution) as c_int;
@@ -295,7 +284,7 @@ unsafe extern "C" fn clock_getres(clock: c_int, resolution: *mut Timespec) -> c_
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -> c_int {
+pub unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -> c_int {
     // SAFETY: each is null, or has room for its answer. A time zone is two integers, always zero.
     unsafe {
         if let Some(time) = time.as_mut() {
@@ -309,7 +298,7 @@ unsafe extern "C" fn gettimeofday(time: *mut libc::timeval, zone: *mut c_void) -
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
+pub unsafe extern "C" fn time(copy: *mut libc::time_t) -> libc::time_t {
     let now = calendar(Duration::from_secs(1)).as_secs() as libc::time_t;
     // SAFETY: it is null, or has room for the answer.
     if let Some(copy) = unsafe { copy.as_mut() } {

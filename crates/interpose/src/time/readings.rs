@@ -55,6 +55,7 @@ pub struct Clocks {
     pub(super) count: Count,
     pub(super) coder: Coder,
     counters: Counters,
+    pub(super) of_others: super::others::Shown,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
     pub(super) shown_of_children: Used,
@@ -70,6 +71,7 @@ impl Clocks {
             count: Count::default(),
             coder: Coder::new(),
             counters: [0; 14],
+            of_others: Default::default(),
             reaped: Used::default(),
             shown_of_children: Used::default(),
         }
@@ -274,7 +276,7 @@ pub fn measure(source: Source, now: u64) -> [u64; 2] {
     match source {
         Source::Job | Source::Calendar => [now, 0],
         Source::Process => [processor_time(libc::CLOCK_PROCESS_CPUTIME_ID), 0],
-        Source::Thread => [processor_time(libc::CLOCK_THREAD_CPUTIME_ID), 0],
+        Source::Thread => [unrecorded::earlier_times()[0] + processor_time(libc::CLOCK_THREAD_CPUTIME_ID), 0],
         Source::Usage => usage().times(),
     }
 }

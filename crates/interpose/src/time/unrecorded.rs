@@ -4,8 +4,9 @@
 
 use super::readings::{SOURCES, Source, measure};
 use super::{timeline, timeval};
-use crate::syscall::Syscall;
+use crate::syscall::{Returned, Syscall};
 use crate::threads;
+use regrow_snapshot::revived;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -73,6 +74,22 @@ pub fn read(source: Source) -> Option<Duration> {
 pub fn usage() -> [Duration; 2] {
     note_reading(Source::Usage);
     [1, 2].map(of_process)
+}
+
+/// What this thread had used before the process was restored.
+pub fn earlier_times() -> revived::Times {
+    if revived::are_any() { revived::earlier_times(rustix::thread::gettid().as_raw_pid()) } else { [0; 3] }
+}
+
+/// `getrusage` of this thread, with [`earlier_times`] added.
+pub fn thread_usage(call: Syscall) -> (Returned, [u64; 18]) {
+    let (mut usage, [_, user, system]) = ([0u64; 18], earlier_times());
+    let result = call.with(1, usage.as_mut_ptr() as usize).execute();
+    for (time, earlier) in usage.as_chunks_mut::<2>().0.iter_mut().zip([user, system]) {
+        let microseconds = time[0] * 1_000_000 + time[1] + earlier / 1000;
+        *time = [microseconds / 1_000_000, microseconds % 1_000_000];
+    }
+    (result, usage)
 }
 
 /// Corrects what `getrusage` has said of this thread. It depends only on those answers, so replay agrees.

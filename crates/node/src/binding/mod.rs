@@ -8,7 +8,7 @@ mod rebinding;
 mod tests;
 mod topology;
 
-pub use rebinding::rebind;
+pub use rebinding::{given, rebind};
 pub use topology::Topology;
 
 use crate::blocking::Blocking;

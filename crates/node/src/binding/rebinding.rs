@@ -4,7 +4,7 @@ use crate::blocking::{self, Blocking};
 use crate::daemon_state::DaemonState;
 use regrow_job::binding::Cpu;
 use regrow_protocol::Time;
-use regrow_snapshot::affinity::{Cpus, translate};
+use regrow_snapshot::affinity::{Cpus, of_this_thread, translate};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use std::time::Duration;
 
@@ -30,6 +30,11 @@ pub fn rebind(state: &mut DaemonState, now: Time) {
             });
         }
     }
+}
+
+/// Those on which a rank starts that is bound to `cpus`. With none, it has this thread's.
+pub fn given(cpus: &[Cpu]) -> Cpus {
+    if cpus.is_empty() { of_this_thread() } else { mask(|cpu| cpus.contains(&(cpu as Cpu))) }
 }
 
 fn mask(has: impl Fn(usize) -> bool) -> Cpus {

@@ -4,6 +4,7 @@ mod admission;
 mod computers;
 mod deaths;
 mod doubts;
+mod home;
 mod input;
 mod input_readers;
 mod lingering;
@@ -184,7 +185,7 @@ impl RankProcess {
             protected: job.protection,
             carrying: spawn_config.carrying,
             is_resumed: job.resumed.is_some() && incarnation_id.incarnation == 1,
-            machine: spawn_config.machine.to_owned(),
+            machine: home::machine_of(job, incarnation_id.rank).to_owned(),
             created: job.created.duration_since(std::time::UNIX_EPOCH).unwrap_or_default(),
             daemon: std::process::id(),
             page_size,
@@ -237,7 +238,8 @@ impl RankProcess {
         let image_len = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len);
         let input = Arc::<input::Input>::default();
         let spawn = {
-            let (input, cpus) = (input.clone(), spawn_config.cpus.clone());
+            let (input, cpus, machine) =
+                (input.clone(), spawn_config.cpus.clone(), spawn_config.machine.to_owned());
             let (job, launcher, registry) =
                 (spawn_config.job.clone(), spawn_config.launcher.clone(), spawn_config.registry.clone());
             let (staging, checkpoint, promise) =
@@ -246,6 +248,9 @@ impl RankProcess {
             move |blocking: &Blocking| {
                 if board.lists_own_disks() && incarnation_id.incarnation == 0 {
                     own_disks::arrive(&job, &board, blocking);
+                }
+                if job.description().protection && checkpoint.is_none() {
+                    home::post(&job, &board, &machine, crate::binding::given(&cpus), blocking)?;
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 admission::wait_for_memory(&promise, image_len, blocking)?;

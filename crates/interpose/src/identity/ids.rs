@@ -1,4 +1,4 @@
-//! The rank keeps the process id that its first incarnation had, and the ids of its process group and its session.
+//! The rank keeps the process id that its first incarnation had, and the ids of its threads, its process group and its session.
 //!
 //! Programs put it in file names and seeds, and compare it to notice a fork. The C library goes on
 //! using the real one. Where the program hands its own back to the kernel, it is translated.
@@ -8,17 +8,19 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, real_pid};
 use regrow_snapshot::owners::present_tid;
+use regrow_snapshot::revived::{first_tid, real_tid};
+use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
-static PID: AtomicI32 = AtomicI32::new(0);
-static PARENT: AtomicI32 = AtomicI32::new(0);
-static GROUP: AtomicI32 = AtomicI32::new(0);
-static SESSION: AtomicI32 = AtomicI32::new(0);
+pub(super) static PID: AtomicI32 = AtomicI32::new(0);
+pub(super) static PARENT: AtomicI32 = AtomicI32::new(0);
+pub(super) static GROUP: AtomicI32 = AtomicI32::new(0);
+pub(super) static SESSION: AtomicI32 = AtomicI32::new(0);
 /// When the first incarnation started, in ticks since its machine did.
-static START: AtomicU64 = AtomicU64::new(0);
+pub(super) static START: AtomicU64 = AtomicU64::new(0);
 
 impl Session<'_> {
-    pub(crate) fn learn_identity(&mut self) {
+    pub(super) fn learn_ids(&mut self) {
         let (pid, parent, [group, session], start) =
             self.remember(Question::about(libc::SYS_getpid, 0), |_| {
                 (
@@ -34,22 +36,6 @@ impl Session<'_> {
         SESSION.store(session, Relaxed);
         START.store(start.unwrap_or(0), Relaxed);
     }
-}
-
-/// Puts the first incarnation's ids and its start into the `len` bytes that have been read from `/proc/self/stat`, and returns
-/// their new length. By those a library such as psutil tells a process from another that has been given its id.
-pub fn disguise_status(buffer: &mut [u8], len: usize) -> Option<usize> {
-    let line = buffer[..len].strip_suffix(b"\n")?;
-    // The name is in brackets, and may contain anything.
-    let (from, to) = (line.iter().position(|&it| it == b' ')?, line.iter().rposition(|&it| it == b')')? + 1);
-    let mut fields = Vec::from_iter(str::from_utf8(&line[to..]).ok()?.split(' ').map(str::to_owned));
-    *fields.get_mut(20)? = START.load(Relaxed).to_string();
-    (fields[3], fields[4]) = (GROUP.load(Relaxed).to_string(), SESSION.load(Relaxed).to_string());
-    let line =
-        [PID.load(Relaxed).to_string().as_bytes(), &line[from..to], fields.join(" ").as_bytes(), b"\n"]
-            .concat();
-    buffer.get_mut(..line.len())?.copy_from_slice(&line);
-    Some(line.len())
 }
 
 /// What `getpgid` or `getsid` says of this process.
@@ -126,30 +112,104 @@ pub extern "C" fn getpid() -> libc::pid_t {
     if threads::is_rank() { PID.load(Relaxed) } else { real_pid() }
 }
 
-/// The system calls that take or give the id of a process or a thread.
-pub fn translate(mut call: Syscall) -> Option<Returned> {
-    let (shown, real) = (PID.load(Relaxed), real_pid());
-    let ids = match call.number {
-        libc::SYS_getppid => return Some(PARENT.load(Relaxed).into()),
-        libc::SYS_timer_create | libc::SYS_clock_getres => return None,
-        libc::SYS_kill if call.int(0) == PARENT.load(Relaxed) => return signal_parent(call),
-        _ if shown == real => return None,
-        // A thread learns that it is the main one by finding that its id is the process's.
-        libc::SYS_gettid => return (call.execute() == real.into()).then_some(shown.into()),
-        libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => 0..2,
-        libc::SYS_getpriority | libc::SYS_setpriority => 1..2,
-        _ => 0..1,
-    };
-    let mut is_changed = false;
-    for id in call.args[ids].iter_mut().filter(|id| **id as i32 == shown) {
-        (*id, is_changed) = (real as usize, true);
+#[unsafe(no_mangle)]
+pub extern "C" fn gettid() -> libc::pid_t {
+    let tid = rustix::thread::gettid().as_raw_pid();
+    if threads::is_rank() { swap_main(first_tid(tid)) } else { tid }
+}
+
+/// A thread learns that it is the main one by finding that its id is the process's, even in a rank that has started afresh.
+fn swap_main(tid: i32) -> i32 {
+    match [first_tid(real_pid()), PID.load(Relaxed)] {
+        [one, other] | [other, one] if tid == one => other,
+        _ => tid,
     }
-    is_changed.then(|| call.execute())
+}
+
+/// The real id of the thread that is meant. The C library passes real ones, and the program those that it was shown.
+pub fn meant_thread(id: i32) -> i32 {
+    let exists =
+        |&tid: &i32| crate::syscall::raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0;
+    match real_tid(swap_main(id)) {
+        real if real == id => present_tid(id),
+        real => [id, real].into_iter().find(exists),
+    }
+    .unwrap_or(id)
+}
+
+/// Which arguments of a call are ids of processes or threads.
+pub(super) fn arguments_with_ids(call: Syscall) -> Range<usize> {
+    use libc::*;
+    #[allow(non_upper_case_globals, reason = "the kernel's names")]
+    match call.number {
+        SYS_tgkill | SYS_rt_tgsigqueueinfo | SYS_kcmp => 0..2,
+        SYS_getpriority | SYS_setpriority if call.int(0) == PRIO_PROCESS as i32 => 1..2,
+        SYS_ioprio_get | SYS_ioprio_set if call.int(0) == 1 => 1..2,
+        SYS_perf_event_open => 1..2,
+        SYS_kill
+        | SYS_tkill
+        | SYS_rt_sigqueueinfo
+        | SYS_prlimit64
+        | SYS_getpgid
+        | SYS_getsid
+        | SYS_setpgid
+        | SYS_pidfd_open
+        | SYS_sched_getaffinity
+        | SYS_sched_setaffinity
+        | SYS_sched_getparam
+        | SYS_sched_setparam
+        | SYS_sched_getscheduler
+        | SYS_sched_setscheduler
+        | SYS_sched_getattr
+        | SYS_sched_setattr
+        | SYS_sched_rr_get_interval
+        | SYS_get_robust_list
+        | SYS_move_pages
+        | SYS_migrate_pages
+        | SYS_process_vm_readv
+        | SYS_process_vm_writev => 0..1,
+        _ => 0..0,
+    }
+}
+
+/// The same call by the rank, with the ids that the kernel knows.
+pub fn with_real_ids(mut call: Syscall) -> Syscall {
+    use libc::*;
+    let (shown, arguments) = (PID.load(Relaxed), arguments_with_ids(call));
+    // Another process may have the first id of a thread by now, so that counts only where a thread is asked for.
+    let begins_with_process = [SYS_kill, SYS_rt_sigqueueinfo, SYS_tgkill, SYS_rt_tgsigqueueinfo]
+        .iter()
+        .chain(&[SYS_pidfd_open, SYS_getpgid, SYS_getsid, SYS_setpgid, SYS_prlimit64])
+        .chain(&[SYS_process_vm_readv, SYS_process_vm_writev])
+        .any(|&number| number == call.number);
+    for at in arguments {
+        call.args[at] = match call.int(at) {
+            ..=0 => continue,
+            id if at > 0 || !begins_with_process => meant_thread(id),
+            id if id == shown => real_pid(),
+            id => id,
+        } as usize;
+    }
+    call
+}
+
+/// The system calls that take or give the id of a process or a thread.
+pub fn translate(call: Syscall) -> Option<Returned> {
+    match call.number {
+        libc::SYS_getpid => Some(getpid().into()),
+        libc::SYS_gettid => Some(gettid().into()),
+        libc::SYS_getppid => Some(PARENT.load(Relaxed).into()),
+        libc::SYS_kill if call.int(0) == PARENT.load(Relaxed) => signal_parent(call),
+        _ => {
+            let real = with_real_ids(call);
+            arguments_with_ids(call).any(|at| real.int(at) != call.int(at)).then(|| real.execute())
+        }
+    }
 }
 
 /// Whether the caller has this id, or had it before a restore. Zero stands for the caller.
 pub fn is_own_thread(tid: i32) -> bool {
-    tid == 0 || present_tid(tid).unwrap_or(tid) == rustix::thread::gettid().as_raw_nonzero().get()
+    tid == 0 || meant_thread(tid) == rustix::thread::gettid().as_raw_pid()
 }
 
 /// The id of the first parent may be a stranger's by now.
@@ -171,17 +231,20 @@ pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
     if !takes_clock.contains(&call.number) {
         return None;
     }
+    let moved = |id| {
+        threads::is_rank().then(|| meant_thread(id)).filter(|&real| real != id).or_else(|| present_tid(id))
+    };
     // Such an id is the complement of the tid, followed by three bits that say what is measured.
     let clock = Some(call.int(0)).filter(|&clock| clock < 0);
     let present = |id: i32, clock: i32| match id == PID.load(Relaxed) && clock & 4 == 0 {
         true if threads::is_rank() => Some(real_pid()),
-        _ => present_tid(id),
+        _ => moved(id),
     };
     let clock = clock.and_then(|clock| Some(!present(!(clock >> 3), clock)? << 3 | clock & 7));
     let event = (call.number == libc::SYS_timer_create).then(|| call.input::<libc::sigevent>(1)).flatten();
     let event =
         event.filter(|event| event.sigev_notify & libc::SIGEV_THREAD_ID != 0).and_then(|mut event| {
-            event.sigev_notify_thread_id = present_tid(event.sigev_notify_thread_id)?;
+            event.sigev_notify_thread_id = moved(event.sigev_notify_thread_id)?;
             Some(event)
         });
     if let Some(clock) = clock {
@@ -191,12 +254,4 @@ pub fn translate_thread(mut call: Syscall) -> Option<Returned> {
         call = call.with(1, std::ptr::from_ref(event) as usize);
     }
     (clock.is_some() || event.is_some()).then(|| call.execute())
-}
-
-/// If `path` is in the rank's directory under `/proc`, what follows that directory.
-pub fn in_own_proc(path: &[u8]) -> Option<&[u8]> {
-    let rest = path.strip_prefix(b"/proc/")?;
-    let (name, rest) = rest.split_at(rest.iter().position(|&byte| byte == b'/').unwrap_or(rest.len()));
-    let pid: i32 = str::from_utf8(name).ok()?.parse().ok()?;
-    (pid == PID.load(Relaxed)).then_some(rest)
 }

@@ -1,0 +1,67 @@
+//! **What a rank was told about itself holds for its whole life,** for all its threads and for the commands that it runs.
+//!
+//! Programs put such things in file names and seeds, split their work by them, and compare them to find their neighbours.
+//! A receipt would only repeat an answer. The next live one has to be the same too.
+//!
+//! | What a move or a resume changes | What the program is shown | Where |
+//! |---|---|---|
+//! | the machine's name in MPI | that of the machine to which the rank was dealt | `regrow_rank` |
+//! | the host's name, and its count of processors | the first computer's | `home` |
+//! | the CPUs that a thread may use | the first ones, each of which stands for a present one | `cpus` |
+//! | the ids of the process, its parent, group, session and threads | the first ones | `ids` |
+//! | the same in `/proc` | the first ones | `procfs` |
+//! | the rank's id, to its commands | the first one | `commands` |
+//! | clocks, and each thread's processor time | they go on from where they were | `time` |
+//! | device and inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
+//! | the environment, and addresses | the first ones | the image, or the daemon |
+//! | free memory, load, the kernel's release, the rest of `/proc` | the present ones, with a receipt | `route` |
+//! | the present CPU, the kind of processor, the rest of `/sys` and `/etc` | the present ones | |
+
+mod commands;
+pub mod cpus;
+mod home;
+mod ids;
+mod procfs;
+
+pub use commands::watch;
+pub use ids::*;
+pub use procfs::{disguise_status, in_own_proc, real_path};
+
+use crate::syscall::{Returned, Syscall};
+use crate::{Session, threads};
+
+impl Session<'_> {
+    /// Call as the process becomes the rank.
+    pub(crate) fn learn_identity(&mut self) {
+        self.learn_ids();
+        self.learn_home();
+        tell_commands();
+    }
+}
+
+/// Call after a restore too.
+pub fn tell_commands() {
+    if let Some(board) = regrow_shm::Board::inherited().filter(|board| board.incarnation() > 0) {
+        board.set_rank_ids([getpid(), threads::real_pid()]);
+        home::of_rank().inspect(|home| board.set_home(home, regrow_snapshot::affinity::present()));
+        watch();
+    }
+}
+
+/// Answers a call that needs no receipt, because every incarnation is given the same.
+#[inline(never)]
+pub fn answer(call: Syscall) -> Option<Returned> {
+    match call.number {
+        libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => cpus::answer(call),
+        _ => home::open(call).or_else(|| procfs::read_link(call)).or_else(|| commands::answer(call)),
+    }
+}
+
+/// Comes last. `result` is the call's, if that has been made.
+#[inline(never)]
+pub fn finish(call: Syscall, result: Option<Returned>) -> Option<Returned> {
+    match call.number {
+        libc::SYS_uname => Some(home::show_name(call, result.unwrap_or_else(|| call.execute()))),
+        _ => result,
+    }
+}

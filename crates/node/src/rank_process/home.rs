@@ -1,0 +1,77 @@
+//! Finds the [`Home`] of a rank that starts afresh. One that is restored has it in its image.
+//!
+//! A rank behind a script inherits no receipts, so its first start leaves its home in `JOB/homes/RANK`.
+
+use crate::blocking::{self, Blocking, Job};
+use regrow_job::Description;
+use regrow_protocol::Rank;
+use regrow_shm::{Board, HOME_FILES, Home};
+use regrow_snapshot::affinity::Cpus;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// A restart does not wait longer for a job directory that is out of reach.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The name of the machine to which `rank` was dealt.
+pub fn machine_of(job: &Description, rank: Rank) -> &str {
+    &job.hosts[place_of(job, rank)].name
+}
+
+fn place_of(job: &Description, rank: Rank) -> usize {
+    let mut dealt = regrow_control::deal_ranks(job.ranks, &job.hosts).into_iter();
+    dealt.position(|ranks| ranks.contains(&rank)).expect("every rank is dealt")
+}
+
+/// Puts it on the board of a rank that is to start on the `cpus` of this `machine`.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+pub fn post(
+    job: &Job,
+    board: &Board<File>,
+    machine: &str,
+    cpus: Cpus,
+    blocking: &Blocking,
+) -> io::Result<()> {
+    let dealt = &job.description().hosts[place_of(job.description(), board.rank())];
+    let mut here = examine(cpus, blocking);
+    // If the first start has left nothing, the rank must still not share a name with its new neighbours.
+    if dealt.name != machine && !dealt.address.ip().is_loopback() {
+        here.host_name = dealt.name.clone().into();
+        here.files[..2].fill(Some(format!("{}\n", dealt.name).into()));
+    }
+    let (sender, receiver) = mpsc::channel();
+    let (job, name, offered) = (job.clone(), board.rank().to_string(), here.clone());
+    blocking::spawn("home", move |blocking| {
+        let is_own = job.directory(blocking).require_own();
+        let _ = sender
+            .send(is_own.and_then(|()| keep_first(&job.path().join("homes"), &name, &offered, blocking)));
+    })?;
+    let first = receiver.recv_timeout(PATIENCE).ok().and_then(Result::ok);
+    board.set_home(&first.unwrap_or(here), cpus);
+    Ok(())
+}
+
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn examine(cpus: Cpus, _: &Blocking) -> Home {
+    let host_name = rustix::system::uname().nodename().to_bytes().into();
+    Home { host_name, cpus, files: HOME_FILES.map(|path| fs::read(path).ok()) }
+}
+
+/// The home that is kept under `name`, which is the `offered` one if there was none.
+#[expect(clippy::disallowed_methods, reason = "it may wait")]
+fn keep_first(directory: &Path, name: &str, offered: &Home, _: &Blocking) -> io::Result<Home> {
+    if let Ok(bytes) = fs::read(directory.join(name)) {
+        return postcard::from_bytes(&bytes).map_err(io::Error::other);
+    }
+    // Another rank may have made it, and any other failure shows in the next step.
+    let _ = DirBuilder::new().mode(0o700).create(directory);
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(&postcard::to_stdvec(offered).map_err(io::Error::other)?)?;
+    // Closing it sends it to a file server.
+    file.into_temp_path().persist(directory.join(name))?;
+    Ok(offered.clone())
+}

@@ -1,0 +1,29 @@
+# A rank keeps what it was first told about itself
+
+## The problem
+
+A receipt repeats an old answer, but the next live call got the present one. So a moved rank changed its host's name, its count of cores and its threads' ids in the middle of a run.
+Independent tests showed lost snapshots, other bits in a sum, and missing lines in logs, all with code 0. `interpose/src/identity/mod.rs` now lists everything that a move changes, and what the program is shown of each.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Namespaces for names and ids | They need privileges that many sites withhold, and do nothing for the count of cores. Not tried |
+| A doubt whenever a moved rank asks | Nearly every program asks for its name or its cores, so nearly every recovery would end with 1. Not tried |
+| One receipt with the first answers | Used, but not enough: a rank behind a script starts afresh with no receipts, and its script asks before the program does |
+| A file in the job directory | Used too. The daemon writes `JOB/homes/RANK` at the first start, and puts it on the board at each fresh start |
+
+If both are missing, because the machine died before it started the rank, the rank is given the name of the host to which it was dealt, and the size of the present computer.
+A restart waits two seconds for the file. So a rank behind a script that starts afresh while the job directory is out of reach, or is only a copy, gets the present size too.
+
+## What nearly went wrong
+
+The C library compares its own `getpid` with the sender of the signal that cancels a thread. To show it the first id would make `pthread_cancel` do nothing after a restore.
+So its own two calls for ids are left alone, and its table of symbols names Regrow's functions for those who look there.
+
+The C library hands real thread ids to the kernel, and the program hands it first ones. Where a number is both, the real one wins, since `pthread_kill` is far commoner than `tgkill`.
+
+## What is not kept
+
+`sched_getcpu`, `/proc/cpuinfo`, the topology in `/sys`, network addresses, the listing of `/proc/self/task`, and the ids in the rank's own `/proc/self/status` describe the present computer and process.
