@@ -24,7 +24,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 
 /// What the hook gets in rax, where no system call has this number. It gets the call's own number in r9. That is
-/// `openat`, `newfstatat` or `readlinkat`, with a path that is not relative to a descriptor.
+/// `openat`, `newfstatat` or `readlinkat`, with a path that is not relative to a descriptor, or either form of `fstat`.
 pub const HOOKED: i64 = 511;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"regrowL1");
@@ -37,8 +37,14 @@ const TRAP: u8 = 0xcc;
 /// `lea rsp, [rsp - 128]` and back. The loader may keep data just below its stack pointer.
 const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
 const UNSKIP_RED_ZONE: [u8; 8] = [0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0];
-const DIVERTED: [i64; 5] =
-    [libc::SYS_openat, libc::SYS_newfstatat, libc::SYS_readlinkat, libc::SYS_stat, libc::SYS_readlink];
+const DIVERTED: [i64; 6] = [
+    libc::SYS_fstat,
+    libc::SYS_openat,
+    libc::SYS_newfstatat,
+    libc::SYS_readlinkat,
+    libc::SYS_stat,
+    libc::SYS_readlink,
+];
 
 // Like `syscall`, the routine changes no register but rax, rcx and r11.
 std::arch::global_asm!(
@@ -60,13 +66,20 @@ std::arch::global_asm!(
     "cmp eax, {stat}", "mov eax, {readlinkat}", "jne 3f",
     "mov eax, {newfstatat}", "xor r10d, r10d",
     "3:",
-    "cmp eax, {newfstatat}", "je 4f",
+    "cmp eax, {fstat}", "je 21f",
+    "cmp eax, {newfstatat}", "jne 22f",
+    "cmp byte ptr [rsi], 0", "jne 4f",
+    // The daemon is not asked about a file that is open already.
+    "21:",
+    "cmp qword ptr [rip + 20b], 0", "je 8f", "jmp 23f",
+    "22:",
     "cmp eax, {readlinkat}", "je 4f",
     "cmp eax, {openat}", "jne 8f",
     "test dl, {access_mode}", "jnz 8f",
     "4:",
     "cmp edi, {cwd}", "jne 8f",
     "cmp byte ptr [rsi], 0", "je 8f",
+    "23:",
     "mov r11, [rip + 20b]",
     "test r11, r11", "jz 5f",
     "mov r9, rax", "mov eax, {hooked}", "call r11", "jmp 9f",
@@ -120,6 +133,7 @@ std::arch::global_asm!(
     board = const fd::BOARD,
     address_at = const CODE_SERVER_AT,
     address_len = const ADDRESS_LEN,
+    fstat = const libc::SYS_fstat,
     stat = const libc::SYS_stat,
     readlink = const libc::SYS_readlink,
     readlinkat = const libc::SYS_readlinkat,

@@ -95,6 +95,13 @@ impl Resolver {
     /// `form` is how the file is to be used.
     pub(crate) fn find(&self, asker: Asker, path: &Path, form: Form) -> io::Result<Found> {
         let path = &asker.absolute(path)?;
+        // A process finds such a path in `/proc/self/maps`, and means the library that it has.
+        if let Some(name) = Name::in_path(path.as_os_str().as_bytes())
+            && form == Form::Plain
+            && self.store.locate(&name).is_ok()
+        {
+            return Ok(Found::Kept(name));
+        }
         // No alias helps a program that names its MPI by a path.
         let examine = |store, in_outage| match form == Form::Plain && path != LIBRARY && is_mpi(path) {
             true => self.find(Asker { may_have_made: false, ..asker }, LIBRARY.as_ref(), form),

@@ -10,7 +10,7 @@ use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, buffer, failure};
 use crate::threads::{self, Patience};
-use crate::{Session, identity, script};
+use crate::{Session, identity, library_ids, script};
 use libc::*;
 use regrow_code::{Client, Form, Found, Loaded, Name, loader};
 use std::cell::Cell;
@@ -36,6 +36,7 @@ pub fn divert_loader() {
         // SAFETY: there is one thread.
         unsafe { loader::take_original_name() };
         PROGRAM.get_or_init(|| name);
+        library_ids::note_first();
         // Later another thread could fork meanwhile, and its child would wait for ever for this to be done.
         SCRIPT.get_or_init(|| {
             let line = script::read(threads::real_pid() as u32, "cmdline");
@@ -63,6 +64,8 @@ pub fn route(call: Syscall) -> Option<Returned> {
     let result = match call.number {
         SYS_readlink => read_own_link(call, 0),
         SYS_readlinkat => read_own_link(call, 1),
+        SYS_fstat if is_loader => Some(library_ids::examine(call, 1)),
+        SYS_newfstatat if is_loader && call.path(1).is_empty() => Some(library_ids::examine(call, 2)),
         _ if is_loader => {
             Some(substitute(call.path(1)).map_or(failure(ENOENT), |path| with_path(call, 1, &path)))
         }

@@ -38,6 +38,7 @@ mod gate;
 mod identity;
 mod last_words;
 mod lease;
+mod library_ids;
 mod limits;
 mod moving;
 mod outage;
