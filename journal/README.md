@@ -124,6 +124,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 |---|---|
 | [Children and scripts](children-and-scripts.md) | a child is replayed like a file; a script is captured with its rank, or else runs again and is watched |
 | [Scripts run once](scripts-run-once.md) | a rank that has a script waits in `MPI_Init` for a durable checkpoint |
+| [A rank keeps what it was first told](first-identity.md) | its host's name, cores and ids come from a receipt, or from a file of its first start |
 | [Scripts are fenced, and not repeated](script-fences.md) | a rank that has a script records nothing before `MPI_Init`, and starts afresh unless it has made a change |
 | [Commands and forks](commands-and-forks.md) | a command's first change raises a fence; replay rehearses a `fork`, and doubts a program's own `vfork` |
 | [Unwatched programs](unwatched-programs.md) | such a program marks its computer, and a restart from or on that is a doubt |
@@ -449,3 +450,13 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A paused resume cut a running job's files](bugs/paused-resume-cuts-a-running-jobs-files.md) | a resume had no lease |
 | [A resume that was cut off rolled the running job back](bugs/cut-off-resume-rolls-back-the-running-job.md) | the same, on NFS |
 | [The batch script could not resume an earlier release's job](bugs/batch-script-cannot-resume-an-earlier-release.md) | it always gave `--on-event` |
+| [A moved rank overwrote its neighbour's output](bugs/packed-rank-overwrites-its-neighbours-output.md) | it was told its new machine's name |
+| [A smaller spare changed the answer's bits](bugs/smaller-spare-changes-the-bits.md) | a moved rank was shown its new cores |
+| [Commands did not know a restored rank's id](bugs/commands-lose-the-ranks-id-after-a-resume.md) | `ps -p` and `/proc/PID` found nothing |
+| [Threads' ids changed at a restore](bugs/threads-ids-change-after-a-resume.md) | only the main thread's was kept |
+| [Threads' clocks ran backwards at a restore](bugs/threads-clocks-run-backwards-after-a-resume.md) | a new thread's processor time begins at zero |
+| [Older system calls were not recorded](bugs/older-system-calls-are-not-recorded.md) | `getdents`, `getpid`, `time` and `gettimeofday` passed Regrow by |
+| [A library was loaded twice by its path in /proc/self/maps](bugs/library-from-maps-is-loaded-twice-with-no-failure.md) | the kept copy was kept again, as another file |
+| [A restored rank loaded a library twice, or got another](bugs/library-is-loaded-twice-after-a-recovery.md) | the loader knows libraries by device and inode |
+| [Replay read again what a command had taken from a here-document](bugs/replay-rereads-what-a-command-took-from-stdin.md) | an inherited pipe was not lent to children |
+| [A slow writer in the background was taken for an idle server](bugs/background-work-is-cut-short-with-code-0.md) | the job ended with 0 before its file was whole |
