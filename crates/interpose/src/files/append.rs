@@ -6,6 +6,7 @@
 use super::ask::Asked;
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
+use super::late::effects::State;
 use super::location::refresh;
 use crate::Session;
 use crate::session::Question;
@@ -46,10 +47,18 @@ impl Session<'_> {
             is_replayed = false;
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
             let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
+            if in_doubt {
+                session.note_append_in_flight(fd, if made.len > 0 { made.start } else { size }, bytes, since);
+            }
             if made.len < bytes.len() {
                 session.await_lease_to_append(fd, &bytes[made.len..]);
+                let files = &mut session.outside.files;
+                files.claims.subject.clone_from(&files.table[fd].found.at.path);
                 session.claim(Stage::Begun, vec![claim.clone()], None);
                 let written = session.write_leased(fd, &bytes[made.len..], None, flag);
+                if session.is_uncached(fd) {
+                    session.halt_if_outage(fd, written);
+                }
                 let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
                 if made.len > 0 && (written < 0 || reached != end + written as u64) {
                     let name = session.outside.files.table[fd].name();
@@ -75,12 +84,24 @@ impl Session<'_> {
             crate::limits::repeat_signal(result, u64::MAX);
         }
         self.put_off_sync(fd);
-        let found = &mut self.outside.files.table[fd].found;
+        let (files, landed) = (&mut self.outside.files, &bytes[..result.max(0) as usize]);
+        let found = &mut files.table[fd].found;
+        files.remade.note_write(found.at.id, end.saturating_sub(landed.len() as u64), landed);
         if result > 0 && moves_offset {
             found.offset = end;
         }
         let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(found.offset));
         result
+    }
+
+    /// An NFS client sends an append as a write at the end that it knows.
+    fn note_append_in_flight(&mut self, fd: RawFd, start: u64, bytes: &[u8], since: Tick) {
+        let (at, end) = (self.outside.files.table[fd].found.at.clone(), start + bytes.len() as u64);
+        let claim = Claim { key: at.key(), range: start..end, action: Action::Write };
+        if self.note_call_since(Some(since), &at, &claim, State::Bytes(start, bytes.into())) {
+            // A neighbour's append may have moved that end.
+            self.outside.files.remade.is_due = ![start, end].contains(&self.end_of_file(fd));
+        }
     }
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {

@@ -63,9 +63,7 @@ pub fn before_call(call: Syscall) -> Option<Returned> {
     log.directory = board.claims();
     fence::raise(Fence::Handler, &why_fenced());
     let announce = |_| log.open_claims(&holder(log.rank, REPORTS.load(SeqCst)), &claims_of_call(call)?);
-    if let Err(errno) =
-        patiently(|_| super::writing_through::nfs::refresh_for(call)).and_then(|()| patiently(announce))
-    {
+    if let Err(errno) = patiently(|_| super::nfs::refresh_for(call)).and_then(|()| patiently(announce)) {
         crate::script::halt_by(&board, &complaint(errno));
     }
     HAS_NEWS.store(true, SeqCst);

@@ -23,7 +23,7 @@ use crate::syscall::{Returned, Syscall, borrow, failure};
 use libc::*;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::clock;
-use regrow_undo::identity::{bypass_nfs_cache, true_size};
+use regrow_undo::identity::true_size;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use std::os::fd::RawFd;
@@ -318,10 +318,9 @@ impl Session<'_> {
         rest.is_some_and(|rest| rest.iter().all(|piece| set(fd, piece) == 0))
     }
 
-    /// A file server's client drops its cache when it is granted a lock. While it has one on a part of a file, it also
-    /// widens no write to the bytes of others.
-    fn refresh_for_borrowed(&mut self, fd: RawFd, lock: &Lock) {
-        let (table, is_part) = (&self.outside.files.table, lock.range != (0..u64::MAX));
+    /// A file server's client drops its cache when it is granted a lock.
+    fn refresh_for_borrowed(&mut self, fd: RawFd) {
+        let table = &self.outside.files.table;
         let id = table[fd].found.at.id;
         for fd in table
             .select(|it| it.state == State::Attached && it.found.at.id == id && it.found.at.host.is_none())
@@ -329,7 +328,6 @@ impl Session<'_> {
             self.persist("read a file that it has locked", |_| {
                 let _ = rustix::fs::fadvise(borrow(fd), 0, None, rustix::fs::Advice::DontNeed);
                 true_size(borrow(fd))
-                    .and_then(|_| if is_part { bypass_nfs_cache(borrow(fd)) } else { Ok(()) })
             });
         }
     }
@@ -385,7 +383,7 @@ impl Session<'_> {
             // The kernel does not keep a borrower out. Of two that look after they have written, one sees the other.
             if self.obstacle(fd, wanted).is_none() && (!is_refused || self.borrow_lock(fd, key, wanted)) {
                 if is_refused {
-                    self.refresh_for_borrowed(fd, wanted);
+                    self.refresh_for_borrowed(fd);
                     self.warn_of_borrowing(&self.outside.files.table[fd].name());
                 }
                 return 0;
@@ -617,10 +615,7 @@ impl Session<'_> {
             self.require_logs_of_all(at.host.is_none(), &doing);
         }
         let is_borrowed = self.retake_or_halt(fd, &at, &locks, &doing);
-        locks
-            .iter()
-            .filter(|_| is_borrowed && is_lapsed)
-            .for_each(|lock| self.refresh_for_borrowed(fd, lock));
+        locks.iter().filter(|_| is_borrowed && is_lapsed).for_each(|_| self.refresh_for_borrowed(fd));
         let held = &mut self.outside.files.table[fd].locks;
         (held.is_lapsed, held.borrowed_at) = (false, is_borrowed.then(clock));
         if is_lapsed || !is_borrowed {

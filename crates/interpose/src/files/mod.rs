@@ -48,6 +48,7 @@ mod mapped_pages;
 pub mod mapped_words;
 mod mapping;
 mod names;
+pub mod nfs;
 mod open;
 mod overwrites;
 mod own_disk;

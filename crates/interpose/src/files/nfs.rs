@@ -1,9 +1,9 @@
 //! On NFS the server answers every call of the job's, so that it does not matter which machine makes it (`regrow_nfs`).
 
+use super::change::at;
+use super::table::{Found, Kind};
+use super::{Place, second_place, show};
 use crate::Session;
-use crate::files::change::at;
-use crate::files::table::{Found, Kind};
-use crate::files::{Place, second_place, show};
 use crate::outage::is_outage;
 use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow, returned};
@@ -75,7 +75,7 @@ pub fn set_appending(call: Syscall) -> Option<Returned> {
 
 impl Session<'_> {
     /// Live, before one of the rank's own calls.
-    pub(in crate::files) fn refresh_for(&mut self, call: Syscall) {
+    pub(super) fn refresh_for(&mut self, call: Syscall) {
         if refresh_for(call).is_err() {
             let name = place_of(call).map_or(&b"an open file"[..], |place| call.path(place.argument));
             self.wait_out(&format!("look at {}", show(name)), |_| refresh_for(call));
@@ -83,20 +83,20 @@ impl Session<'_> {
     }
 
     /// `file` has just been opened. Only a large file that is protected against writing is read through the cache.
-    pub(in crate::files) fn bypass_cache(&mut self, file: BorrowedFd, found: &Found) {
+    pub(super) fn bypass_cache(&mut self, file: BorrowedFd, found: &Found) {
         if found.kind == Kind::Regular && found.at.host.is_none() {
             self.wait_out("bypass a file's cache", |_| only_outage(bypass_cache(file).map(drop)));
         }
     }
 
     /// `file` is about to be mapped, or may be.
-    pub(in crate::files) fn drop_mapped_pages(&mut self, file: BorrowedFd, found: &Found) {
+    pub(super) fn drop_mapped_pages(&mut self, file: BorrowedFd, found: &Found) {
         if found.kind == Kind::Regular && found.at.host.is_none() {
             self.wait_out("drop a file's cache", |_| only_outage(drop_mapped_pages(file)));
         }
     }
 
-    pub(in crate::files) fn is_uncached(&self, fd: RawFd) -> bool {
+    pub(super) fn is_uncached(&self, fd: RawFd) -> bool {
         let found = &self.outside.files.table[fd].found;
         (found.kind == Kind::Regular || found.flags & O_DIRECT != 0)
             && found.at.host.is_none()
@@ -105,7 +105,7 @@ impl Session<'_> {
 
     /// Live: reads or writes a file that [`is_uncached`](Self::is_uncached). `transfer` is told whether the description
     /// has lost its `O_APPEND` for the call.
-    pub(in crate::files) fn transfer_uncached(
+    pub(super) fn transfer_uncached(
         &mut self,
         fd: RawFd,
         transfer: impl FnOnce(&mut Self, bool) -> Returned,

@@ -1,9 +1,6 @@
 //! What children and scripts write is made to last by syncing its whole file system, and FUSE tells its server nothing of that.
 //! So on FUSE they open files with `O_SYNC`. So they do on NFS, where that keeps an append from being widened to its page.
 
-#[path = "nfs.rs"]
-pub mod nfs;
-
 use super::{flags_of, parent};
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::undoing::calls::changed_through_descriptor;

@@ -6,8 +6,8 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 use super::{is_outage, outage_of, waited_in_vain};
+use crate::files::nfs;
 use crate::files::pinned::start_of_last;
-use crate::files::writing_through::nfs;
 use crate::files::{Place, descriptor_named, flags_of, is_lock_call, path_of, second_place, show};
 use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow};

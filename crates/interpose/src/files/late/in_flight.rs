@@ -184,6 +184,17 @@ impl Session<'_> {
         claim: &Claim,
         state: State,
     ) -> bool {
+        self.note_call_since(None, at, claim, state)
+    }
+
+    /// The same where others may have changed those bytes `since` an earlier time.
+    pub(in crate::files) fn note_call_since(
+        &mut self,
+        since: Option<Tick>,
+        at: &Location,
+        claim: &Claim,
+        state: State,
+    ) -> bool {
         if at.host.is_some() {
             return false;
         }
@@ -195,7 +206,7 @@ impl Session<'_> {
             return false;
         }
         self.outside.files.remade.is_due = false;
-        let found = (self.outside.files.claims.directory.clone(), self.new_tick());
+        let found = (self.outside.files.claims.directory.clone(), since.unwrap_or_else(|| self.new_tick()));
         for by in senders {
             self.watch(Record {
                 by,
