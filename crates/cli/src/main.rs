@@ -10,6 +10,8 @@
 //! words      all that Regrow says: refusals, events, times and numbers
 //! ```
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "a test has one client"))]
+
 mod args;
 mod commands;
 mod console;

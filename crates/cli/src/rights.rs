@@ -19,7 +19,7 @@ pub fn act_as_owner_of(job: &Path) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
-    let Some(found) = fs::metadata(job).ok().filter(|it| it.uid() != 0) else { return Ok(()) };
+    let Some(found) = regrow_nfs::metadata(job).ok().filter(|it| it.uid() != 0) else { return Ok(()) };
     let user = *OWNER.get_or_init(|| Uid::from_raw(found.uid()));
     let group = Gid::from_raw(if found.gid() == 0 { NO_GROUP } else { found.gid() });
     thread::set_thread_groups(&[])
@@ -51,7 +51,8 @@ impl<'a> Destination<'a> {
     /// Call it before the job is read. What the owner will get to see is read with the owner's rights alone.
     pub fn choose(path: &'a Path) -> io::Result<Self> {
         let Some(owner) = OWNER.get() else { return Ok(Self { path, is_roots: false }) };
-        let is_owners = |place: &Path| fs::symlink_metadata(place).is_ok_and(|it| it.uid() == owner.as_raw());
+        let is_owners =
+            |place: &Path| regrow_nfs::symlink_metadata(place).is_ok_and(|it| it.uid() == owner.as_raw());
         let leads_to_owners =
             |place: &Path| fs::canonicalize(place).is_ok_and(|it| it.ancestors().any(is_owners));
         let is_roots = !std::path::absolute(path)?.ancestors().any(|it| is_owners(it) || leads_to_owners(it));

@@ -2,6 +2,8 @@
 //!
 //! Messages are written where they arise, so this reads the source for the text that is handed to each halt.
 
+#![allow(clippy::disallowed_methods, reason = "a test has one client")]
+
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use std::collections::BTreeSet;
 use std::fs;

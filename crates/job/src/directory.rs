@@ -40,10 +40,10 @@ impl JobDir {
     pub fn create(path: &Path, description: Description) -> Result<JobDir, Error> {
         let path = std::path::absolute(path).map_err(Error::io("find", path))?;
         ownership::make_job_directory(&path)?;
-        if path.join(KEY).exists() {
+        if regrow_nfs::exists(path.join(KEY)) {
             return Err(Error::InUse(path));
         }
-        if fs::read_dir(&path).map_err(Error::io("read", &path))?.next().is_some() {
+        if regrow_nfs::read_dir(&path).map_err(Error::io("read", &path))?.next().is_some() {
             return Err(Error::NotEmpty(path));
         }
         fs::set_permissions(&path, Permissions::from_mode(0o700)).map_err(Error::io("protect", &path))?;
@@ -53,7 +53,7 @@ impl JobDir {
             outcome => outcome.map_err(Error::io("write in", &path))?,
         }
         // Until it was closed, another user may have been able to put something in.
-        if fs::read_dir(&path).map_err(Error::io("read", &path))?.count() > 1 {
+        if regrow_nfs::read_dir(&path).map_err(Error::io("read", &path))?.count() > 1 {
             return Err(Error::NotEmpty(path));
         }
 
@@ -90,7 +90,7 @@ impl JobDir {
         }
         let leg = legs::latest(&path).map_err(Error::io("read", &path))?;
         let file = legs::path(&path, leg).join(DESCRIPTION);
-        let json = match fs::read(&file) {
+        let json = match regrow_nfs::read(&file) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Err(Error::NotAJob(path));
             }
@@ -120,7 +120,7 @@ impl JobDir {
         }
 
         let file = file.with_file_name(KEY);
-        let key = fs::read_to_string(&file).map_err(Error::io("read", &file))?;
+        let key = regrow_nfs::read_to_string(&file).map_err(Error::io("read", &file))?;
         let key =
             Key::from_hex(&key).map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
         Ok(JobDir::new(path, leg, description, key))
@@ -138,7 +138,7 @@ impl JobDir {
 
     /// Whether the job directory at `path` has this leg's key, so that a daemon which looks there grants leases.
     pub fn has_key_in(&self, path: &Path) -> bool {
-        fs::read_to_string(legs::path(path, self.leg).join(KEY))
+        regrow_nfs::read_to_string(legs::path(path, self.leg).join(KEY))
             .is_ok_and(|key| key.trim() == self.key.to_hex())
     }
 
@@ -164,16 +164,18 @@ impl JobDir {
 
     /// Whether this machine has lost its way to the directory, which then shows nothing of how the job is.
     pub fn is_out_of_reach(&self) -> bool {
-        [KEY, DESCRIPTION].iter().all(|name| fs::read(self.leg_path.join(name)).is_err())
+        [KEY, DESCRIPTION].iter().all(|name| regrow_nfs::read(self.leg_path.join(name)).is_err())
     }
 
     /// Fails unless the directory at this one's path is still this job's. Whoever may rename in the one above can swap it.
     pub fn require_own(&self) -> std::io::Result<()> {
         let is_trusted = ownership::check_job_directory(&self.path);
         let is_trusted = !matches!(is_trusted, Err(Error::Foreign(..)));
-        match is_trusted.then(|| fs::read_to_string(self.leg_path.join(KEY))) {
+        match is_trusted.then(|| regrow_nfs::read_to_string(self.leg_path.join(KEY))) {
             Some(Ok(key)) if key.trim() == self.key.to_hex() => Ok(()),
-            Some(Err(error)) if error.kind() != ErrorKind::NotFound || !self.path.exists() => Err(error),
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound || !regrow_nfs::exists(&self.path) => {
+                Err(error)
+            }
             // Only the key may be damaged.
             Some(Ok(_))
                 if JobDir::open(&self.path)
@@ -245,7 +247,7 @@ impl JobDir {
     /// has written the user's files.
     pub fn is_unused(path: &Path) -> Result<bool, Error> {
         let look = || -> std::io::Result<bool> {
-            let entries = match fs::read_dir(path) {
+            let entries = match regrow_nfs::read_dir(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(!path.is_symlink()),
                 Err(error) if error.kind() == ErrorKind::NotADirectory => return Ok(false),
                 entries => entries?,
@@ -254,7 +256,7 @@ impl JobDir {
                 let entry = entry?;
                 // These are left by a command that was killed while it made the job.
                 let is_harmless = match &*entry.file_name().to_string_lossy() {
-                    STARTED | legs::LEGS => fs::read_dir(entry.path())?.next().is_none(),
+                    STARTED | legs::LEGS => regrow_nfs::read_dir(entry.path())?.next().is_none(),
                     name => {
                         [KEY, INPUT, END_MARK, legs::LOCK].contains(&name) || name.starts_with(legs::DRAFT)
                     }
@@ -301,8 +303,8 @@ impl JobDir {
     pub fn is_shared_by(&self, name: &str) -> bool {
         let directory = self.leg_path.join(STARTED);
         let is_original = |mark: PathBuf| {
-            let number = fs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
-            fs::metadata(&mark).is_ok_and(|status| Some(status.ino()) == number)
+            let number = regrow_nfs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
+            regrow_nfs::metadata(&mark).is_ok_and(|status| Some(status.ino()) == number)
         };
         files::published(&directory).any(|other| other != name && is_original(directory.join(other)))
     }
@@ -322,7 +324,7 @@ impl JobDir {
 
     /// False only if the file system can say that it is not.
     pub fn may_be_claimed(&self, name: &str) -> bool {
-        self.leg_path.join(STARTED).join(name).try_exists().unwrap_or(true)
+        regrow_nfs::try_exists(self.leg_path.join(STARTED).join(name)).unwrap_or(true)
     }
 
     /// Whether any daemon has started from this directory. One that has its own copy leaves no mark here.
@@ -364,7 +366,7 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
 
 fn identify(job: &Path, leg: u32) -> Option<FileId> {
     let directory = if leg == 0 { job.join(legs::LEGS) } else { legs::path(job, leg) };
-    FileId::of(File::open(directory).ok()?.as_fd()).ok()
+    FileId::of(regrow_nfs::open(directory).ok()?.as_fd()).ok()
 }
 
 fn checksum_of(fields: &[u8]) -> String {

@@ -105,7 +105,7 @@ impl JobDir {
 
     /// The end of a job that has finished, if an exit record could not be written.
     pub fn marked_finish(&self) -> Option<End> {
-        let code = [0, 1].into_iter().find(|&code| self.mark_of_finish(code).exists())?;
+        let code = [0, 1].into_iter().find(|&code| regrow_nfs::exists(self.mark_of_finish(code)))?;
         let report =
             if code == 0 { "" } else { "the program has ended with code 0, but its answer may be wrong." };
         Some(End { code, halted: false, report: report.into() })
@@ -124,7 +124,7 @@ impl JobDir {
             version: view.roster.version,
         };
         let views = self.leg_path().join(VIEWS);
-        if !views.join(note.view_name()).exists() {
+        if !regrow_nfs::exists(views.join(note.view_name())) {
             files::publish(&views, &note.view_name(), &encode(view))?;
         }
         // A cut-off daemon must not overwrite what its successor of the same name has committed.
@@ -144,7 +144,7 @@ impl JobDir {
     pub fn may_have_finished(&self) -> bool {
         let id = format!(".{:016x}.", self.description().id);
         let is_end = |name: &str| name.contains(&id) && name.ends_with(COMMITTED);
-        let may_have_ended = match fs::read_dir(self.leg_path().join(NOTES)) {
+        let may_have_ended = match regrow_nfs::read_dir(self.leg_path().join(NOTES)) {
             Err(error) => !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory),
             Ok(mut entries) => {
                 entries.any(|it| it.map_or(true, |it| is_end(&it.file_name().to_string_lossy())))
@@ -187,5 +187,5 @@ impl JobDir {
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    decode(&fs::read(path).ok()?)
+    decode(&regrow_nfs::read(path).ok()?)
 }

@@ -47,6 +47,6 @@ pub fn try_lock(file: &fs::File) -> io::Result<bool> {
 
 /// The names that have been published in `directory`, which need not exist.
 pub fn published(directory: &Path) -> impl Iterator<Item = String> + use<> {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries = regrow_nfs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().into_string().ok()).filter(|name| !name.starts_with('.'))
 }

@@ -4,7 +4,8 @@
 
 use crate::JobDir;
 use regrow_control::{Event, What};
-use std::fs::{self, OpenOptions};
+use regrow_nfs::OpenFresh;
+use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 
@@ -25,12 +26,13 @@ impl JobDir {
             lines.push(b'\n');
         }
         let path = self.path().join(HISTORY);
-        OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(&lines)
+        OpenOptions::new().append(true).create(true).mode(0o600).open_fresh(path)?.write_all(&lines)
     }
 
     /// The number of the last event that was handed to the command of `--on-event`, or that came before this leg.
     pub fn last_hooked_event(&self) -> u64 {
-        let noted = fs::read_to_string(self.leg_path().join(HOOKED)).ok().and_then(|it| it.parse().ok());
+        let noted =
+            regrow_nfs::read_to_string(self.leg_path().join(HOOKED)).ok().and_then(|it| it.parse().ok());
         noted.or_else(|| Some(self.description().resumed.as_ref()?.past.events.last()?.number)).unwrap_or(0)
     }
 
@@ -54,12 +56,12 @@ impl JobDir {
             .create(true)
             .truncate(false)
             .mode(0o600)
-            .open(path)?
+            .open_fresh(path)?
             .write_all(text.as_bytes())
     }
 
     pub fn sign_of_life(&self) -> Option<Vec<u8>> {
-        fs::read(self.leg_path().join(SIGN_OF_LIFE)).ok()
+        regrow_nfs::read(self.leg_path().join(SIGN_OF_LIFE)).ok()
     }
 
     /// Whether the machine `name` has been declared lost after all that it has `known`, and nobody has said since that the job is over.
@@ -80,7 +82,7 @@ impl JobDir {
 
     /// All that has been kept, together with `latest`: oldest first, and each once.
     pub fn history(&self, latest: &[Event]) -> Vec<Event> {
-        let bytes = fs::read(self.path().join(HISTORY)).unwrap_or_default();
+        let bytes = regrow_nfs::read(self.path().join(HISTORY)).unwrap_or_default();
         let kept = bytes.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
         let mut events: Vec<Event> = kept.chain(latest.iter().cloned()).collect();
         // Numbers start again with each leg.

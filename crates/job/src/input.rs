@@ -4,8 +4,9 @@
 //! file, its *mark*, says how far that has got.
 
 use crate::{Error, JobDir, files};
+use regrow_nfs::OpenFresh;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -61,7 +62,7 @@ impl JobDir {
         let (check, mut mark) = (self.description().input, Vec::new());
         if check == InputCheck::Late {
             // A file server's clients look afresh at a file when it is opened.
-            let mut file = match File::open(self.path().join(MARK)) {
+            let mut file = match regrow_nfs::open(self.path().join(MARK)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {
                     return damaged(format!("its checksum was in {MARK}, which is gone"));
                 }
@@ -73,7 +74,7 @@ impl JobDir {
                 return Ok(StoredInput::Coming { renewed: file.metadata()?.modified()? });
             }
         }
-        let bytes = fs::read(self.input())?;
+        let bytes = regrow_nfs::read(self.input())?;
         match check {
             InputCheck::Late if bytes.is_empty() && !mark[0].is_ascii_digit() => {
                 Ok(StoredInput::Lost(String::from_utf8_lossy(&mark).into()))
@@ -99,13 +100,13 @@ impl JobDir {
 
     /// Shows that the launcher still waits for a late stdin.
     pub fn renew_input(&self) -> io::Result<()> {
-        File::options().write(true).open(self.path().join(MARK))?.set_modified(SystemTime::now())
+        File::options().write(true).open_fresh(self.path().join(MARK))?.set_modified(SystemTime::now())
     }
 
     /// Stores a late stdin, or the reason why there is none.
     pub fn end_input(&self, input: Result<&[u8], &str>) -> Result<(), Error> {
         let store = |bytes: &[u8]| {
-            let mut file = File::options().write(true).truncate(true).open(self.input())?;
+            let mut file = File::options().write(true).truncate(true).open_fresh(self.input())?;
             file.write_all(bytes).and_then(|()| file.sync_all())
         };
         store(input.unwrap_or_default()).map_err(Error::io("write", &self.input()))?;
@@ -117,6 +118,6 @@ impl JobDir {
     }
 
     pub fn is_input_wanted(&self) -> bool {
-        self.path().join(WANTED).exists()
+        regrow_nfs::exists(self.path().join(WANTED))
     }
 }

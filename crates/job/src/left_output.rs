@@ -6,9 +6,9 @@
 
 use crate::{JobDir, files};
 use regrow_protocol::{Destination, Rank};
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const DIRECTORY: &str = "left-output";
@@ -62,7 +62,7 @@ impl JobDir {
             let (rank, checksum) = (rank.parse().ok()?, checksum.parse().ok()?);
             Some(LeftOutput { rank, destination, positions, path: directory.join(&name), checksum })
         };
-        let entries = match fs::read_dir(&directory) {
+        let entries = match regrow_nfs::read_dir(&directory) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             entries => entries?.collect::<io::Result<_>>()?,
         };
@@ -74,7 +74,7 @@ impl JobDir {
 
     /// `None` if the piece is damaged, or another job's.
     pub fn read_left_output(&self, piece: &LeftOutput) -> io::Result<Option<Vec<u8>>> {
-        Ok(Some(fs::read(&piece.path)?).filter(|bytes| self.checksum(bytes) == piece.checksum))
+        Ok(Some(regrow_nfs::read(&piece.path)?).filter(|bytes| self.checksum(bytes) == piece.checksum))
     }
 
     fn checksum(&self, bytes: &[u8]) -> u64 {

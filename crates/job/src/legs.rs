@@ -5,6 +5,7 @@
 
 use crate::{ArchiveName, Description, Error, JobDir, files};
 use regrow_control::Past;
+use regrow_nfs::OpenFresh;
 use rustix::fs::{Mode, OFlags, RawDir};
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
@@ -37,8 +38,7 @@ pub struct Draft {
 
 /// The number of the latest leg. The first is 0.
 pub(crate) fn latest(job: &Path) -> io::Result<u32> {
-    // Opening a directory is one of the few things that make NFS ask its server.
-    let entries = match fs::read_dir(job.join(LEGS)) {
+    let entries = match regrow_nfs::read_dir(job.join(LEGS)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => return Ok(0),
         entries => entries?,
     };
@@ -89,8 +89,7 @@ impl JobDir {
 
     /// Whether ranks may start. A leg begins before the program's files are put back, so as to fence the last one out.
     pub fn is_ready(&self) -> Result<bool, Error> {
-        // A listing comes from the server, where a look at one name may come from a cache.
-        let names = fs::read_dir(self.leg_path()).and_then(|it| it.collect::<io::Result<Vec<_>>>());
+        let names = regrow_nfs::read_dir(self.leg_path()).and_then(|it| it.collect::<io::Result<Vec<_>>>());
         Ok(names.map_err(Error::io("read", self.leg_path()))?.iter().all(|it| it.file_name() != UNREADY))
     }
 
@@ -109,7 +108,8 @@ impl JobDir {
     /// Keeps other resumes out for as long as the file is open. `None` if one is at work.
     pub fn lock_for_resuming(&self) -> Result<Option<File>, Error> {
         let failed = || Error::io("write in", self.path());
-        let lock = File::options().create(true).append(true).open(self.path().join(LOCK)).map_err(failed())?;
+        let lock =
+            File::options().create(true).append(true).open_fresh(self.path().join(LOCK)).map_err(failed())?;
         // Without locks, only one of two resumes can still begin the next leg.
         Ok(files::try_lock(&lock).map_err(failed())?.then_some(lock))
     }
@@ -118,7 +118,7 @@ impl JobDir {
     pub fn draft_next_leg(&self) -> Result<Draft, Error> {
         let legs = self.path().join(LEGS);
         let directory = files::private_directory(&legs).and_then(|()| {
-            for entry in fs::read_dir(&legs)?.flatten() {
+            for entry in regrow_nfs::read_dir(&legs)?.flatten() {
                 if entry.file_name().to_string_lossy().starts_with(DRAFT) {
                     // It is left from a resume that was killed, and only takes up room.
                     let _ = fs::remove_dir_all(entry.path());
@@ -141,7 +141,7 @@ impl Draft {
         files::publish(self.path(), UNREADY, b"").map_err(Error::io("write in", top))?;
         let key = crate::directory::furnish(self.path(), &description)?;
         match fs::rename(self.path(), path(top, leg)) {
-            Err(_) if path(top, leg).exists() => return Err(Error::Overtaken(top.to_owned())),
+            Err(_) if regrow_nfs::exists(path(top, leg)) => return Err(Error::Overtaken(top.to_owned())),
             renamed => renamed.map_err(Error::io("write in", top))?,
         }
         self.directory.disable_cleanup(true);

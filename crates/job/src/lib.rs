@@ -30,6 +30,8 @@
 //!   holders/           a file that each process of a rank which uses locks keeps locked while it lives
 //!   resume.lock        held by the `regrow resume` that is at work
 //! ```
+
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "a test has one client"))]
 #![forbid(unsafe_code)]
 
 mod archive;

@@ -57,7 +57,7 @@ pub(crate) fn check_store(store: &Path) -> Result<(), Error> {
 fn mode_of(role: &'static str, path: &Path, is_trusted: impl Fn(u32) -> bool) -> Result<Option<u32>, Error> {
     // A slash at its end would have a link followed.
     let name = PathBuf::from_iter(path.components());
-    match fs::symlink_metadata(&name).and_then(|link| Ok((link, fs::metadata(&name)?))) {
+    match regrow_nfs::symlink_metadata(&name).and_then(|link| Ok((link, regrow_nfs::metadata(&name)?))) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         Err(error) => Err(Error::io("read", path)(error)),
         Ok((link, found)) if !is_trusted(found.uid()) || !is_trusted(link.uid()) && link.uid() != ROOT => {

@@ -1,5 +1,7 @@
 //! The job directory, as launchers, daemons and consoles use it.
 
+#![allow(clippy::disallowed_methods, reason = "a test has one client")]
+
 use regrow_control::{Founder, Past, View};
 use regrow_job::{Description, Error, ExitRecord, FORMAT, Index, JobDir, RankReport, Resumed};
 use regrow_protocol::roster::{Archived, End, Machine, Roster};

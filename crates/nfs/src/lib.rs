@@ -20,6 +20,6 @@ pub use heard::{Heard, this_computer};
 pub use names::{forget_devices, is_regular, refresh, refresh_at};
 pub use pages::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, without_appending};
 pub use std_fs::{
-    OpenFresh, exists, metadata, open, read, read_dir, read_link, read_to_string, symlink_metadata,
+    OpenFresh, copy, exists, metadata, open, read, read_dir, read_link, read_to_string, symlink_metadata,
     try_exists,
 };

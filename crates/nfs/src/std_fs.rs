@@ -4,6 +4,7 @@ use rustix::io::Errno;
 use std::fs::{self, File, Metadata, OpenOptions, ReadDir};
 use std::io::{Read, Result};
 use std::os::fd::AsFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// A server that is out of reach must not leave the answer to the cache. Any other error is left to the call.
@@ -38,6 +39,14 @@ pub fn read(path: impl AsRef<Path>) -> Result<Vec<u8>> {
 
 pub fn read_to_string(path: impl AsRef<Path>) -> Result<String> {
     std::io::read_to_string(open(path)?)
+}
+
+/// The copy is new, and gets the same permissions.
+pub fn copy(from: impl AsRef<Path>, to: impl AsRef<Path>) -> Result<()> {
+    let mut from = open(from)?;
+    let mut to = File::options().write(true).create_new(true).mode(0o600).open(to)?;
+    std::io::copy(&mut from, &mut to)?;
+    to.set_permissions(from.metadata()?.permissions())
 }
 
 pub fn read_dir(path: impl AsRef<Path>) -> Result<ReadDir> {

@@ -13,6 +13,7 @@ use crate::identity::FileId;
 use crate::recording::found;
 use crate::undo_log::read_at;
 use crate::{Error, Undo, directory, step};
+use regrow_nfs::OpenFresh;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -62,7 +63,8 @@ impl Undo {
     /// A launcher calls this before it starts the daemons.
     pub fn list_own_output(&self) -> io::Result<()> {
         for id in own_output().difference(&listed_in(&self.job)?) {
-            let mut list = File::options().create(true).append(true).open(self.job.join(COMMON_LOGS))?;
+            let mut list =
+                File::options().create(true).append(true).open_fresh(self.job.join(COMMON_LOGS))?;
             list.write_all(&frame(id)).and_then(|()| list.sync_all())?;
         }
         Ok(())
@@ -71,7 +73,7 @@ impl Undo {
 
 /// Takes `appends` out of the log at `path`, which had `start` bytes at the cut.
 pub(crate) fn take_out(path: &Path, start: u64, appends: &[Append]) -> io::Result<()> {
-    let mut log = File::options().read(true).append(true).open(path)?;
+    let mut log = File::options().read(true).append(true).open_fresh(path)?;
     let end = read_at(&log, start, log.metadata()?.len().saturating_sub(start))?;
     let (mut is_jobs, mut appends) = (vec![false; end.len()], appends.to_vec());
     // A stable sort keeps the order of one process's appends, if the length that it saw was stale.

@@ -138,7 +138,7 @@ impl Undo {
 
     /// Whether these records have been copied, emptied or restored since the job last ran.
     pub fn is_copy(&self) -> io::Result<bool> {
-        let token = match File::open(self.directory.join(TOKEN)) {
+        let token = match regrow_nfs::open(self.directory.join(TOKEN)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
             token => token?,
         };
@@ -234,7 +234,8 @@ impl Undo {
 
     /// A rename gives a directory a new time of change, and leaves its time of modification.
     fn was_moved(&self) -> bool {
-        self.job.metadata().is_ok_and(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
+        regrow_nfs::metadata(&self.job)
+            .is_ok_and(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
     }
 
     /// The same for a copy. It returns the doubts that the user has accepted.

@@ -98,10 +98,6 @@ fn ask_system(file: BorrowedFd) -> Result<i64> {
     Ok(system?.f_type)
 }
 
-pub fn bypass_nfs_cache(file: BorrowedFd) -> Result<()> {
-    regrow_nfs::bypass_cache(file).map(drop)
-}
-
 /// Makes what is read next come from the file server, if there is one, and says how long the file is there.
 pub fn refresh(file: impl AsFd) -> Result<u64> {
     let is_remote = !is_on_own_disk(file.as_fd());

@@ -167,7 +167,9 @@ impl Undo {
     fn is_there(&self, file: &OpenFile, path: &Path, needed: Needed, patience: Duration) -> bool {
         let Needed { input, is_mapped } = needed;
         let open = |path: &Path, flags| {
-            fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+            regrow_nfs::refresh(path);
+            let file = fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            regrow_nfs::bypass_cache(file.as_fd()).ok().map(|_| file)
         };
         let is_original = |path: &Path| {
             let now = open(path, OFlags::PATH)
@@ -240,7 +242,7 @@ impl Undo {
             });
             seen.insert((file.id, needed.is_mapped))
                 && !is_put_back
-                && !if is_copy { path.exists() } else { self.is_there(file, path, needed, SEARCH) }
+                && !if is_copy { regrow_nfs::exists(path) } else { self.is_there(file, path, needed, SEARCH) }
         });
         Ok(missing.map(|it| it.1))
     }

@@ -25,6 +25,8 @@
 //! | `times` | notes the times of change that a roll-back cannot set |
 //! | `stale` | drops what other machines have cached of the files that were taken back |
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "a test has one client"))]
+
 mod attributes;
 mod common_logs;
 pub mod copies;
@@ -173,7 +175,7 @@ impl Undo {
 
     fn bound(&self, name: &str) -> Result<Option<u64>, Error> {
         let path = self.directory.join(name);
-        match fs::read_to_string(&path) {
+        match regrow_nfs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             text => {
                 let cut = text.map_err(Error::io("read", &path))?.parse();

@@ -218,7 +218,7 @@ fn place(path: &[u8]) -> Option<(u64, Vec<u8>)> {
 
 /// It goes by the kernel's table, since a look at a mount could wait for its server. Only the daemon calls this.
 fn mounts_near(job: &[u8]) -> Option<Mounts> {
-    let ((job_mount, first), table) = (place(job)?, std::fs::read("/proc/self/mountinfo").ok()?);
+    let ((job_mount, first), table) = (place(job)?, regrow_nfs::read("/proc/self/mountinfo").ok()?);
     let mount = |line: &str| {
         let (fields, kind) = (Vec::from_iter(line.split(' ')), line.split_once(" - ")?.1.split(' ').next()?);
         let point =

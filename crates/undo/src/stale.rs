@@ -35,7 +35,7 @@ impl Undo {
     pub(crate) fn touched(&self) -> Result<BTreeSet<Vec<u8>>, Error> {
         let path = self.directory.join(TOUCHED);
         crate::recording::refresh(&self.directory).map_err(Error::io("look at", &self.directory))?;
-        let list = match std::fs::read(&path) {
+        let list = match regrow_nfs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             list => list.map_err(Error::io("read", path))?,
         };

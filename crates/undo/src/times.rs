@@ -89,7 +89,11 @@ impl Undo {
         }
         // The next change must give another time. Those move in ticks of up to 10 ms, or in whole seconds.
         std::thread::sleep(Duration::from_millis(tick));
-        if notes.exists() { directory::sync(&notes).and(directory::sync(&self.directory)) } else { Ok(()) }
+        if regrow_nfs::exists(&notes) {
+            directory::sync(&notes).and(directory::sync(&self.directory))
+        } else {
+            Ok(())
+        }
     }
 
     /// The seconds outside which [`Moment::shown`] need not be asked.

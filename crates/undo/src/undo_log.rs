@@ -207,7 +207,7 @@ impl UndoLog {
         let key = |name: Vec<u8>| Key::from_str_radix(str::from_utf8(&name).ok()?, 16).ok();
         let mut keys: BTreeSet<Key> = names.into_iter().filter_map(key).collect();
         for path in self.tallies() {
-            let tally = match std::fs::read(&path) {
+            let tally = match regrow_nfs::read(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
                 tally => tally.map_err(Error::io("read", &path))?,
             };

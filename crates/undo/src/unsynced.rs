@@ -50,7 +50,7 @@ impl UnsyncedList {
 
     /// If the list `may_lack` something, all of its disks are synced whole, and so are those of the `working` directories.
     pub fn sync(&self, may_lack: bool, working: &[&Path]) -> io::Result<()> {
-        let (mut bytes, is_whole) = match std::fs::read(&self.0) {
+        let (mut bytes, is_whole) = match regrow_nfs::read(&self.0) {
             Ok(bytes) => (bytes, !may_lack),
             Err(error) => (Vec::new(), !may_lack && error.kind() == io::ErrorKind::NotFound),
         };

@@ -6,6 +6,7 @@ use crate::args::NodeArgs;
 use crate::launch::daemons::CANNOT_START;
 use crate::launch::slurm::{Task, leave_srun};
 use crate::words::{self, Result, refusal};
+use regrow_nfs::OpenFresh;
 use std::fs::File;
 use std::path::Path;
 
@@ -23,7 +24,7 @@ pub fn perform(task: &Task) -> Result<i32> {
 fn be_daemon(job: &Path, name: String, newcomers: &[String]) -> Result<i32> {
     // Through srun, the log would end with the batch host, and writing to it might then block.
     let log = job.join("logs").join(format!("{name}.log"));
-    let opened = File::options().create(true).append(true).open(&log);
+    let opened = File::options().create(true).append(true).open_fresh(&log);
     let redirected = opened.and_then(|log| Ok(rustix::stdio::dup2_stderr(log)?));
     // A daemon that starts again has its log open already.
     redirected.or_else(|cause| Restart::inherited().served_leg().map(drop).ok_or(cause)).map_err(|cause| {

@@ -220,7 +220,7 @@ impl Writer {
         // If it stays, some lines may be printed twice, and none is lost.
         let _ = std::fs::remove_file(job.join(UNSEEN));
         // Not every file system can sync a directory, and those that cannot have no need to.
-        let _ = File::open(job).and_then(|directory| directory.sync_all());
+        let _ = regrow_nfs::open(job).and_then(|directory| directory.sync_all());
         Ok(Some(Writer { file, lock, tag: reader.tag, ends, is_carrying: false }))
     }
 
@@ -279,7 +279,7 @@ pub fn mark_unseen(job: &Path) -> io::Result<()> {
 
 /// Whether the journal is as a resume left it, and no console has printed it.
 pub fn is_unseen(job: &Path) -> io::Result<bool> {
-    job.join(UNSEEN).try_exists()
+    regrow_nfs::try_exists(job.join(UNSEEN))
 }
 
 /// For a leg whose output has been carried over. If that fails, it only takes up room.

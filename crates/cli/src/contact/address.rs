@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 /// A port that the kernel will not give to an outgoing connection, which could otherwise take it
 /// while its daemon is starting or restarting.
 pub fn port(random: u64) -> u16 {
-    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let setting = regrow_nfs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
     let bounds: Vec<u16> = setting.split_whitespace().filter_map(|word| word.parse().ok()).collect();
     port_outside(if let [low, high] = bounds[..] { low..=high } else { 32768..=60999 }, random)
 }

@@ -197,7 +197,7 @@ pub fn warn_of_layout(description: &Description) {
 /// Machines that are simulated on one computer share a disk in any case, unless the user has chosen one.
 fn shared_store(job: &Description) -> Option<String> {
     let is_simulated = job.has_own_store && job.hosts.iter().all(|host| host.address.ip().is_loopback());
-    let place = job.store.ancestors().find_map(|path| std::fs::File::open(path).ok())?;
+    let place = job.store.ancestors().find_map(|path| regrow_nfs::open(path).ok())?;
     (job.protection && job.hosts.len() > 1 && !is_simulated && !regrow_undo::is_on_own_disk(place.as_fd())).then(|| {
         format!(
             "the store {} seems to be on a shared file system. All copies of a checkpoint would be on one file server, \

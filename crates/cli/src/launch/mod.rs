@@ -4,6 +4,7 @@ pub mod batch_hosts;
 pub mod binding;
 pub mod build;
 pub mod checks;
+#[allow(clippy::disallowed_methods, reason = "it uses only logs")]
 pub mod daemons;
 pub mod describe;
 pub mod hosts;

@@ -3,7 +3,6 @@
 use crate::words::{Result, refusal};
 use goblin::elf::{Elf, header};
 use rustix::fs::Access;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 const OWN_ARCHITECTURE: u16 =
@@ -18,7 +17,7 @@ pub fn find(name: &str, search_path: &str, cwd: &Path) -> Result<PathBuf> {
         directories.map(|directory| cwd.join(directory).join(name)).find(|path| is_executable(path));
     let path: PathBuf = in_path.unwrap_or_else(|| cwd.join(name)).components().collect();
     let shown = path.display();
-    match fs::metadata(&path) {
+    match regrow_nfs::metadata(&path) {
         Err(_) if !name.contains('/') => {
             Err(refusal!("cannot find the program {name} in PATH or in {}. Give its path.", cwd.display()))
         }
@@ -41,8 +40,8 @@ pub fn check(path: &Path) -> Result<()> {
             "{shown} is a launcher, and Regrow starts the ranks itself. Name only the program."
         ));
     }
-    let bytes =
-        fs::read(path).map_err(|cause| refusal!("cannot read {shown}: {cause}. Check its permissions."))?;
+    let bytes = regrow_nfs::read(path)
+        .map_err(|cause| refusal!("cannot read {shown}: {cause}. Check its permissions."))?;
     if bytes.starts_with(b"#!") {
         if bytes
             .split(|&byte| byte == b'\n')

@@ -58,7 +58,7 @@ fn after_crash(job: &JobDir) -> Option<String> {
         let rank: Rank = entry.file_name().to_str()?.strip_prefix("core.")?.parse().ok()?;
         Some((entry.metadata().ok()?.modified().ok()?, rank))
     };
-    let (_, rank) = directory.read_dir().ok()?.flatten().filter_map(core).max()?;
+    let (_, rank) = regrow_nfs::read_dir(&directory).ok()?.flatten().filter_map(core).max()?;
     let [program, core] = ["program", "core"].map(|name| directory.join(format!("{name}.{rank}")));
     Some(format!("See where rank {rank} crashed with: gdb {} {}", program.display(), core.display()))
 }

@@ -1,5 +1,7 @@
 //! The real `regrow` binary, with no real daemon: bad input, and a console facing scripted daemons.
 
+#![allow(clippy::disallowed_methods, reason = "a test has one client")]
+
 mod bad_input;
 mod console;
 mod hosts;

@@ -80,10 +80,7 @@ impl JobDir {
                 return Err(io::Error::other(format!("one is from {}, which is missing", lost.display())));
             }
             let is_ours = name.leg == self.leg() || self.inherited_archives().contains(&name);
-            // NFS remembers that a name was missing until it asks about the directory, which opening that makes it do.
-            let _ = is_ours.then(|| fs::File::open(archive.path()));
-            // Unlike a look at its name, opening a file makes NFS ask its server.
-            match is_ours.then(|| fs::File::open(archive.path().join(INDEX))) {
+            match is_ours.then(|| regrow_nfs::open(archive.path().join(INDEX))) {
                 Some(Ok(_)) => archives.push(archive),
                 Some(Err(error))
                     if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
@@ -99,12 +96,12 @@ impl JobDir {
 
     /// Whether an archive has ever been made valid.
     pub fn was_archived(&self) -> bool {
-        fs::File::open(self.path().join(WAS_ARCHIVED)).is_ok()
+        regrow_nfs::open(self.path().join(WAS_ARCHIVED)).is_ok()
     }
 
     /// Fails if [`JobDir::newest_archive`] may have missed one.
     pub fn check_archives_are_readable(&self) -> io::Result<()> {
-        self.archives()?.iter().try_for_each(|archive| fs::read(archive.path().join(INDEX)).map(drop))
+        self.archives()?.iter().try_for_each(|archive| regrow_nfs::read(archive.path().join(INDEX)).map(drop))
     }
 
     /// What a resume would try first.
@@ -172,10 +169,10 @@ impl JobDir {
             let (number, leg) = name.split_once('.')?;
             Some(ArchiveName { number: number.parse().ok()?, leg: leg.parse().ok()? })
         };
-        let entries = match fs::read_dir(self.path().join(ARCHIVES)) {
+        let entries = match regrow_nfs::read_dir(self.path().join(ARCHIVES)) {
             // A file system that is not mounted lacks the job directory too.
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                return fs::read_dir(self.path()).map(|_| vec![]);
+                return regrow_nfs::read_dir(self.path()).map(|_| vec![]);
             }
             entries => entries?.collect::<io::Result<Vec<_>>>()?,
         };
@@ -192,10 +189,10 @@ impl Archive {
     }
 
     pub fn index(&self) -> io::Result<Index> {
-        if let Ok(finding) = fs::read_to_string(self.path().join(DAMAGED)) {
+        if let Ok(finding) = regrow_nfs::read_to_string(self.path().join(DAMAGED)) {
             return Err(damaged(finding));
         }
-        let index = checked::decode::<Index>(&fs::read(self.path().join(INDEX))?);
+        let index = checked::decode::<Index>(&regrow_nfs::read(self.path().join(INDEX))?);
         index
             .filter(|it| it.archived.number == self.name.number)
             .ok_or_else(|| damaged("its index is damaged"))
@@ -216,8 +213,7 @@ impl Archive {
 
     /// Every rank's, in order. This shows that all parts are there at their full length.
     pub fn labels(&self) -> io::Result<Vec<Label>> {
-        // NFS may still believe what it last saw of the directory, until that is opened.
-        drop(fs::read_dir(self.path()));
+        regrow_nfs::refresh(self.path());
         (0..self.job.description().ranks).map(|rank| self.label(rank)).collect()
     }
 

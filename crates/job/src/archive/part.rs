@@ -69,6 +69,7 @@ impl Archive {
         [directory.parent().expect("it is in the job's"), &directory]
             .into_iter()
             .try_for_each(files::private_directory)?;
+        #[expect(clippy::disallowed_methods, reason = "no other machine writes it")]
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.part(rank))?;
         // The directory may have been swapped in between.
@@ -142,6 +143,7 @@ impl Archive {
         self.open_part(rank).map(|(_, label)| label)
     }
 
+    #[expect(clippy::disallowed_methods, reason = "its directory has been refreshed, and it has a digest")]
     fn open_part(&self, rank: Rank) -> io::Result<(File, Label)> {
         let file = File::open(self.part(rank)).map_err(|cause| match cause.kind() {
             ErrorKind::NotFound => {

@@ -47,7 +47,7 @@ pub fn found<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// An NFS client believes what it last saw of a name until it has asked about the directory.
+/// Any file server's client believes what it last saw of a name until it has asked about the directory.
 pub fn refresh(path: &Path) -> Result<()> {
     found(fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::NLINK)).map(drop)
 }
@@ -78,6 +78,7 @@ pub struct Seen {
 
 /// What `path` itself is.
 pub fn look(path: &[u8]) -> Result<Option<Seen>> {
+    regrow_nfs::refresh(as_path(parent(parent(path))));
     refresh(as_path(parent(path)))?;
     open(path, OFlags::NOFOLLOW)
 }

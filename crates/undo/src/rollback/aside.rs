@@ -36,7 +36,8 @@ impl Aside {
     }
 
     pub fn copy(&mut self, path: &Path) -> Result<(), Error> {
-        match self.place_for(path).and_then(|place| fs::copy(path, &place).and_then(|_| sync(&place))) {
+        match self.place_for(path).and_then(|place| regrow_nfs::copy(path, &place).and_then(|_| sync(&place)))
+        {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
             copied => copied.map_err(Error::io("set aside a copy of", path)),
         }
@@ -45,7 +46,7 @@ impl Aside {
     /// Copies what the file has from `start` on. Holes stay holes.
     pub fn copy_end(&mut self, path: &Path, start: u64) -> Result<(), Error> {
         let mut copy = || {
-            let from = File::open(path)?;
+            let from = regrow_nfs::open(path)?;
             let mut name = path.as_os_str().to_owned();
             name.push(format!(".from-byte-{start}"));
             let to = File::create_new(self.place_for(name.as_ref())?)?;
@@ -69,7 +70,7 @@ impl Aside {
     /// Copies these blocks to the same places in a file that has holes elsewhere. Somebody else may have written in them too.
     pub fn copy_blocks(&mut self, path: &Path, blocks: Vec<u64>) -> Result<(), Error> {
         let mut copy = || {
-            let from = File::open(path)?;
+            let from = regrow_nfs::open(path)?;
             let mut name = path.as_os_str().to_owned();
             name.push(".changed-parts");
             let to = File::create_new(self.place_for(name.as_ref())?)?;
@@ -105,7 +106,7 @@ impl Aside {
             } else {
                 numbered(name.into(), *count)
             });
-            if fs::symlink_metadata(&place).is_err() {
+            if regrow_nfs::symlink_metadata(&place).is_err() {
                 break place;
             }
         };
@@ -122,7 +123,8 @@ fn numbered(name: OsString, count: u32) -> OsString {
 
 fn open(top: &Path) -> io::Result<(PathBuf, File)> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(top)?;
-    let numbers = fs::read_dir(top)?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let numbers =
+        regrow_nfs::read_dir(top)?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let directory = top.join((numbers.max().unwrap_or(0u64) + 1).to_string());
     fs::create_dir(&directory)?;
     top.ancestors().take(2).try_for_each(sync)?;
@@ -131,7 +133,7 @@ fn open(top: &Path) -> io::Result<(PathBuf, File)> {
 }
 
 pub fn unprotect(directory: &Path) -> io::Result<()> {
-    match fs::metadata(directory)?.permissions().mode() {
+    match regrow_nfs::metadata(directory)?.permissions().mode() {
         mode if mode & 0o700 == 0o700 => Ok(()),
         mode => fs::set_permissions(directory, Permissions::from_mode(mode | 0o700)),
     }
@@ -140,13 +142,13 @@ pub fn unprotect(directory: &Path) -> io::Result<()> {
 /// A directory is made anew, or a resumed rank that looks for its own by its id could find it here. What has to be
 /// copied is removed only once the copy will last.
 fn carry(from: &Path, to: &Path) -> io::Result<()> {
-    let kind = fs::symlink_metadata(from)?.file_type();
+    let kind = regrow_nfs::symlink_metadata(from)?.file_type();
     step()?;
     if kind.is_dir() {
         unprotect(from)?;
         fs::create_dir(to)?;
         sync(to.parent().unwrap_or(to))?;
-        for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+        for entry in regrow_nfs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
             carry(&entry.path(), &to.join(entry.file_name()))?;
         }
         return sync(to).and_then(|()| fs::remove_dir(from));
@@ -156,9 +158,9 @@ fn carry(from: &Path, to: &Path) -> io::Result<()> {
         renamed => return renamed,
     }
     if kind.is_symlink() {
-        symlink(fs::read_link(from)?, to)?;
+        symlink(regrow_nfs::read_link(from)?, to)?;
     } else if kind.is_file() {
-        fs::copy(from, to).and_then(|_| sync(to))?;
+        regrow_nfs::copy(from, to).and_then(|_| sync(to))?;
     }
     sync(to.parent().unwrap_or(to)).and_then(|()| fs::remove_file(from))
 }

@@ -5,6 +5,7 @@ use super::past::File;
 use crate::record::BLOCK;
 use crate::undo_log::read_at;
 use crate::{Error, as_path, step};
+use regrow_nfs::OpenFresh;
 use std::fs::{self, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
@@ -20,7 +21,7 @@ impl Rolling<'_> {
             let is_back =
                 |path: &&Vec<u8>| self.past.stays(file, path) || self.report.put_back.contains(as_path(path));
             let Some(path) = file.names.iter().find(is_back).map(|it| as_path(it)) else { continue };
-            let found = fs::metadata(path).map_err(Error::io("look at", path))?;
+            let found = regrow_nfs::metadata(path).map_err(Error::io("look at", path))?;
             if !is_remade
                 && (found.len() != file.original.len || self.changed_blocks(file, path).next().is_some())
             {
@@ -37,7 +38,7 @@ impl Rolling<'_> {
                     path,
                     Permissions::from_mode(found.mode() & file.original.attributes.mode | 0o600),
                 );
-                let opened = OpenOptions::new().write(true).open(path);
+                let opened = OpenOptions::new().write(true).open_fresh(path);
                 opened.and_then(|it| self.fill(file, &it)).map_err(Error::io("put back", path))?;
                 self.report.put_back.insert(path.into());
             }
@@ -57,7 +58,7 @@ impl Rolling<'_> {
     }
 
     fn changed_blocks(&self, file: &File, path: &Path) -> impl Iterator<Item = u64> {
-        let opened = fs::File::open(path);
+        let opened = regrow_nfs::open(path);
         let is_same = move |index: u64| {
             let now = opened.as_ref().ok().and_then(|it| read_at(it, index * BLOCK, BLOCK).ok());
             now.is_some() && now == self.past.block(file, index).ok()
@@ -83,7 +84,7 @@ impl Rolling<'_> {
 /// Restores the attributes, and syncs. An earlier roll-back may have been cut short just before this.
 fn finish(file: &File, path: &Path) -> io::Result<()> {
     step()?;
-    let opened = fs::File::open(path);
+    let opened = regrow_nfs::open(path);
     file.original.attributes.restore(path)?;
-    opened.or_else(|_| OpenOptions::new().write(true).open(path))?.sync_all()
+    opened.or_else(|_| OpenOptions::new().write(true).open_fresh(path))?.sync_all()
 }

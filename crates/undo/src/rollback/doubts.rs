@@ -63,7 +63,7 @@ impl Past {
             }
             let path = as_path(file.names.first().expect("it was there at the cut"));
             if let Some(place) = file.places.first().map(|it| as_path(it)) {
-                let len = place.metadata().map_err(Error::io("look at", place))?.len();
+                let len = regrow_nfs::metadata(place).map_err(Error::io("look at", place))?.len();
                 if !file.can_grow_from(len) {
                     return Err(Error::Tampered(path.into(), "cut short"));
                 }
@@ -93,7 +93,7 @@ impl Past {
 
 /// The dot has an automounter mount it.
 fn is_mounted(top: &Path) -> bool {
-    let device = |path: &str| top.join(path).metadata().ok().map(|it| it.dev());
+    let device = |path: &str| regrow_nfs::metadata(top.join(path)).ok().map(|it| it.dev());
     top.parent().is_none() || device(".") != device("..")
 }
 
@@ -105,10 +105,11 @@ impl Undo {
     /// Whether a directory is gone that held more than temporary files. Those of a batch job go with its allocation or its machine.
     fn misses(&self, gone: &Path) -> bool {
         // A name within a file has a record too, though it could not be made.
-        if !gone.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+        if !regrow_nfs::symlink_metadata(gone).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
             return false;
         }
-        let device = |path: &Path| path.ancestors().find_map(|it| it.metadata().ok()).map(|it| it.dev());
+        let device =
+            |path: &Path| path.ancestors().find_map(|it| regrow_nfs::metadata(it).ok()).map(|it| it.dev());
         let around = self.places.iter().filter(|(place, _)| gone.starts_with(place));
         match around.max_by_key(|(place, is_cwd)| (place.components().count(), is_cwd)) {
             Some(&(_, is_cwd)) => is_cwd,

@@ -33,7 +33,7 @@ impl Past {
         }
         let made = [undo.directory.join(crate::HELD), undo.directory.clone()];
         made.iter()
-            .filter(|it| it.exists())
+            .filter(|it| regrow_nfs::exists(it))
             .try_for_each(|it| directory::sync(it).map_err(Error::io("sync", it)))
     }
 

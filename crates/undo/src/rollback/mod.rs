@@ -44,7 +44,7 @@ impl Undo {
 
     /// `None` if nothing has been changed since.
     pub(crate) fn past_at(&self, cut: u64) -> Result<Option<past::Past>, Error> {
-        if !self.directory.try_exists().map_err(Error::io("look at", &self.directory))? {
+        if !regrow_nfs::try_exists(&self.directory).map_err(Error::io("look at", &self.directory))? {
             return Err(Error::Missing(self.directory.clone()));
         }
         if self.bound(OLDEST)?.is_some_and(|oldest| cut < oldest) {

@@ -6,6 +6,7 @@ use crate::attributes::Time;
 use crate::identity::FileId;
 use crate::record::{Id, Was, digest_of_names, parent};
 use crate::{Error, as_path, step};
+use regrow_nfs::OpenFresh;
 use rustix::fs::{CWD, FileType, Mode};
 use std::collections::BTreeMap;
 use std::fs;
@@ -71,8 +72,9 @@ impl Rolling<'_> {
                 // Its other names may have had another owner.
                 let is_shared = |it: fs::Metadata| it.nlink() > 1 && (it.uid(), it.gid()) != attributes.owner;
                 found == Some(attributes.kind())
-                    && !fs::symlink_metadata(as_path(path)).is_ok_and(is_shared)
-                    && fs::read_link(as_path(path)).unwrap_or_default().as_os_str().as_bytes() == target
+                    && !regrow_nfs::symlink_metadata(as_path(path)).is_ok_and(is_shared)
+                    && regrow_nfs::read_link(as_path(path)).unwrap_or_default().as_os_str().as_bytes()
+                        == target
             }
         }
     }
@@ -93,7 +95,8 @@ impl Rolling<'_> {
                     Some(itself) => fs::hard_link(itself, path)?,
                     None if file.whole.is_none() => return Ok(false),
                     None => {
-                        let made = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+                        let made =
+                            fs::File::options().write(true).create_new(true).mode(0o600).open_fresh(path)?;
                         self.fill(file, &made)?;
                         remade.insert(*id, path);
                     }
@@ -125,7 +128,7 @@ impl Rolling<'_> {
     /// Whether a file was born in the directory after that time, under a name that the job has not changed.
     fn has_strangers_file(&self, directory: &Path, (seconds, nanoseconds): Time) -> bool {
         let since = std::time::UNIX_EPOCH + std::time::Duration::new(seconds.max(0) as u64, nanoseconds);
-        fs::read_dir(directory).into_iter().flatten().flatten().any(|entry| {
+        regrow_nfs::read_dir(directory).into_iter().flatten().flatten().any(|entry| {
             !self.past.names.contains_key(entry.path().as_os_str().as_bytes())
                 && entry
                     .metadata()

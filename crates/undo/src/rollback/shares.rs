@@ -8,7 +8,6 @@ use crate::recording::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share
 use crate::{Error, as_path, directory};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -52,16 +51,16 @@ impl Shares {
         match parts[1..] {
             [_, ref fields @ .., SHARE] => self.lengths.entry(key).or_default().add(Share::parse(fields)?),
             [state, CUT] => {
-                let len = fs::read_link(marks.join(as_path(name))).ok()?.to_str()?.parse().ok()?;
+                let len = regrow_nfs::read_link(marks.join(as_path(name))).ok()?.to_str()?.parse().ok()?;
                 self.cuts.entry(key).or_default().insert(Key::from_str_radix(state, 16).ok()?, len);
             }
             [len, REMADE] => _ = self.remade.insert(key, len.parse().ok()?),
             [_, len, LOADING] => {
-                let path = fs::read_link(marks.join(as_path(name))).ok()?;
+                let path = regrow_nfs::read_link(marks.join(as_path(name))).ok()?;
                 self.loading.entry(key).or_insert((path, BTreeSet::new())).1.insert(len.parse().ok()?);
             }
             [_, APPENDS] => {
-                let mut bytes = fs::read(marks.join(as_path(name))).ok()?;
+                let mut bytes = regrow_nfs::read(marks.join(as_path(name))).ok()?;
                 self.appends.entry(key).or_default().extend(crate::frames::frames::<Append>(&mut bytes));
             }
             [MADE] => _ = self.made.insert(key),
@@ -96,7 +95,7 @@ impl Shares {
         let mut lines = BTreeMap::new();
         for mut at in self.loading.get(&key_of_share(id)).into_iter().flat_map(|it| it.1.clone()) {
             let mut bytes = vec![0; 1 << 16];
-            let len = fs::File::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
+            let len = regrow_nfs::open(as_path(path)).and_then(|file| file.read_at(&mut bytes, at));
             let is_loaders = |line: &&[u8]| {
                 let text = String::from_utf8_lossy(line).to_lowercase();
                 LOADERS_WORDS.iter().any(|word| text.contains(word))
@@ -117,7 +116,7 @@ fn is_made_by_system(path: &[u8]) -> bool {
     let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
     let is_core = (name == b"core" || name.starts_with(b"core.")) && {
         let mut magic = [0; 4];
-        fs::File::open(as_path(path)).and_then(|it| it.read_exact_at(&mut magic, 0)).is_ok()
+        regrow_nfs::open(as_path(path)).and_then(|it| it.read_exact_at(&mut magic, 0)).is_ok()
             && magic == *b"\x7fELF"
     };
     is_core || crate::recording::is_hidden(path)
@@ -136,7 +135,7 @@ impl Past {
                 }
             }
         }
-        let _ = marks.exists().then(|| directory::sync(&marks));
+        let _ = regrow_nfs::exists(&marks).then(|| directory::sync(&marks));
         Ok(())
     }
 
@@ -212,7 +211,7 @@ impl Past {
         // The loader's write is not seen, so it may have come before the file's record, or there may be none.
         for (key, (path, starts)) in &shares.loading {
             let Some((_, id)) = identify(path.as_os_str().as_bytes())? else { continue };
-            let stays = staying.get(&id).copied().or_else(|| Some(path.metadata().ok()?.len()));
+            let stays = staying.get(&id).copied().or_else(|| Some(regrow_nfs::metadata(path).ok()?.len()));
             if key_of_share(id) == *key && stays > starts.first().copied() && !own_output().contains(&id) {
                 doubts.insert(format!(
                     "the dynamic loader may have written to {}, beyond its first {} bytes",

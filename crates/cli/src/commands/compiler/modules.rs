@@ -22,7 +22,7 @@ pub fn directories(compiler: &[String], include: &Path) -> Vec<Result<PathBuf, S
     else {
         return Vec::new();
     };
-    if fs::read(include.join(INSTALLED_FOR)).is_ok_and(|installed| installed == version) {
+    if regrow_nfs::read(include.join(INSTALLED_FOR)).is_ok_and(|installed| installed == version) {
         return Vec::new();
     }
     let provide = |module: &&str| {
@@ -46,12 +46,16 @@ fn command(compiler: &[String]) -> io::Result<Command> {
 
 fn provide(module: &str, compiler: &[String], version: &[u8], include: &Path) -> io::Result<PathBuf> {
     let (source, cache) = (include.join(module).with_extension("F90"), cache()?);
-    let inputs =
-        [compiler.join(" ").as_bytes(), version, &fs::read(&source)?, &fs::read(include.join("mpif.h"))?]
-            .concat();
+    let inputs = [
+        compiler.join(" ").as_bytes(),
+        version,
+        &regrow_nfs::read(&source)?,
+        &regrow_nfs::read(include.join("mpif.h"))?,
+    ]
+    .concat();
     let directory = cache.join(format!("{module}-{:016x}", xxh3_64(&inputs)));
     let last = Path::new(module).with_extension("mod");
-    if directory.join(&last).exists() {
+    if regrow_nfs::exists(directory.join(&last)) {
         return Ok(directory);
     }
     let draft = tempfile::tempdir_in(cache)?;
@@ -67,8 +71,9 @@ fn provide(module: &str, compiler: &[String], version: &[u8], include: &Path) ->
     }
     // A parallel build does this several times at once. Each file appears whole, and the module after those that it uses.
     fs::create_dir_all(&directory)?;
-    let mut names =
-        fs::read_dir(&draft)?.map(|it| Ok(it?.file_name().into())).collect::<io::Result<Vec<PathBuf>>>()?;
+    let mut names = regrow_nfs::read_dir(&draft)?
+        .map(|it| Ok(it?.file_name().into()))
+        .collect::<io::Result<Vec<PathBuf>>>()?;
     names.retain(|name| name.extension() == last.extension() && *name != last);
     names
         .iter()
@@ -83,7 +88,7 @@ fn cache() -> io::Result<PathBuf> {
     let own = |path: PathBuf| {
         DirBuilder::new().recursive(true).mode(0o700).create(&path).ok()?;
         let is_writable = rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_ok();
-        (is_writable && fs::symlink_metadata(&path).ok()?.uid() == user)
+        (is_writable && regrow_nfs::symlink_metadata(&path).ok()?.uid() == user)
             .then(|| std::path::absolute(path).ok())?
     };
     let named = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());

@@ -8,7 +8,6 @@ use regrow_code::{is_cxx_bindings, is_network_library};
 use regrow_job::{Description, Program};
 use regrow_node::Linkage;
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 
 /// The table that the library's bindings are generated from.
@@ -31,7 +30,7 @@ const UNRESTORABLE: [(&str, &[&str]); 6] = [
 
 /// Gives the size of the program's static data.
 pub fn check(job: &Description, described: &Program, findings: &mut Findings) -> u64 {
-    let (bytes, shown) = (fs::read(&described.path).unwrap_or_default(), described.path.display());
+    let (bytes, shown) = (regrow_nfs::read(&described.path).unwrap_or_default(), described.path.display());
     let Ok(program) = Elf::parse(&bytes) else {
         let text = format!(
             "{shown} is a script, so the program in it was not examined. Give the doctor that one too, and see \
@@ -72,7 +71,7 @@ pub fn check(job: &Description, described: &Program, findings: &mut Findings) ->
         }
         // The system's libraries can do nearly everything, which says nothing about this program.
         let is_own = !["/usr", "/lib", "/lib64"].iter().any(|system| library.starts_with(system));
-        let bytes = fs::read(library).unwrap_or_default();
+        let bytes = regrow_nfs::read(library).unwrap_or_default();
         if let Ok(elf) = Elf::parse(&bytes) {
             uses_mpi |= match is_own && !name.starts_with("libmpi.") {
                 true => check_imports(library, &elf, findings),

@@ -46,7 +46,7 @@ pub fn mark_job_directory(
 ) -> Option<Mark> {
     let (shown, directory) = (path.display(), nearest_existing(path));
     findings.pass(Topic::Files);
-    if fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
+    if regrow_nfs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
         let text =
             format!("{shown} is not empty, so `regrow run` would refuse it. Name a new one with --job.");
         findings.fatal(Topic::Files, text);
@@ -75,7 +75,9 @@ pub fn mark_job_directory(
 }
 
 pub fn look_for_marks(Plan { job, job_mark, cwd_marks }: &Plan, findings: &mut Findings) {
-    if let Some(directory) = job_mark.as_ref().filter(|mark| !mark.exists()).and_then(|mark| mark.parent()) {
+    if let Some(directory) =
+        job_mark.as_ref().filter(|mark| !regrow_nfs::exists(mark)).and_then(|mark| mark.parent())
+    {
         let text = format!(
             "it does not share {}, where the job directory would be. Put that on a shared file system with --job.",
             directory.display()
@@ -92,7 +94,7 @@ fn check_working_directory(directory: &Path, marks: &[PathBuf], findings: &mut F
             Topic::Files,
             format!("it has no {cwd} for the ranks to start in. Name another with --cwd."),
         );
-    } else if marks.iter().any(|mark| mark.parent() == Some(directory) && !mark.exists()) {
+    } else if marks.iter().any(|mark| mark.parent() == Some(directory) && !regrow_nfs::exists(mark)) {
         let text = format!(
             "it has a {cwd} of its own. Files that ranks write there are lost with it, and the job halts if it \
              needs them. Work on a shared file system."
@@ -134,9 +136,10 @@ pub fn try_store(
 /// Call once every examiner has left its mark.
 pub fn look_for_sharers(own: &Mark, id: u64, computer: &str, findings: &mut Findings) {
     let directory = own.path().parent().expect("a mark is in a directory");
-    let (entries, prefix) = (fs::read_dir(directory).into_iter().flatten().flatten(), prefix(id) + "store-");
+    let (entries, prefix) =
+        (regrow_nfs::read_dir(directory).into_iter().flatten().flatten(), prefix(id) + "store-");
     let mut marks = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
-    if marks.any(|mark| fs::read_to_string(mark.path()).is_ok_and(|other| other != computer)) {
+    if marks.any(|mark| regrow_nfs::read_to_string(mark.path()).is_ok_and(|other| other != computer)) {
         let text = format!(
             "other computers see {} too. All copies of a checkpoint would be on one file server, and all would \
              wait for it. Name a disk of each machine's own with --store.",
@@ -152,7 +155,7 @@ fn prefix(id: u64) -> String {
 
 /// The doctor makes no directory, so it tries the one that the job would make its own in.
 fn nearest_existing(path: &Path) -> &Path {
-    path.ancestors().find(|path| path.exists()).unwrap_or(path)
+    path.ancestors().find(|path| regrow_nfs::exists(path)).unwrap_or(path)
 }
 
 fn free(directory: &Path) -> u64 {

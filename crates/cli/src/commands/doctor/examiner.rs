@@ -7,8 +7,8 @@ use crate::contact::address;
 use crate::launch::checks;
 use crate::words::{Result, answer, refusal};
 use regrow_job::{Description, Program};
+use std::io;
 use std::time::SystemTime;
-use std::{fs, io};
 
 /// Under srun all get the same arguments, and so no name.
 pub fn examine(name: Option<String>) -> Result<i32> {
@@ -89,5 +89,5 @@ fn hardware() -> String {
 }
 
 fn read(path: &str) -> String {
-    fs::read_to_string(path).unwrap_or_default().trim().to_owned()
+    regrow_nfs::read_to_string(path).unwrap_or_default().trim().to_owned()
 }

@@ -3,6 +3,7 @@
 use super::findings::{Findings, Topic};
 use crate::launch::batch_hosts;
 use crate::launch::installation::Installation;
+use regrow_nfs::OpenFresh;
 use std::ffi::{CStr, c_int, c_void};
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::OpenOptionsExt;
@@ -46,11 +47,11 @@ fn run(directory: &Path) -> io::Result<()> {
         command.env_clear().envs(env::vars_os().filter(|it| !it.0.as_encoded_bytes().starts_with(b"SLURM")));
         batch_hosts::VARIABLES.iter().fold(&mut command, Command::env_remove);
         command.args(words.split(' ')).current_dir(directory).stdin(Stdio::null()).stdout(Stdio::null());
-        command.stderr(fs::File::options().create(true).append(true).open(&log)?);
+        command.stderr(fs::File::options().create(true).append(true).open_fresh(&log)?);
         io::Result::Ok(command)
     };
     let failure = |step: &str| {
-        let said = fs::read_to_string(&log).unwrap_or_default();
+        let said = regrow_nfs::read_to_string(&log).unwrap_or_default();
         let said = Vec::from_iter(said.lines().map(|line| line.trim_start_matches("regrow: ").trim()));
         let last_words = said[said.len().saturating_sub(3)..].join(" ");
         io::Error::other(format!("a small process could not be {step} there ({last_words})."))
@@ -58,8 +59,8 @@ fn run(directory: &Path) -> io::Result<()> {
 
     // The job keeps a copy of its program, so this one has no debugging information.
     let mut program =
-        fs::File::options().create_new(true).write(true).mode(0o700).open(directory.join("rank"))?;
-    io::copy(&mut regrow_code::Form::Command.contents(&fs::File::open(&executable)?)?, &mut program)?;
+        fs::File::options().create_new(true).write(true).mode(0o700).open_fresh(directory.join("rank"))?;
+    io::copy(&mut regrow_code::Form::Command.contents(&regrow_nfs::open(&executable)?)?, &mut program)?;
     drop(program);
     let mut run = regrow("run -n 1 -k 1 --job job --store store --log-memory 16MiB --")?;
     let mut job = run.arg("./rank").arg("__trial").stdout(Stdio::piped()).spawn()?;

@@ -194,7 +194,7 @@ fn judge(job: &JobDir, survey: &Survey, wanted: Option<u64>) -> Result<std::resu
 /// Ranks know their files by absolute paths, so those of a copy that lies elsewhere would write to the original's.
 fn refuse_copy_beside_original(job: &JobDir) -> Result<()> {
     let Description { home: Some(home), id, programs, .. } = job.description() else { return Ok(()) };
-    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let inode = |path: &Path| regrow_nfs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
     let is_there =
         job.has_key_in(home) || JobDir::open(home).is_ok_and(|there| there.description().id == *id);
     if inode(home) == inode(job.path()) || !is_there {

@@ -4,7 +4,6 @@
 
 use super::Allocation;
 use super::commands::{ask, field};
-use std::fs;
 
 impl Allocation {
     /// What to tell the user, unless the allocation is known to outlive a node.
@@ -67,13 +66,13 @@ pub fn script(allocation: &str) -> Option<String> {
 /// The command line of the salloc that this process descends from, if any.
 fn line_of_salloc() -> Option<String> {
     let parent = |pid: &String| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let status = regrow_nfs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         status.lines().find_map(|line| line.strip_prefix("PPid:")).map(|pid| pid.trim().to_owned())
     };
     let is_salloc =
-        |pid: &String| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"salloc\n");
+        |pid: &String| regrow_nfs::read(format!("/proc/{pid}/comm")).is_ok_and(|name| name == b"salloc\n");
     let salloc = std::iter::successors(Some("self".to_owned()), parent).find(is_salloc)?;
-    Some(fs::read_to_string(format!("/proc/{salloc}/cmdline")).ok()?.replace('\0', " "))
+    Some(regrow_nfs::read_to_string(format!("/proc/{salloc}/cmdline")).ok()?.replace('\0', " "))
 }
 
 /// sbatch reads directives up to the first command.

@@ -13,9 +13,10 @@ use crate::words::{self, Result, say};
 use clap::Args;
 use regrow_control::Founder;
 use regrow_job::JobDir;
+use regrow_nfs::OpenFresh;
 use regrow_protocol::roster::End;
 use std::fmt::Display;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -56,7 +57,7 @@ impl Allocation {
         }
         let mut srun = self.lasting_srun(&nodes);
         srun.arg(regrow).args(["__slurm", "standby-launcher"]).arg(job).arg(&self.name).args(nodes);
-        if let Some(log) = fs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
+        if let Some(log) = regrow_nfs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
             srun.arg("--batch-log").arg(log);
         }
         Some(srun)
@@ -189,7 +190,7 @@ impl Orders {
     /// Stderr leads nowhere.
     fn tell(&self, text: impl Display) {
         let path = self.batch_log.clone().unwrap_or_else(|| self.job.join("logs").join("deputy.log"));
-        let log = File::options().create(true).append(true).open(path);
+        let log = File::options().create(true).append(true).open_fresh(path);
         let _ = log.and_then(|mut log| log.write_all(words::line(text).as_bytes()));
     }
 }

@@ -6,7 +6,6 @@ use crate::launch::checks::UNSUPPORTED;
 use crate::launch::daemons::CANNOT_START;
 use crate::words::{Result, count, refusal};
 use std::collections::HashSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 pub struct StepLog {
@@ -20,13 +19,13 @@ pub struct StepLog {
 impl StepLog {
     /// Call before the step starts.
     pub fn follow(path: &Path, k: u32) -> StepLog {
-        let start = fs::metadata(path).map_or(0, |file| file.len() as usize);
+        let start = regrow_nfs::metadata(path).map_or(0, |file| file.len() as usize);
         StepLog { path: path.to_owned(), start, k, absences: HashSet::new() }
     }
 
     /// Those that are new since the last call.
     pub fn absences(&mut self) -> Vec<String> {
-        let bytes = fs::read(&self.path).unwrap_or_default();
+        let bytes = regrow_nfs::read(&self.path).unwrap_or_default();
         let text = String::from_utf8_lossy(bytes.get(self.start..).unwrap_or_default());
         let lines =
             text.split_inclusive('\n').filter_map(|line| line.strip_prefix("regrow: ")?.strip_suffix('\n'));

@@ -3,6 +3,7 @@
 use super::{Allocation, standby_launcher};
 use clap::Subcommand;
 use regrow_control::Founder;
+use regrow_nfs::OpenFresh;
 use rustix::fs::FileType;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -23,7 +24,7 @@ pub enum Task {
 /// When a node is back from a crash, Slurm has srun test its connection to that node, and end the whole step if the
 /// test fails, in spite of `--no-kill`. Only a connection that has been closed is not tested. See journal/slurm.md.
 pub fn leave_srun() {
-    let Ok(null) = File::options().write(true).open("/dev/null") else { return };
+    let Ok(null) = File::options().write(true).open_fresh("/dev/null") else { return };
     let _ = rustix::stdio::dup2_stdout(&null);
     // A daemon's is its log already.
     if !rustix::fs::fstat(rustix::stdio::stderr())
