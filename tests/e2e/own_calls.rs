@@ -1,5 +1,7 @@
 //! System calls that a program makes by `syscall` instructions of its own. They are recorded like the C library's.
 
+mod small_stacks;
+
 use regrow_tests::{Job, Program, shared_library};
 use rustix::process::Signal;
 use std::fs;

@@ -1,5 +1,7 @@
 //! What no receipt holds must not give a wrong file: signal handlers, threads that race, and writes of other bytes.
 
+mod lookups;
+
 use regrow_tests::{Cluster, Job, Outcome, Process, Program};
 use rustix::process::Signal;
 use std::fs;

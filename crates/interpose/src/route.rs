@@ -35,9 +35,9 @@ pub static WATCHED: [bool; NUMBERS] = {
     table
 };
 
-/// The gate needs to see every mask of signals.
+/// The gate needs to see every mask of signals, and every stack for them.
 pub const fn is_watched(number: i64) -> bool {
-    kind(number).is_some() || number == SYS_rt_sigprocmask
+    kind(number).is_some() || matches!(number, SYS_rt_sigprocmask | SYS_sigaltstack)
 }
 
 #[derive(Clone, Copy)]

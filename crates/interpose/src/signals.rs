@@ -159,7 +159,9 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         last_words::hold();
     }
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
-    unsafe { std::mem::transmute::<usize, Handler>(handler)(signal, info, context) }
+    threads::lookups::interrupt(|| unsafe {
+        std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
+    });
     if is_held {
         let is_dying = is_about_to_die_of(signal);
         if signal != SIGTERM && !is_dying {

@@ -1,5 +1,7 @@
 //! Who is calling: the thread whose clock readings are recorded, another of the rank's, or a child.
 
+pub mod lookups;
+
 use crate::Session;
 use std::arch::asm;
 use std::ops::Range;
@@ -140,6 +142,9 @@ pub fn enter<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> O
 
 /// The same for an `action` that lifts the program's limits itself, if it has to.
 pub fn enter_under_limits<T>(patience: Patience, action: impl FnOnce(&mut Session) -> T) -> Option<T> {
+    if lookups::is_under_way() {
+        return None;
+    }
     while ![0, thread()].contains(&EXITING_THREAD.load(Relaxed)) && !is_inside() && is_rank() {
         let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 1, tv_nsec: 0 });
     }

@@ -129,9 +129,7 @@ impl Session<'_> {
             return file;
         }
         let is_read_only = found.flags & O_ACCMODE == O_RDONLY;
-        let Some(copy) =
-            (is_read_only || patience >= THOROUGH).then(|| self.find_copy_of_input(found)).flatten()
-        else {
+        let Some(copy) = self.find_copy_of_input(found) else {
             return found.at.find(patience);
         };
         let name = found.at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();

@@ -108,6 +108,10 @@ pub fn put(call: Syscall, number: usize, page: &[u8]) -> Option<()> {
     };
     protect((PROT_READ | PROT_WRITE) as usize)?;
     // SAFETY: the page is writable now, and belongs to the copy, which is as long as the mapping.
-    unsafe { buffer(address, PAGE) }.copy_from_slice(page);
+    let memory = unsafe { buffer(address, PAGE) };
+    // Every page is recorded after a capture. A store would make it private, and one of a deleted file for good.
+    if memory != page {
+        memory.copy_from_slice(page);
+    }
     protect(call.args[2])
 }

@@ -7,6 +7,7 @@
 
 mod cancel;
 mod sigsys;
+pub mod small_stacks;
 
 pub use sigsys::keep_apart;
 

@@ -1,6 +1,7 @@
 //! The way from a stub into Rust. To the library it must look like a `syscall` instruction, which
 //! changes no register but rax, rcx and r11.
 
+use crate::gate::small_stacks;
 use crate::route::{self, Routed, WATCHED};
 use crate::syscall::Syscall;
 use std::arch::naked_asm;
@@ -192,6 +193,9 @@ pub unsafe extern "C" fn entry_keeping_flags() {
 
 /// If the call has been dealt with, its result replaces its number.
 extern "C" fn divert(call: &mut Syscall) -> u8 {
+    if let Some(outcome) = small_stacks::elsewhere(|| deal_with(call)) {
+        return outcome;
+    }
     let is_sleep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep);
     let outcome = deal_with(call);
     let here = &raw const *call as usize - VECTOR_ROOM;
@@ -222,7 +226,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
         Routed::Answered(result) => result,
         _ => call.execute_for_regrow(),
     };
-    if let Some(result) = crate::gate::keep_apart(*call, make) {
+    if let Some(result) = small_stacks::before_call(call).or_else(|| crate::gate::keep_apart(*call, make)) {
         call.number = result;
         return ANSWERED;
     }

@@ -10,7 +10,7 @@ const UNWATCHED: [(&str, &str); 9] = [
     ),
     (
         "it concerns only the state of the process or a thread",
-        "rt_sigreturn sigaltstack sched_yield exit restart_syscall alarm setitimer timer_getoverrun timer_delete umask \
+        "rt_sigreturn sched_yield exit restart_syscall alarm setitimer timer_getoverrun timer_delete umask \
          personality prctl arch_prctl modify_ldt set_thread_area get_thread_area set_tid_address set_robust_list rseq \
          futex_waitv futex_wake futex_wait futex_requeue sched_get_priority_max sched_get_priority_min seccomp \
          landlock_create_ruleset landlock_add_rule landlock_restrict_self lsm_get_self_attr lsm_set_self_attr \
