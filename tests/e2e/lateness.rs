@@ -36,9 +36,11 @@ fn sends_that_follow_a_wildcard_are_counted_with_its_missed_forecasts() {
 }
 
 #[test]
-fn sends_with_no_lane_that_follow_a_choice_are_counted_with_the_choices() {
-    let it = &assert_held_only_at_the_late_rank(ENCRYPTED, "choice", 1).status.ranks[LATE].lateness;
-    assert!(it.missed["choice"] + it.unforecast["choice"] >= it.held_sends["choice"] / 3, "{it:?}");
+fn sends_that_follow_a_choice_are_held_with_or_without_a_lane_and_counted_with_the_choices() {
+    for options in [OPTIONS, ENCRYPTED] {
+        let it = &assert_held_only_at_the_late_rank(options, "choice", 1).status.ranks[LATE].lateness;
+        assert!(it.missed["choice"] + it.unforecast["choice"] >= it.held_sends["choice"] / 3, "{it:?}");
+    }
 }
 
 #[test]

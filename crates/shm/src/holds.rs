@@ -43,8 +43,8 @@ pub struct Hold {
 pub struct Reasons {
     /// That of the receipts since the last send.
     pending: Option<Reason>,
-    /// Likewise for what may be observations, which count only if a send has to wait for them.
-    observed: Option<Reason>,
+    /// Whether a clock has been read since then, which counts only if a send has to wait for that.
+    has_observed: bool,
     of_latest_hold: Reason,
     /// What the latest send that was held needed.
     latest: Clearance,
@@ -64,7 +64,7 @@ impl Reasons {
     pub fn new() -> Reasons {
         Reasons {
             pending: Some(Reason::Start),
-            observed: None,
+            has_observed: false,
             of_latest_hold: Reason::Start,
             latest: Clearance::default(),
         }
@@ -73,7 +73,7 @@ impl Reasons {
     #[inline]
     pub fn note(&mut self, occasion: Occasion, counts: &Counts) {
         match occasion.reason() {
-            reason @ (Reason::Poll | Reason::Choice | Reason::Clock) => add(&mut self.observed, reason),
+            Reason::Clock => self.has_observed = true,
             reason => add(&mut self.pending, reason),
         }
         if let Occasion::Unforeseen { outcome, was_forecast } = occasion {
@@ -81,17 +81,17 @@ impl Reasons {
         }
     }
 
-    /// Call for each receipt that is not carried. Some polls make those, and so do calls on files that
-    /// [pass](regrow_protocol::rank::Engine::pass), which have no occasion.
+    /// Call for each receipt that is not carried. Calls on files that [pass](regrow_protocol::rank::Engine::pass)
+    /// make those with no occasion.
     pub fn note_receipt(&mut self) {
-        self.pending.get_or_insert(self.observed.filter(|&it| it == Reason::Poll).unwrap_or(Reason::File));
+        self.pending.get_or_insert(Reason::File);
     }
 
     /// Call before a send that follows observations.
     #[inline]
     pub fn end_observations(&mut self, is_held: bool) {
-        if let Some(reason) = self.observed.take().filter(|_| is_held) {
-            add(&mut self.pending, reason);
+        if std::mem::take(&mut self.has_observed) && is_held {
+            add(&mut self.pending, Reason::Clock);
         }
     }
 
