@@ -168,6 +168,7 @@ impl Ledger {
     }
 
     fn mark_lost(&mut self, lost: &BTreeSet<MachineId>, reason: &str, silent_ms: u64) {
+        self.note_last_holders(lost);
         for &id in lost {
             let Machine { name: machine, rack, .. } = self.roster.machines[&id].clone();
             let was_doomed = self.roster.orders.doomed_machines.contains_key(&id);

@@ -397,13 +397,15 @@ impl Ledger {
     }
 
     fn halt_for(&mut self, rank: Rank, reason: &str) {
+        let explained = self.blame_lost_receipts(rank, reason);
+        let reason = explained.as_deref().unwrap_or(reason);
         self.halt(format!(
             "rank {rank} on {} cannot go on: {}.\n{}",
             self.roster.name(self.home(rank)),
             reason.trim_end_matches('.'),
             match reason {
                 _ if reason.contains(MAY_BE_WRONG) => "Check that file.",
-                // A replay is compared only now and then, and may have gone on to write before that.
+                // A replay that has skipped a line, or that recovers together with others, may have gone on to write.
                 _ if reason.contains(DIVERGED) => "Files that were written since its restart may be wrong.",
                 _ => NOTHING_WRONG,
             },
@@ -414,6 +416,7 @@ impl Ledger {
         if self.roster.ranks[rank as usize].recovering {
             self.revise().ranks.update(rank, |placement| placement.recovering = false);
             self.notes.entry(rank).or_default().unfit.clear();
+            self.note_replayed(IncarnationId { rank, incarnation });
             self.record(What::RankCaughtUp { rank, incarnation });
         }
     }

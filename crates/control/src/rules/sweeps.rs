@@ -4,9 +4,9 @@
 //! whatever replica sets it touches, until a sweep has shown that all such receipts of its time are saved.
 
 use super::Ledger;
-use regrow_protocol::MachineId;
+use regrow_protocol::{Incarnation, IncarnationId, MachineId, Rank, halt};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,6 +15,12 @@ pub(super) struct Sweeps {
     /// The latest era that has been swept, and the rack of each machine that has been lost since.
     era: u64,
     losses: Vec<String>,
+    /// The names of those machines.
+    lost: BTreeSet<String>,
+    /// The machines that may have been the last holders of some receipts.
+    last_holders: BTreeSet<String>,
+    /// The ranks whose receipts those may have been, each with the first incarnation that has caught up without them.
+    bereft: BTreeMap<Rank, Option<Incarnation>>,
 }
 
 impl Ledger {
@@ -44,10 +50,39 @@ impl Ledger {
 
     pub(super) fn note_swept(&mut self) {
         (self.sweeps.era, self.sweeps.losses) = (self.roster.era, Vec::new());
+        self.sweeps.lost.clear();
+    }
+
+    /// Call before these are struck off. A replay that then repeats all that others have shows that nothing was needed.
+    pub(super) fn note_last_holders(&mut self, lost: &BTreeSet<MachineId>) {
+        if self.may_be_last_holders(lost) {
+            let names = self.names(lost);
+            self.sweeps.last_holders.extend(self.sweeps.lost.iter().cloned().chain(names));
+            let ranks = (0..).zip(self.roster.ranks.iter());
+            let bereft = ranks.filter(|(_, it)| it.recovering || lost.contains(&it.machine));
+            self.sweeps.bereft.extend(bereft.map(|(rank, _)| (rank, None)));
+        }
+    }
+
+    pub(super) fn note_replayed(&mut self, IncarnationId { rank, incarnation }: IncarnationId) {
+        self.sweeps.bereft.entry(rank).and_modify(|first| *first = first.or(Some(incarnation)));
+    }
+
+    /// What to say in place of `reason`, if that blames the program for a replay which may have lacked receipts.
+    pub(super) fn blame_lost_receipts(&self, rank: Rank, reason: &str) -> Option<String> {
+        let incarnation = self.roster.ranks[rank as usize].incarnation;
+        self.sweeps.bereft.get(&rank).filter(|first| first.is_none_or(|it| it == incarnation))?;
+        Some(format!(
+            "{}The receipts of its latest clock readings, or of another restarted rank's, may have been only on machines that \
+             were lost together ({}). A higher -k survives more at once, and `--receipts loggers` saves each before it is used",
+            halt::without_blame(reason)?,
+            super::list(self.sweeps.last_holders.iter()),
+        ))
     }
 
     pub(super) fn note_lost_holder(&mut self, id: MachineId) {
         let rack = self.may_hold(id).then(|| self.roster.machines[&id].rack.clone());
+        self.sweeps.lost.extend(rack.is_some().then(|| self.roster.name(id).into()));
         self.sweeps.losses.extend(rack);
     }
 

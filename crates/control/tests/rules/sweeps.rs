@@ -92,3 +92,14 @@ fn k_silent_machines_that_may_be_a_receipts_only_holders_are_waited_for_and_then
     assert_eq!(job.give_up().lost(), [3, 4, 5]);
     assert_eq!(job.0.roster().end, None);
 }
+
+#[test]
+fn a_replay_that_diverges_after_its_last_holders_were_lost_is_blamed_on_those() {
+    let halt =
+        |incarnation_id| Proposal::Halt { incarnation_id, reason: regrow_protocol::halt::diverged("so") };
+    let carrying = || Job::of(Ledger::new(2, true).carrying(true), (0..20).map(|id| machine(id, 0)));
+    let mut job = carrying();
+    job.silence([0, 10]).give_up().propose(0, halt).assert_halted(&["diverged: so. The receipts", "m0, m10"]);
+    assert!(!job.end().report.contains("The program"));
+    carrying().silence([0]).propose(0, halt).assert_halted(&["The program"]);
+}
