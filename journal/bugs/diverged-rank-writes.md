@@ -1,6 +1,6 @@
 # A rank that has diverged can write a file before the halt
 
-**This bug is open.**
+**This bug is open.** A replay that skips a message or a change to a file [is stopped in time](diverged-replay-reaches-a-survivor.md).
 
 ## How it showed
 
@@ -32,4 +32,4 @@ So the write can be prevented only at the price of sound jobs. The job does halt
 
 ## Test
 
-`limits/diverged-rank-writes-before-the-halt`, which is [expected to fail](../../tests/README.md#known-issues).
+`suspected/diverged-replay-reaches-a-survivor`, which is [expected to fail](../../tests/README.md#known-issues).

@@ -20,6 +20,7 @@ mod cut_short;
 mod deadlocks;
 mod debugging;
 mod descriptors;
+mod divergence;
 mod doctor;
 mod doubts;
 mod drain;

@@ -57,6 +57,8 @@ pub enum Receipt {
     },
     /// A reading of a clock, or the misses around one, in a few bytes.
     Short(Short),
+    /// The rank has begun to send to this one. The daemon makes this receipt, so that a successor knows whom to ask.
+    Receiver(Rank),
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.

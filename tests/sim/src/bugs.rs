@@ -4,9 +4,9 @@
 
 use crate::Promise;
 use crate::env::Packet;
-use regrow_protocol::Destination;
 use regrow_protocol::machine::Peer;
-use regrow_protocol::message::{Message, Part};
+use regrow_protocol::message::{Message, Part, StreamStatus, Wait};
+use regrow_protocol::{Destination, IncarnationId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Bug {
@@ -56,6 +56,8 @@ pub enum Bug {
     IgnoreForeseen,
     /// A restarted rank is told that it waits in vain, without its source being asked.
     VerdictUnasked,
+    /// A restarted rank withholds nothing, as if every receiver needed it for a replay.
+    WithholdNothing,
     /// A source that is itself waiting does not pass the question on.
     NeverPassOn,
     /// The ranks are let past an archive's cut as soon as one machine's have captured.
@@ -198,6 +200,7 @@ impl Bug {
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
             Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
+            Bug::WithholdNothing => Promise::ComparedFirst,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour | Bug::CommitAfterClose | Bug::MoveUnasked => Promise::SurvivorsGoOn,
             Bug::CryWolf | Bug::InletLosesDigest => Promise::HaltsOnlyBeyondLimits,
@@ -229,6 +232,13 @@ impl Bug {
             }
             (Bug::TrustGathered, &mut Message::Receipts { writer, span, sent, .. }) => {
                 return saved(writer, span.inherited, sent);
+            }
+            (
+                Bug::WithholdNothing,
+                &mut Message::StreamStatus(StreamStatus { from, to: Destination::Rank(rank), .. }),
+            ) => {
+                let wait = Wait { by: IncarnationId { rank, incarnation: 0 }, source: from.rank, taken: 0 };
+                return answer(Message::Awaited { first: wait, last: wait, of: from.incarnation, hops: 0 });
             }
             (Bug::VerdictUnasked, &mut Message::Awaited { first, hops: 0, .. }) => {
                 return answer(Message::InVain(first));

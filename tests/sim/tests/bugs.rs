@@ -66,6 +66,7 @@ caught! {
     a_lost_copy_that_is_never_noticed_is_caught: NeverScrub,
     sending_before_a_forecast_is_saved_is_caught: IgnoreForeseen,
     a_verdict_without_asking_is_caught: VerdictUnasked,
+    sending_new_bytes_before_replay_is_compared_is_caught: WithholdNothing,
     a_cycle_that_is_never_found_is_caught: NeverPassOn,
     letting_ranks_past_a_cut_early_is_caught: CutEarly,
     isolating_a_rank_that_runs_a_child_is_caught: IsolateChild,

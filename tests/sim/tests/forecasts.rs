@@ -109,11 +109,14 @@ fn circle(bug: Option<Bug>) -> Story {
         [&[expect][..], &receive(None), &[Op::send((rank + 2) % 3, 0, 8)]].concat()
     };
     let first = [&passer(1)[..], &receive(None)].concat();
-    let second = [&passer(0)[..], &[Op::send(3, 0, 8)]].concat();
+    // The first message to a rank waits for the loggers, which would stop a zombie.
+    let second = [&[Op::send(2, 9, 8)][..], &passer(0), &[Op::send(3, 0, 8)]].concat();
+    let third =
+        [&passer(2)[..], &[Op::Post(Pattern { source: Some(0), context: 9, tag: None }), Op::Wait]].concat();
     let starter = [&[Op::Compute(10 * SECOND), Op::send(1, 0, 8)][..], &receive(Some(0))].concat();
     // Where receipts are carried, no successor starts until every machine has its roster.
     let carrying = CarrySettings::roomy(Mode::Daemon);
-    let mut job = Story::new(Scenario { bug, carrying, ..sensitive([second, first, passer(2), starter]) });
+    let mut job = Story::new(Scenario { bug, carrying, ..sensitive([second, first, third, starter]) });
     job.run_for(SECOND);
     job
 }

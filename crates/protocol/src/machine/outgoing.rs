@@ -192,6 +192,11 @@ impl Outgoing {
         self.expected.is_some()
     }
 
+    /// Whether no incarnation is known to have let the stream out as far as `end`.
+    pub fn is_new(&self, end: u64) -> bool {
+        end > self.accounted
+    }
+
     /// Returns the stream's new end.
     pub fn append(&mut self, len: u64, cx: &mut Context<impl World>) -> Result<u64, Diverged> {
         self.written += len;

@@ -35,6 +35,16 @@ pub struct SenderLog {
     watched: VecDeque<Destination>,
     totals: Totals,
     pressure: Pressure,
+    /// `None` in a first incarnation, and once replay has been compared. `hosted_rank/withholding.rs` has the rule.
+    withheld: Option<Box<Withheld>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Withheld {
+    /// How far each stream would have been released.
+    ends: BTreeMap<Destination, u64>,
+    /// The streams that have been let go.
+    exempt: BTreeSet<Destination>,
 }
 
 /// Sums over streams.
@@ -70,10 +80,21 @@ impl Totals {
 }
 
 impl SenderLog {
-    pub fn new(incarnation_id: IncarnationId, tails: &[Tail], cx: &mut Context<impl World>) -> SenderLog {
+    /// `receivers` are the ranks that predecessors have begun to send to since they left those tails.
+    pub fn new(
+        incarnation_id: IncarnationId,
+        tails: &[Tail],
+        receivers: &[Rank],
+        cx: &mut Context<impl World>,
+    ) -> SenderLog {
+        let mut streams = BTreeMap::new();
+        for tail in receivers.iter().map(|&rank| unused(Destination::Rank(rank))).chain(tails.iter().copied())
+        {
+            streams.insert(tail.stream, Outgoing::new(incarnation_id, tail));
+        }
         let mut log = SenderLog {
             incarnation_id,
-            streams: tails.iter().map(|&tail| (tail.stream, Outgoing::new(incarnation_id, tail))).collect(),
+            streams,
             stirred: Vec::new(),
             stalled: BTreeMap::new(),
             put_off: BTreeSet::new(),
@@ -82,7 +103,14 @@ impl SenderLog {
             watched: VecDeque::new(),
             totals: Totals::default(),
             pressure: Pressure::None,
+            withheld: (incarnation_id.incarnation > 0).then(Box::default),
         };
+        // The checkpoint may be of a replay that had yet to be compared.
+        for tail in tails.iter().filter(|tail| tail.stream < Destination::Stdout) {
+            if log.withhold(tail.stream, tail.end, cx) {
+                log.streams.entry(tail.stream).and_modify(|stream| stream.release(tail.base.position));
+            }
+        }
         for (&to, stream) in &mut log.streams {
             log.totals.replace(Totals::default(), Totals::of(to, stream));
             stream.start_afresh(cx);
@@ -127,16 +155,65 @@ impl SenderLog {
     ///
     /// A restarted rank has to hear first what the receiver got the first time. Otherwise a replay
     /// that went wrong here could reach other ranks before anyone had compared the two.
-    pub fn release(&mut self, to: Destination, end: u64) -> bool {
+    pub fn release(&mut self, to: Destination, end: u64, cx: &Context<impl World>) -> bool {
         let must_hear = self.incarnation_id.incarnation > 0 && matches!(to, Destination::Rank(_));
-        let stream = self.streams.get_mut(&to).expect("what is released was appended");
-        if must_hear && !stream.has_been_answered() {
+        if must_hear && !self.streams[&to].has_been_answered() {
             return false;
+        } else if !self.withhold(to, end, cx) {
+            self.release_now(to, end);
         }
+        true
+    }
+
+    fn release_now(&mut self, to: Destination, end: u64) {
+        let stream = self.streams.get_mut(&to).expect("what is released was appended");
         stream.release(end);
         watch(&mut self.watched, to, stream);
         self.stir(to);
-        true
+    }
+
+    /// Says whether it has.
+    fn withhold(&mut self, to: Destination, end: u64, cx: &Context<impl World>) -> bool {
+        let Some(withheld) = self.withheld.as_mut().filter(|it| !it.exempt.contains(&to)) else {
+            return false;
+        };
+        if to == Destination::Stderr || is_recovering(to, cx) {
+            self.let_go(to);
+            return false;
+        }
+        withheld.ends.insert(to, end);
+        self.streams[&to].is_new(end)
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        self.withheld.is_some()
+    }
+
+    /// Withholds no more of this stream.
+    pub fn let_go(&mut self, to: Destination) {
+        if let Some(withheld) = &mut self.withheld
+            && withheld.exempt.insert(to)
+            && let Some(end) = withheld.ends.remove(&to)
+        {
+            self.release_now(to, end);
+        }
+    }
+
+    /// Lets go of what the rank would otherwise wait behind for ever.
+    pub fn let_go_if_full(&mut self, cx: &mut Context<impl World>) {
+        if self.is_full() && self.totals.received_backlog == 0 {
+            let ranks = self.streams.range(..Destination::Stdout).filter(|(_, stream)| stream.backlog() > 0);
+            Vec::from_iter(ranks.map(|(&to, _)| to)).into_iter().for_each(|to| self.let_go(to));
+        }
+        if cx.world.is_output_full(self.incarnation_id.rank) {
+            self.let_go(Destination::Stdout);
+        }
+    }
+
+    pub fn stop_withholding(&mut self) {
+        for (to, end) in self.withheld.take().into_iter().flat_map(|withheld| withheld.ends) {
+            self.release_now(to, end);
+        }
     }
 
     /// Ships no more to the predecessors of `receiver`, and says where its stream ends.
@@ -148,6 +225,9 @@ impl SenderLog {
     }
 
     pub fn open_outlet(&mut self, to: IncarnationId) -> Option<u64> {
+        if self.withheld.as_ref().is_some_and(|it| !it.exempt.contains(&Destination::Rank(to.rank))) {
+            return None;
+        }
         let from = self.streams.get_mut(&Destination::Rank(to.rank))?.open_outlet(to.incarnation)?;
         self.outlets.insert(to.rank);
         Some(from)
@@ -370,17 +450,25 @@ impl SenderLog {
 
     /// Whatever may alter the totals goes through here.
     fn change<T>(&mut self, to: Destination, change: impl FnOnce(&mut Outgoing) -> T) -> T {
-        let unused =
-            || Outgoing::new(self.incarnation_id, Tail { stream: to, base: Mark::START, end: ORIGIN });
         let (before, stream) = match self.streams.entry(to) {
             Entry::Occupied(entry) => (Totals::of(to, entry.get()), entry.into_mut()),
-            Entry::Vacant(entry) => (Totals::default(), entry.insert(unused())),
+            Entry::Vacant(entry) => {
+                (Totals::default(), entry.insert(Outgoing::new(self.incarnation_id, unused(to))))
+            }
         };
         let outcome = change(stream);
         self.totals.replace(before, Totals::of(to, stream));
         watch(&mut self.watched, to, stream);
         outcome
     }
+}
+
+fn unused(stream: Destination) -> Tail {
+    Tail { stream, base: Mark::START, end: ORIGIN }
+}
+
+fn is_recovering(to: Destination, cx: &Context<impl World>) -> bool {
+    matches!(to, Destination::Rank(rank) if cx.roster.placement(rank).is_some_and(|it| it.recovering))
 }
 
 fn watch(watched: &mut VecDeque<Destination>, to: Destination, stream: &mut Outgoing) {

@@ -78,6 +78,7 @@ impl ReplayLog {
             | Receipt::Printed(_)
             | Receipt::Stderr { .. }
             | Receipt::Fence
+            | Receipt::Receiver(_)
             | Receipt::Forecast(_) => false,
             Receipt::Short(_) => unreachable!("it has been expanded"),
         })

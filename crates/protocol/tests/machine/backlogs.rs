@@ -3,6 +3,7 @@
 use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Config, Limits, RankEvent};
+use regrow_protocol::message::{Message, Writer};
 use regrow_protocol::{Destination, IncarnationId};
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use std::time::Duration;
 fn sends_that_are_held_stop_the_rank_even_if_all_its_receipts_are_saved() {
     let mut lone =
         restarted(Config { limits: Limits { unsaved: 1000, ..Limits::default() }, ..config() }, &[]);
-    save(&mut lone);
     append(&mut lone, NEIGHBOUR, 1);
+    save(&mut lone);
     assert!(!lone.machine.is_congested(0));
     // A restarted rank releases nothing to a receiver that has not answered.
     for _ in 0..100 {
@@ -49,9 +50,18 @@ fn a_rank_that_keeps_a_link_full_does_not_starve_another() {
     lone.place(2, &[set(4, 0, &[ME, B, C])]);
     lone.place(3, &[set(5, 0, &[B, C, D])]);
     lone.room = 0;
-    for (rank, to) in [(0, NEIGHBOUR), (2, Destination::Rank(3))] {
+    for (rank, set, to) in [(0, 2, NEIGHBOUR), (2, 4, Destination::Rank(3))] {
         lone.rank(rank, RankEvent::Appended { to, len: 1 << 20 });
-        lone.hear(B, ack(IncarnationId { rank, incarnation: 0 }, to, 0, 0), &[]);
+        let writer = Writer { incarnation_id: IncarnationId { rank, incarnation: 0 }, set };
+        let end = lone.machine.unsaved(rank).unwrap().end;
+        for logger in [ME, B] {
+            lone.hear(
+                logger,
+                Message::Saved { writer, end, ring: 0, sent: lone.now, gap: false, urgent: true },
+                &[],
+            );
+        }
+        lone.hear(B, ack(writer.incarnation_id, to, 0, 0), &[]);
     }
     let mut acts = Vec::new();
     for _ in 0..8 {

@@ -79,7 +79,10 @@ const NEW: Stretch = stretch(1, 3, b"flood");
 
 /// Rank 0 has taken two records, and knows the first to be safe. Rank 1 would take its bytes.
 fn having_taken(config: Config) -> Lone {
-    let mut lone = running(config);
+    take(running(config))
+}
+
+fn take(mut lone: Lone) -> Lone {
     lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
     save(&mut lone);
     lone.ring = Ring { records: vec![OLD, NEW], safe: 1, shared: 0 };
@@ -87,7 +90,10 @@ fn having_taken(config: Config) -> Lone {
 }
 
 fn with_outlet() -> Lone {
-    let mut lone = having_taken(carrying());
+    open_outlet(having_taken(carrying()))
+}
+
+fn open_outlet(mut lone: Lone) -> Lone {
     lone.step(|machine, now, world| {
         assert!(machine.open_outlet(incarnation_id(0), OLD.origin, now, world).is_some())
     });
@@ -172,9 +178,12 @@ fn whatever_takes_no_lane_waits_until_all_that_the_rank_had_taken_is_safe() {
 
 #[test]
 fn a_carried_receipt_before_bytes_that_took_a_lane_is_saved_at_the_next_tick_and_keeps_no_daemon_awake() {
-    let mut lone = with_outlet();
+    let mut lone = running(carrying());
+    // A stream's first bytes have a receipt of their own.
+    append(&mut lone, NEIGHBOUR, 1);
+    let mut lone = open_outlet(take(lone));
     lone.shipped = ORIGIN + 10;
-    let acts = [observe(&mut lone), append(&mut lone, NEIGHBOUR, 10)].concat();
+    let acts = [observe(&mut lone), append(&mut lone, NEIGHBOUR, 9)].concat();
     assert!(batches(B, &acts).is_empty() && !lone.machine.is_waiting());
     assert!(matches!(batches(B, &lone.wait(TICK))[..], [_, (Message::Receipts { urgent: false, .. }, _)]));
     assert_eq!(

@@ -101,6 +101,7 @@ fn isolated() -> Lone {
     let mut lone = running(config());
     lone.is_computing = true;
     append(&mut lone, NEIGHBOUR, 10);
+    save(&mut lone);
     lone.hear(B, ack(incarnation_id(0), NEIGHBOUR, 0, 0), &[]);
     enter(&mut lone, 1, Phase::Preparing);
     enter(&mut lone, 1, Phase::Cutting);

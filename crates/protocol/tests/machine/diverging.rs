@@ -82,6 +82,31 @@ fn nothing_that_follows_a_replayed_message_leaves_before_that_has_been_compared(
     }
 }
 
+/// Rank 1 has 100 bytes, and replay has written only new ones for rank 2.
+fn withholding() -> Lone {
+    let mut lone = restored(&[], &[Receipt::Receiver(1)]);
+    let acts = [
+        write(&mut lone, TWO, 50),
+        answer(&mut lone, TWO, Mark::START, Mark::START),
+        answer(&mut lone, ONE, mark(100), Mark::START),
+    ];
+    assert!(!acts.concat().contains(&shipment(C, TWO, 50)));
+    lone
+}
+
+#[test]
+fn new_bytes_are_withheld_until_replay_has_repeated_every_stream() {
+    let mut lone = withholding();
+    assert!(!write(&mut lone, ONE, 99).contains(&shipment(C, TWO, 50)));
+    assert!(write(&mut lone, ONE, 1).contains(&shipment(C, TWO, 50)));
+}
+
+#[test]
+fn withheld_bytes_are_let_go_if_they_fill_the_log() {
+    let full = RankEvent::Pressure(regrow_protocol::message::Pressure::Full);
+    assert!(withholding().rank(0, full).contains(&shipment(C, TWO, 50)));
+}
+
 /// A checkpoint in the middle of the replay would start from the receiver's digest, and hide the difference for good.
 #[test]
 fn what_a_receiver_has_covered_is_compared_before_it_is_freed() {

@@ -162,8 +162,8 @@ fn a_recovery_that_stands_still_says_what_it_waits_for() {
 fn a_replay_that_stands_still_says_what_it_waits_for() {
     let mut lone = restarted(config(), &[Receipt::Missed { through: 5 }]);
     assert!(warning(&mut lone).ends_with("for 2 machines to save its receipts"));
-    save(&mut lone);
     append(&mut lone, NEIGHBOUR, 10);
+    save(&mut lone);
     assert!(warning(&mut lone).ends_with("for rank 1 to say which of its messages it has"));
     lone.spilled = ORIGIN + 10;
     lone.hear(B, ack(incarnation_id(1), NEIGHBOUR, 20, 0), &[]);

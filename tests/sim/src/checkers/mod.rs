@@ -6,6 +6,7 @@
 mod answer;
 mod carried;
 mod cleared;
+mod compared;
 mod copies;
 mod cut;
 mod durable;
@@ -55,6 +56,8 @@ pub enum Promise {
     OneHistory,
     /// A restarted rank follows forecasts until no predecessor can ship more than it has sent again.
     NewGroundIsNew,
+    /// A restarted rank does nothing new until it has repeated all that survivors have.
+    ComparedFirst,
     /// A job that finishes has the failure-free answer, with no message lost, repeated or reordered.
     SameAnswer,
     SurvivorsGoOn,
@@ -111,6 +114,8 @@ pub enum Fact<'a> {
         tails: &'a [Tail],
     },
     NewGround(IncarnationId),
+    /// Its daemon has been told that its sender log is full.
+    LogFilled(IncarnationId),
     Stopped(IncarnationId),
     /// Its daemon has seen the process exit.
     Closed(Rank),
@@ -289,6 +294,7 @@ pub struct Checkers {
     inherited: inherited::Inherited,
     history: history::History,
     ground: ground::Ground,
+    compared: compared::Compared,
     /// What each rank has shipped on lanes, and to whom and at which position, that is not yet part of its history.
     tentative: BTreeMap<Rank, Vec<TentativePiece>>,
     answer: answer::Answer,
@@ -325,6 +331,7 @@ impl Checkers {
             inherited: Default::default(),
             history: Default::default(),
             ground: Default::default(),
+            compared: Default::default(),
             tentative: Default::default(),
             answer: Default::default(),
             survivors: Default::default(),
@@ -390,6 +397,10 @@ impl Checkers {
         }
         self.check_history(fact)?;
         let common = &self.common;
+        // That bug is there to show that `answer` can fire.
+        if common.scenario.bug != Some(crate::Bug::HideDivergence) {
+            self.compared.observe(fact, common).map_err(Promise::ComparedFirst.broken())?;
+        }
         self.survivors.observe(fact, common).map_err(Promise::SurvivorsGoOn.broken())?;
         self.lease.observe(fact, common).map_err(Promise::OneLeaseHolder.broken())?;
         self.memory.observe(fact, common).map_err(Promise::BoundedMemory.broken())?;

@@ -61,6 +61,7 @@ impl Daemon {
         }
         if has_changed {
             if pressure == Pressure::Full {
+                env.observe(Fact::LogFilled(incarnation_id));
                 env.count("full logs");
             }
             self.pass(incarnation_id, RankEvent::Pressure(pressure), env);
@@ -198,6 +199,8 @@ impl Daemon {
                     let mark =
                         stream.base.after_in(to, &stream.bytes[..(stream.announced - stream.start) as usize]);
                     env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::Printed(mark) });
+                } else if let (Destination::Rank(rank), regrow_protocol::ORIGIN) = (to, at) {
+                    env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::Receiver(rank) });
                 }
                 env.observe(Fact::Appended { incarnation_id, to, at, bytes: stream.read(at..at + len) });
             }

@@ -92,12 +92,13 @@ impl HostedRank {
 
     fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
         match (held, self.stage) {
-            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
+            (Held::Bytes { to, end }, _) => return self.log.release(to, end, cx),
             (Held::Lanes(number), _) => self.cleared.holds = number,
             (Held::Checkpoint, _) => self.checkpoint_replicator.release(cx),
             (Held::Deliveries(count), _) => self.deliveries_saved = count,
             (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
             (Held::Effect, _) => self.effect = Some(Time::ZERO),
+            (Held::Exit, _) if self.log.is_withholding() => return false,
             (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
             (Held::Exit, _) => unreachable!("an exit is held once"),
         }
@@ -118,7 +119,9 @@ impl HostedRank {
     pub(super) fn permit_effect(&mut self, cx: &mut Context<impl World>) {
         self.time_wait_for_predecessor(cx);
         let pinged = self.effect.into_iter().chain(self.helpers_effect).min();
-        let Some(pinged) = pinged.filter(|_| cx.now >= self.sole_from) else { return };
+        let Some(pinged) = pinged.filter(|_| cx.now >= self.sole_from && !self.withholds_leases()) else {
+            return;
+        };
         let unsealed = if cx.config.protected {
             self.receipt_replicator.unsealed_at(cx.config.replicas)
         } else {

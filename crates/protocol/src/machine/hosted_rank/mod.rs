@@ -10,6 +10,7 @@ mod lanes;
 mod moving;
 mod output;
 mod round;
+mod withholding;
 
 pub use checkpoints::NO_ROOM;
 
@@ -58,6 +59,8 @@ pub struct HostedRank {
     unsettled: bool,
     /// It has receipts left to replay.
     replaying: bool,
+    /// Some of the receipts that it began with are of outcomes, and so prove how far a predecessor got.
+    inherits_outcomes: bool,
     /// It is a restarted rank, and consensus has yet to hear that it has caught up.
     recovering: bool,
     standstill: Option<Standstill>,
@@ -112,9 +115,11 @@ impl HostedRank {
         }
 
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
-        let mut stderr = Vec::new();
+        let (mut stderr, mut receivers, mut inherits_outcomes) = (Vec::new(), Vec::new(), false);
         for (receipt, _) in Receipt::all(replay_log) {
+            inherits_outcomes |= matches!(receipt, Receipt::Delivery { .. } | Receipt::Decided { .. });
             match receipt {
+                Receipt::Receiver(rank) => receivers.push(rank),
                 Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
                 Receipt::Printed(mark) if mark.position > printed.position => printed = mark,
                 Receipt::Stderr { end, bytes } => stderr.push((end, bytes)),
@@ -128,7 +133,12 @@ impl HostedRank {
             held: VecDeque::new(),
             cleared: Clearance::default(),
             published: Clearance::default(),
-            log: SenderLog::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.tails), cx),
+            log: SenderLog::new(
+                incarnation_id,
+                manifest.map_or(&[], |manifest| &manifest.tails),
+                &receivers,
+                cx,
+            ),
             incoming: Incoming::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.taken), cx),
             receipt_replicator: ReceiptReplicator::new(
                 incarnation_id,
@@ -142,6 +152,7 @@ impl HostedRank {
             set: 0,
             unsettled: false,
             replaying: incarnation_id.incarnation > 0,
+            inherits_outcomes,
             recovering: incarnation_id.incarnation > 0,
             standstill: None,
             on_new_ground: false,
@@ -274,8 +285,11 @@ impl HostedRank {
                 let is_in_replay = self.incarnation_id.incarnation > 0
                     && !self.on_new_ground
                     && self.stage == Stage::Running;
-                if self.stage != Stage::Halted && self.log.fence(last.by, cx) <= last.taken {
+                if self.stage == Stage::Halted {
+                } else if self.log.fence(last.by, cx) <= last.taken {
                     self.wait_for_probe.answer(first, hops, is_in_replay, cx);
+                } else {
+                    self.log.let_go(Destination::Rank(last.by.rank));
                 }
             }
             (&Message::InVain(wait), _)
@@ -400,7 +414,10 @@ impl HostedRank {
             self.note_stdout(len, cx);
         }
         match self.log.append(to, len, cx) {
-            Ok(end) => self.hold(Held::Bytes { to, end }),
+            Ok(end) => {
+                self.note_receiver(to, end - len, cx);
+                self.hold(Held::Bytes { to, end });
+            }
             Err(diverged) => self.halt_if(Some(diverged), cx),
         }
     }
@@ -420,6 +437,7 @@ impl HostedRank {
         if self.recovering && !self.replaying && self.log.is_level(self.awaits_stdout(cx.now)) {
             self.caught_up(cx);
         }
+        self.review_withholding(cx);
         self.save(cx);
         self.release_saved(cx);
         self.publish_clearance(cx);

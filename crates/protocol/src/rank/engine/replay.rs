@@ -168,7 +168,13 @@ impl<B: Buffer> Engine<B> {
                 Some(Receipt::Sent(tally)) if tally.count > self.sends.count => {
                     return Ok(Some(Missing::Call));
                 }
-                Some(Receipt::Sent(_) | Receipt::Printed(_) | Receipt::Stderr { .. } | Receipt::Fence) => {}
+                Some(
+                    Receipt::Sent(_)
+                    | Receipt::Printed(_)
+                    | Receipt::Stderr { .. }
+                    | Receipt::Fence
+                    | Receipt::Receiver(_),
+                ) => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
                 Some(_) => break,
                 None => {

@@ -1,0 +1,39 @@
+# A replay that had skipped a message reached a survivor
+
+## How it showed
+
+An independent test had a rank send a message only for some values of an unrecorded clock. Its successor skipped that message, sent another rank a wrong one, and wrote a file. Only then did the job halt.
+
+## Cause
+
+Each stream was held and compared by itself. A stream that was behind held up no other, and a successor did not even know of one that had begun after its checkpoint, until the receiver spoke.
+
+## Fix
+
+A restarted rank withholds new messages, new stdout, its exit and, on new ground, its leases. It lets them go when it has replayed its receipts, and has matched what every receiver has (`protocol/src/machine/hosted_rank/withholding.rs`).
+The daemon makes a receipt for each stream's first bytes, so that a successor knows whom to ask.
+
+[An earlier attempt](diverged-rank-writes.md) feared that this would hang sound jobs. It cannot where the receiver has survived: a predecessor got as far as replay must while that rank lacked the bytes.
+So a stream is let go if its receiver is recovering, or asks for it from within a replay. All are let go if they alone fill the log, which may be smaller than the predecessor's.
+
+Digests of streams, of writes, of reads and of the questions that a rank asks of the system now have 64 bits in place of 32.
+
+## Cost
+
+The first message to each rank waits for the loggers. A message has 4 more bytes, and so has the receipt of a call on a file.
+In a loop on one core, a CRC-64 took 39 ns for 28 bytes against the CRC-32's 13, and both took 1.7 us for 64 KiB.
+A restarted rank's new messages wait until every rank that it had sent to has answered, which one that failed with it does only once it has been restored.
+
+## Still open
+
+The job halts in each of these cases too, but a wrong message or file may come first:
+
+- The replay skips only a line of output. [No rule can tell that](diverged-rank-writes.md#why-no-rule-can-do-it) from a line that is still in a buffer.
+- Ranks fail together. A skipped message to one of them is missed by nobody at first, and a wrong one may be passed on by it.
+  Closing that takes a barrier, at which each restarted rank would wait for the slowest replay of any other. That was not built.
+- The replay fills its log with new messages before it next waits for anything.
+
+## Test
+
+`divergence::`, and `new_bytes_are_withheld_until_replay_has_repeated_every_stream`. The simulator's checker `compared` also judges programs that diverge, and catches the deliberate bug `WithholdNothing`.
+`suspected/diverged-replay-reaches-a-survivor` passes with `V=early-message`, and is expected to fail as it stands, where it skips a line.

@@ -1,0 +1,35 @@
+//! A replay that skips or changes a message, or a change to a file, halts before it does anything new.
+
+use regrow_tests::{Job, Program, succeed};
+use std::process::Command;
+
+fn diverge(arguments: &str, victims: &[&str]) {
+    let mut job = Job::run("-n 3 --machines 7 --checkpoint-every 1h", &Program::new("skips.c", arguments));
+    let pid = job.wait_for_line("ready").process_of(0).pid.to_string();
+    succeed(Command::new("renice").args(["-n", "19", "-p", &pid]));
+    job.tell("go").wait_for_file("first").kill_machines(victims);
+    job.wait("the halt", |job| {
+        let has_halted = job.stderr().contains("halted");
+        for name in ["survivor", "own"] {
+            assert!(!job.path(name).exists(), "the diverged replay has reached the file `{name}`");
+        }
+        has_halted.then_some(())
+    });
+    job.assert_halts(&["its replay diverged"]);
+}
+
+#[test]
+fn a_replay_that_skips_its_only_message_to_a_rank_reaches_no_survivor_and_no_file() {
+    diverge("message 1", &["m0"]);
+}
+
+#[test]
+fn a_replay_that_skips_a_change_to_a_file_reaches_no_survivor() {
+    diverge("file 1", &["m0"]);
+}
+
+#[test]
+#[should_panic(expected = "has reached the file `survivor`")]
+fn known_issue_a_replay_that_skips_a_message_to_a_rank_that_failed_with_it_reaches_no_survivor() {
+    diverge("message 60", &["m0", "m1"]);
+}

@@ -1,0 +1,93 @@
+//! A restarted rank gives a survivor nothing new, and gets no lease on new ground, until it has written again all that the
+//! survivors have from its predecessors. That holds for a program that diverges too, unless its log has been full.
+
+use super::{Common, Fact, Verdict, agrees, ensure, offset};
+use regrow_protocol::{Destination, IncarnationId, Rank};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Compared {
+    /// What each rank's first incarnation has got, by source and receiver.
+    got: BTreeMap<(Rank, Rank), Vec<u8>>,
+    /// The restarted ranks that have done nothing new.
+    replays: BTreeMap<IncarnationId, Replay>,
+}
+
+#[derive(Default)]
+struct Replay {
+    streams: BTreeMap<Rank, Stream>,
+    is_on_new_ground: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    end: usize,
+    differs: bool,
+}
+
+impl Compared {
+    pub fn observe(&mut self, fact: &Fact, common: &Common) -> Verdict {
+        match *fact {
+            Fact::Delivered {
+                incarnation_id: IncarnationId { rank, incarnation: 0 },
+                source,
+                bytes,
+                end,
+                ..
+            } => {
+                let (got, end) = (self.got.entry((source, rank)).or_default(), offset(end));
+                got.resize(got.len().max(end), 0);
+                got[end - bytes.len()..end].copy_from_slice(bytes);
+            }
+            Fact::Started { incarnation_id, tails, .. } if incarnation_id.incarnation > 0 => {
+                let replay = self.replays.entry(incarnation_id).or_default();
+                for tail in tails {
+                    if let Destination::Rank(to) = tail.stream {
+                        replay.streams.insert(to, Stream { end: offset(tail.end), differs: false });
+                    }
+                }
+            }
+            Fact::Appended { incarnation_id, to: Destination::Rank(to), at, bytes } => {
+                if let Some(replay) = self.replays.get_mut(&incarnation_id) {
+                    let stream = replay.streams.entry(to).or_default();
+                    stream.end = offset(at) + bytes.len();
+                    stream.differs |=
+                        !agrees(self.got.entry((incarnation_id.rank, to)).or_default(), at, bytes);
+                }
+            }
+            Fact::LogFilled(incarnation_id) => drop(self.replays.remove(&incarnation_id)),
+            Fact::NewGround(incarnation_id) => {
+                self.replays.entry(incarnation_id).and_modify(|replay| replay.is_on_new_ground = true);
+            }
+            Fact::Leased { incarnation_id, .. }
+                if self.replays.get(&incarnation_id).is_some_and(|replay| replay.is_on_new_ground) =>
+            {
+                return self.judge(incarnation_id, "got a lease", common);
+            }
+            Fact::Shipped { incarnation_id, to: Destination::Rank(to), at, bytes, .. }
+                if common.incarnations[to as usize] == 0
+                    && offset(at) + bytes.len()
+                        > self.got.get(&(incarnation_id.rank, to)).map_or(0, Vec::len) =>
+            {
+                return self.judge(incarnation_id, "shipped new bytes to a survivor", common);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self, incarnation_id: IncarnationId, deed: &str, common: &Common) -> Verdict {
+        let Some(replay) = self.replays.remove(&incarnation_id).filter(|_| common.is_current(incarnation_id))
+        else {
+            return Ok(());
+        };
+        for (&(_, to), got) in self.got.range((incarnation_id.rank, 0)..=(incarnation_id.rank, Rank::MAX)) {
+            let stream = replay.streams.get(&to).copied().unwrap_or_default();
+            ensure!(
+                common.incarnations[to as usize] > 0 || stream.end >= got.len() && !stream.differs,
+                "{incarnation_id:?} {deed} before it had repeated what rank {to} has"
+            );
+        }
+        Ok(())
+    }
+}
