@@ -50,7 +50,8 @@ impl<B: Buffer> Engine<B> {
     /// Starts a later incarnation, from a checkpoint or from nothing, with the receipts that follow it.
     pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
         self.replay_log = ReplayLog::new(receipts, self.short_base);
-        self.mailbox.start_replay();
+        let is_cancel = |receipt| matches!(receipt, Receipt::Decided { outcome: Outcome::Cancelled, .. });
+        self.mailbox.start_replay(self.replay_log.ahead().any(is_cancel));
         self.replay = Some(Replay::default());
         self.owes_new_ground = false;
         self.throttled.clear();

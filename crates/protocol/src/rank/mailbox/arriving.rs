@@ -1,6 +1,6 @@
 //! Cuts a stream into messages, and takes each payload to its receive or keeps it as unexpected.
 
-use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
+use super::{Mailbox, OVERHEAD, Unexpected, peer};
 use crate::Rank;
 use crate::ids::crc;
 use crate::rank::envelope::{self, Header, TRAILER};
@@ -70,8 +70,14 @@ impl<B: Buffer> Mailbox<B> {
                         Some(_) => unreachable!("a payload's receive is filling"),
                         None => {
                             let message = peer.unexpected.back_mut().expect("a payload has a message");
-                            message.payload.extend_from_slice(part);
-                            self.unexpected_bytes += part.len();
+                            match message.destined.map(|request| self.requests.get_mut(request)) {
+                                Some(State::Posted { buffer, .. }) => buffer.write(*filled, part),
+                                Some(_) => unreachable!("a destined receive takes no other message"),
+                                None => {
+                                    message.payload.extend_from_slice(part);
+                                    self.unexpected_bytes += part.len();
+                                }
+                            }
                         }
                     }
                     *filled += part.len() as u64;
@@ -120,13 +126,11 @@ impl<B: Buffer> Mailbox<B> {
         };
         let sequence = peer.next_arriving;
         peer.next_arriving += 1;
-        let first = |queue: &VecDeque<Request>| {
-            queue.iter().find_map(|&request| {
-                let (number, pattern) = self.requests.posted(request)?;
-                accepts(pattern, envelope).then_some((number, request, pattern))
-            })
-        };
-        let candidates = if self.live { [first(&peer.posted), first(&self.wildcards)] } else { [None; 2] };
+        let posted = &self.peers[source as usize].as_ref().expect("it has sent this").posted;
+        let first = |queue: &VecDeque<Request>| self.accepting(queue.iter(), envelope).next();
+        let candidates = if self.live { [first(posted), first(&self.wildcards)] } else { [None; 2] };
+        let destined = if self.live { None } else { self.destined_receive(source, envelope) };
+        let peer = super::peer(&mut self.peers, source);
         let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
         let receive = chosen.map(|(_, request, _)| request);
         peer.cursor = Cursor::Payload { receive, filled: 0, len: envelope.len + TRAILER as u64, trailer: 0 };
@@ -136,6 +140,7 @@ impl<B: Buffer> Mailbox<B> {
         } else {
             self.arrivals += 1;
             peer.unexpected.push_back(Unexpected {
+                destined,
                 sequence,
                 arrival: self.arrivals,
                 envelope,

@@ -26,7 +26,9 @@ struct Unexpected {
     /// A wildcard takes the earliest arrival.
     arrival: i64,
     envelope: Envelope,
+    /// Stays empty if replay has found the receive that is `destined` for it, whose buffer then has the bytes.
     payload: Vec<u8>,
+    destined: Option<Request>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,6 +61,8 @@ pub struct Mailbox<B> {
     pub requests: Requests<B>,
     pub reach: Reach,
     live: bool,
+    /// Whether replay has a receive to cancel, whose buffer must then be untouched.
+    may_cancel: bool,
     pub unexpected_bytes: usize,
     pub deliveries: u64,
     /// For the engine to record, and to learn from.
@@ -95,6 +99,7 @@ impl<B: Buffer> Mailbox<B> {
             requests: Requests::new(),
             reach: Reach::new(slack),
             live: true,
+            may_cancel: false,
             unexpected_bytes: 0,
             deliveries: 0,
             matches: Vec::new(),
@@ -248,7 +253,9 @@ impl<B: Buffer> Mailbox<B> {
         else {
             unreachable!()
         };
-        buffer.write(0, so_far);
+        if !so_far.is_empty() {
+            buffer.write(0, so_far);
+        }
         *self.requests.get_mut(request) =
             State::Filling { status: status(source, envelope), sequence, buffer };
         self.deliveries += 1;
@@ -288,6 +295,19 @@ impl<B: Buffer> Mailbox<B> {
                 .find_map(|(&arrival, &(source, ..))| first(source).filter(|first| first.0 == arrival)),
         }?;
         Some((source, index))
+    }
+
+    /// Those of these posted receives that accept such a message, with their numbers and patterns.
+    #[inline]
+    fn accepting<'a>(
+        &self,
+        queue: impl Iterator<Item = &'a Request>,
+        envelope: Envelope,
+    ) -> impl Iterator<Item = (u64, Request, Pattern)> {
+        queue.filter_map(move |&request| {
+            let (number, pattern) = self.requests.posted(request)?;
+            accepts(pattern, envelope).then_some((number, request, pattern))
+        })
     }
 
     fn queue(&mut self, pattern: Pattern) -> &mut VecDeque<Request> {

@@ -5,8 +5,9 @@
 //! for, or by a later match that MPI's rules of order would otherwise forbid. Since a
 //! forecast may never have come true, every match is checked against those rules.
 
-use super::{Mailbox, OVERHEAD, accepts, peer};
+use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::Rank;
+use crate::rank::envelope::Envelope;
 use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
 use std::collections::VecDeque;
@@ -102,8 +103,8 @@ impl<B: Buffer> Mailbox<B> {
         waiting.try_fold(share, |left, message| left.checked_sub(OVERHEAD + message.payload.len())).is_none()
     }
 
-    pub fn start_replay(&mut self) {
-        self.live = false;
+    pub fn start_replay(&mut self, may_cancel: bool) {
+        (self.live, self.may_cancel) = (false, may_cancel);
         self.deferred.clear();
     }
 
@@ -133,18 +134,38 @@ impl<B: Buffer> Mailbox<B> {
         place.ok_or(Hitch::Awaits(source))
     }
 
-    /// The first receive before `receive` that would take this message, or an earlier one of its source.
+    /// A receive before `receive` that would take this message, or an earlier one of its source. It is the first for the
+    /// earliest such message, so that matches are repeated in their first order, and at their first cost.
     fn in_the_way(&self, source: Rank, sequence: u64, receive: u64) -> Option<Request> {
         let peer = self.peers[source as usize].as_ref()?;
-        let first = |queue: &VecDeque<Request>| {
-            let posted = queue.iter().filter_map(|&request| Some((self.requests.posted(request)?, request)));
-            posted.take_while(|&((number, _), _)| number < receive).find(|&((_, pattern), _)| {
-                let mut earlier = peer.unexpected.iter().take_while(|message| message.sequence <= sequence);
-                earlier.any(|message| accepts(pattern, message.envelope))
-            })
-        };
-        let candidates = [first(&peer.posted), first(&self.wildcards)].into_iter().flatten();
-        candidates.min_by_key(|&((number, _), _)| number).map(|(_, request)| request)
+        let mut earlier = peer.unexpected.iter().take_while(|message| message.sequence <= sequence);
+        let is_before = |&request: &Request| self.requests.posted(request).is_some_and(|it| it.0 < receive);
+        let queues =
+            [&peer.posted, &self.wildcards].map(|queue| queue.range(..queue.partition_point(is_before)));
+        queues.iter().find(|queue| queue.len() > 0)?;
+        earlier.find_map(|&Unexpected { envelope, .. }| {
+            let firsts =
+                queues.clone().into_iter().filter_map(|queue| self.accepting(queue, envelope).next());
+            firsts.min_by_key(|&(number, ..)| number).map(|(_, request, _)| request)
+        })
+    }
+
+    /// The receive that MPI's rules of order leave for the next message of this source, whenever replay comes to match them.
+    pub(super) fn destined_receive(&self, source: Rank, envelope: Envelope) -> Option<Request> {
+        let peer = self.peers[source as usize].as_ref().filter(|_| !self.may_cancel)?;
+        let is_alike =
+            |it: &Unexpected| (it.envelope.context, it.envelope.tag) == (envelope.context, envelope.tag);
+        let mut alike = peer.unexpected.iter().filter(|message| is_alike(message));
+        for (number, request, pattern) in self.accepting(peer.posted.iter(), envelope) {
+            let takes_other = |it: &Unexpected| !is_alike(it) && accepts(pattern, it.envelope);
+            if pattern.tag.is_none() && peer.unexpected.iter().any(takes_other) {
+                break;
+            } else if alike.next().is_none() {
+                let wildcard = self.accepting(self.wildcards.iter(), envelope).next();
+                return wildcard.is_none_or(|(rival, ..)| rival > number).then_some(request);
+            }
+        }
+        None
     }
 
     /// Matches a receive with this message, if that is the first of its source that it accepts.
