@@ -223,7 +223,7 @@ impl Daemons {
         }
     }
 
-    /// Returns once all are gone, including any that are stopped or cut off.
+    /// Returns once all are gone, including any that are stopped or cut off. One that is in a hung disk goes when that wakes.
     pub fn end(&mut self) {
         for signal in [Signal::TERM, Signal::KILL] {
             for daemon in &mut self.running {
@@ -232,10 +232,9 @@ impl Daemons {
             self.wait(GRACE, |_| true);
         }
         // An srun that is killed has Slurm kill what is left of its step.
-        for mut daemon in self.running.drain(..) {
-            let _ = daemon.process.kill();
-            let _ = daemon.process.wait();
-        }
+        self.running.iter_mut().for_each(|daemon| _ = daemon.process.kill());
+        self.wait(GRACE, |_| true);
+        self.running.clear();
     }
 }
 
