@@ -73,6 +73,8 @@ pub struct CheckpointReplicator {
     losses: BTreeMap<MachineId, u32>,
     /// When a deposit first failed, and why the last did, since a checkpoint last became durable.
     trouble: Option<(Time, String)>,
+    /// Since when a discarded checkpoint has had no successor to deposit. That time does not count as trouble.
+    idle_since: Option<Time>,
 }
 
 impl CheckpointReplicator {
@@ -96,6 +98,7 @@ impl CheckpointReplicator {
             disgraced: BTreeMap::new(),
             losses: BTreeMap::new(),
             trouble: None,
+            idle_since: None,
         }
     }
 
@@ -171,6 +174,7 @@ impl CheckpointReplicator {
 
     /// Why checkpoints have been failing for longer than `patience`, if they have.
     pub fn hopeless(&self, now: Time, patience: Duration) -> Option<&str> {
+        let now = self.idle_since.unwrap_or(now);
         self.trouble.as_ref().filter(|(since, _)| now >= *since + patience).map(|(_, reason)| reason.as_str())
     }
 
@@ -224,6 +228,7 @@ impl CheckpointReplicator {
         let deposited = if stage == Stage::Held { Basis::Provisional(0) } else { id.basis };
         self.discarded = self.discarded.max(Some(CheckpointId { basis: deposited, ..id }));
         self.stored = self.stored.min(id.number - 1);
+        self.idle_since.get_or_insert(cx.now);
         cx.world.discard(id.rank);
         self.inquire(cx);
     }
@@ -236,6 +241,9 @@ impl CheckpointReplicator {
     }
 
     pub fn release(&mut self, cx: &mut Context<impl World>) {
+        if let (Some(idle_since), Some((since, _))) = (self.idle_since.take(), &mut self.trouble) {
+            *since += cx.now - idle_since;
+        }
         self.latest.as_mut().expect("a checkpoint is held").stage = Stage::Depositing { since: cx.now };
         self.inquired = None;
         self.tick(cx);
