@@ -117,12 +117,12 @@ impl Control {
     /// How many ticks to wait for silent machines. A running job without protection has little to wait for.
     pub(super) fn patience(&self) -> u64 {
         let wait = pace::ticks(&self.config, self.config.wait_for_machines);
-        if self.config.protected || self.founding.is_some() { wait } else { wait.min(2 * pace::FAILURE) }
+        // However short the wait, it must outlast an election.
+        (2 * pace::FAILURE).max(if self.config.protected || self.founding.is_some() { wait } else { 0 })
     }
 
     pub(super) fn check_cut_off(&mut self) {
-        // However short the wait, it must outlast an election.
-        let patience = self.patience().max(2 * pace::FAILURE);
+        let patience = self.patience();
         let report = if self.is_stuck_behind() {
             // It still answers heartbeats, so nobody else would ever replace it.
             self.report_no_connections()
