@@ -57,6 +57,10 @@ impl Ledger {
             Proposal::Signalled { machine, .. } => {
                 !self.roster.is_lost(*machine) && !self.signalled.contains(machine)
             }
+            Proposal::Deserted { incarnation_id } => holds(incarnation_id, &|_| {
+                self.first_failure().is_some()
+                    || self.failing().is_empty() && !self.roster.has_recovering_ranks()
+            }),
             Proposal::ForbidMoves { .. } => !self.balancing.forbids_restarts,
             Proposal::Doubt(doubt) => self.roster.lacks(doubt),
             Proposal::Mark { machine, .. } => {
@@ -77,7 +81,6 @@ impl Ledger {
             Proposal::Crashed { incarnation_id, .. }
             | Proposal::Unfit { incarnation_id, .. }
             | Proposal::Abort { incarnation_id, .. }
-            | Proposal::Deserted { incarnation_id }
             | Proposal::Halt { incarnation_id, .. } => holds(incarnation_id, &|_| true),
             Proposal::Warn { incarnation_id, text } => holds(incarnation_id, &|_| {
                 let is_same = |what: &What| matches!(what, What::Warning { text: said, .. } if said == text);

@@ -217,7 +217,7 @@ pub enum Proposal {
     /// The rank called `MPI_Abort`. End the job with `code`.
     Abort { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank exited without `MPI_Finalize`, and the others have not followed. End the job with
-    /// the code of the lowest rank that failed, or 1.
+    /// the code of the lowest rank that failed, or 1. With no such rank it is void while a failure may be keeping the others.
     Deserted { incarnation_id: IncarnationId },
     /// The rank cannot go on to a right answer. End the job with code 70.
     Halt { incarnation_id: IncarnationId, reason: String },
@@ -323,6 +323,10 @@ impl Roster {
 
     pub fn placement(&self, rank: Rank) -> Option<&Placement> {
         self.ranks.get(rank as usize)
+    }
+
+    pub fn has_recovering_ranks(&self) -> bool {
+        self.ranks.distinct().any(|placement| placement.recovering)
     }
 
     /// Whether a later incarnation has been decided.

@@ -25,8 +25,8 @@ pub(super) enum Stage {
     },
     Reported {
         exit: Exit,
+        /// When the others' grace began.
         at: Time,
-        deserted: bool,
     },
     /// It cannot go on, and the consensus group has been told. Nothing more is released.
     Halted,
@@ -71,7 +71,7 @@ impl HostedRank {
                 if self.has_output() && (cx.now < at + CONSOLE_PATIENCE || !self.log.leave_output(cx)) {
                     return;
                 }
-                self.stage = Stage::Reported { exit, at: cx.now, deserted: false };
+                self.stage = Stage::Reported { exit, at: cx.now };
                 let is_early = !matches!(exit, Exit::Orderly(_));
                 let digest =
                     (cx.config.protected && incarnation_id.incarnation > 0).then_some(self.printed.digest);
@@ -83,12 +83,16 @@ impl HostedRank {
                     Exit::Abort(code) => Proposal::Abort { incarnation_id, code, finish },
                 });
             }
-            Stage::Reported { exit: exit @ Exit::Early(code), at, deserted: false }
+            // A rank that has failed has first to get back to where it was.
+            Stage::Reported { exit: exit @ Exit::Early(0), .. } if cx.roster.has_recovering_ranks() => {
+                self.stage = Stage::Reported { exit, at: cx.now };
+            }
+            Stage::Reported { exit: exit @ Exit::Early(code), at }
                 if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)]
                     // The job takes its code from the roster, and proposals may overtake each other.
                     && cx.roster.placement(incarnation_id.rank).is_some_and(|placement| placement.exit.is_some()) =>
             {
-                self.stage = Stage::Reported { exit, at, deserted: true };
+                self.stage = Stage::Reported { exit, at: cx.now };
                 cx.world.propose(Proposal::Deserted { incarnation_id });
             }
             _ => {}
