@@ -84,7 +84,7 @@ fn address<'call>(start: usize, len: usize) -> &'call [u8] {
 }
 
 /// The length and the digest of the call's datagram, if that is for a server.
-fn describe(call: Syscall) -> Option<(usize, u32)> {
+fn describe(call: Syscall) -> Option<(usize, u64)> {
     let whole = &raw const call.args[1] as usize;
     let (named, pieces, count) = match call.number {
         SYS_write => (&[][..], whole, 1),
@@ -100,14 +100,14 @@ fn describe(call: Syscall) -> Option<(usize, u32)> {
     let args = [call.args[0], peer.as_mut_ptr() as usize, &raw mut len as usize, 0, 0, 0];
     Syscall { number: SYS_getpeername, args }.execute_for_regrow();
     (count <= MOST && is_server(if named.is_empty() { peer.get(..len)? } else { named })).then_some(())?;
-    let (mut total, mut hasher) = (0, crc32fast::Hasher::new());
+    let (mut total, mut digest) = (0, 0);
     for index in 0..count {
         let [start, len] = call.with(1, pieces + index * size_of::<iovec>()).input::<[usize; 2]>(1)?;
         // SAFETY: the kernel would read these bytes.
-        hasher.update(unsafe { buffer(start, len) });
+        digest = regrow_protocol::crc(digest, unsafe { buffer(start, len) });
         total += len;
     }
-    Some((total, hasher.finalize()))
+    Some((total, digest))
 }
 
 fn send(call: Syscall) -> Option<Returned> {

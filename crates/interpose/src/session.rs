@@ -78,13 +78,11 @@ pub struct Session<'a> {
 /// A digest of what was asked. It is recorded with the answer, so that replay cannot take the answer
 /// to one question for that to another.
 #[derive(Clone, Copy, Serialize)]
-pub(crate) struct Question(u32);
+pub(crate) struct Question(u64);
 
 impl Question {
     pub fn new(number: i64, detail: &[u8]) -> Question {
-        let mut hasher = crc32fast::Hasher::new_with_initial(number as u32);
-        hasher.update(detail);
-        Question(hasher.finalize())
+        Question(xxhash_rust::xxh3::xxh3_64_with_seed(detail, number as u64))
     }
 
     pub fn about(number: i64, detail: usize) -> Question {

@@ -53,9 +53,9 @@ pub enum Destination {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub position: u64,
-    pub digest: u32,
+    pub digest: u64,
     /// In stdout, the digest of the unfinished line, which the other leaves out. Elsewhere zero.
-    pub line: u32,
+    pub line: u64,
 }
 
 impl Default for Mark {
@@ -86,17 +86,18 @@ impl Mark {
             if piece.ends_with(b"\n") {
                 // A CRC is linear, so a plain sum would often miss that two lines have traded their numbers.
                 let stir = |word: u64| word.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
-                let term = stir(stir(std::mem::take(&mut self.line).into()));
-                self.digest = self.digest.wrapping_add(term as u32);
+                let term = stir(stir(std::mem::take(&mut self.line)));
+                self.digest = self.digest.wrapping_add(term);
             }
         }
         self
     }
 }
 
+/// Extends a digest, which starts at zero, so that it does not matter how the bytes are cut into pieces.
 #[inline]
-pub(crate) fn crc(so_far: u32, bytes: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(so_far);
+pub fn crc(so_far: u64, bytes: &[u8]) -> u64 {
+    let mut hasher = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc64Nvme, !so_far);
     hasher.update(bytes);
     hasher.finalize()
 }

@@ -259,7 +259,7 @@ pub struct Carrying {
 pub struct Part {
     pub at: u64,
     pub len: u64,
-    pub digest: u32,
+    pub digest: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

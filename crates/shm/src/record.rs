@@ -102,17 +102,21 @@ pub struct Span {
 }
 
 /// What precedes a piece of a stream in the inbox: its source, and the mark at its end.
-pub(crate) fn piece_label(source: Rank, end: Mark) -> [u8; 16] {
-    (u128::from(source) | u128::from(end.digest) << 32 | u128::from(end.position) << 64).to_le_bytes()
+pub(crate) fn piece_label(source: Rank, end: Mark) -> [u8; 20] {
+    let mut label = [0; _];
+    label[..4].copy_from_slice(&source.to_le_bytes());
+    label[4..].copy_from_slice(&(u128::from(end.digest) | u128::from(end.position) << 64).to_le_bytes());
+    label
 }
 
 pub(crate) fn split_piece(record: &[u8]) -> Option<(Rank, &[u8], Mark)> {
-    let (label, bytes) = record.split_first_chunk()?;
-    let label = u128::from_le_bytes(*label);
+    let (source, rest) = record.split_first_chunk()?;
+    let (end, bytes) = rest.split_first_chunk()?;
+    let end = u128::from_le_bytes(*end);
     Some((
-        label as u32,
+        Rank::from_le_bytes(*source),
         bytes,
-        Mark { digest: (label >> 32) as u32, position: (label >> 64) as u64, line: 0 },
+        Mark { digest: end as u64, position: (end >> 64) as u64, line: 0 },
     ))
 }
 

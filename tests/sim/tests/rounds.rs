@@ -86,7 +86,7 @@ fn a_rank_that_computes_for_long_keeps_nobody_from_a_commit() {
 #[test]
 fn a_hot_pair_does_not_make_the_others_checkpoint_as_often() {
     let step = |rank: Rank, context| {
-        let len = if rank < 2 { 200 } else { 1 };
+        let len = if rank < 2 { 196 } else { 1 };
         let pattern = Pattern { source: Some(rank ^ 1), context, tag: None };
         let work = Op::Compute(SECOND / 100);
         [Op::send(rank ^ 1, context, len), Op::Post(pattern), Op::Wait, Op::Fold, work]

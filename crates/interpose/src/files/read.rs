@@ -13,6 +13,7 @@ use regrow_protocol::rank::Recalled;
 use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// What is read from a smaller file is always in the receipts.
 pub const LARGE: u64 = 1 << 20;
@@ -29,9 +30,9 @@ enum Source {
     Pattern([u8; 8]),
     Kept(Piece),
     /// The rank holds them as it last read or wrote them, and they have this digest.
-    Block(u32),
+    Block(u64),
     /// The file is protected against writing, and they have this digest.
-    File(u32),
+    File(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -198,7 +199,7 @@ impl Session<'_> {
             && !read.is_empty()
             && files.rewritten_blocks.find(inode, start, read.len()) == Some(read)
         {
-            return Some((Source::Block(crc32fast::hash(read)), 0, false));
+            return Some((Source::Block(xxh3_64(read)), 0, false));
         }
         let wanted = match window.next_end(&(start..end)) {
             _ if is_short => None,
@@ -217,7 +218,7 @@ impl Session<'_> {
         let all = if more.is_empty() { read } else { &more };
         let source = match () {
             _ if is_pattern => Source::Pattern(std::array::from_fn(|at| all.get(at).copied().unwrap_or(0))),
-            _ if is_input => Source::File(crc32fast::hash(all)),
+            _ if is_input => Source::File(xxh3_64(all)),
             _ if has_store && all.len() as u64 >= AHEAD.0 / 2 => Source::Kept(self.keep_read(all)?),
             _ => return None,
         };
@@ -233,7 +234,7 @@ impl Session<'_> {
             Source::Receipt => return,
             Source::Window => self.outside.files.windows.of(inode).at(start, len).to_vec(),
             Source::Block(digest) => match self.outside.files.rewritten_blocks.find(inode, start, len) {
-                Some(held) if crc32fast::hash(held) == digest => return buffer[..len].copy_from_slice(held),
+                Some(held) if xxh3_64(held) == digest => return buffer[..len].copy_from_slice(held),
                 _ => self.halt_for_other_bytes(fd),
             },
             Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),
@@ -293,11 +294,11 @@ impl Session<'_> {
         })
     }
 
-    fn read_again(&mut self, fd: RawFd, start: u64, len: usize, digest: u32) -> Vec<u8> {
+    fn read_again(&mut self, fd: RawFd, start: u64, len: usize, digest: u64) -> Vec<u8> {
         let mut buffer = vec![0; len];
         let at = self.outside.files.table[fd].found.at.clone();
         let mut is_in = |file: OwnedFd| {
-            rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && crc32fast::hash(&buffer) == digest
+            rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && xxh3_64(&buffer) == digest
         };
         // The digest is the proof, so any file will do that has these bytes.
         if !rustix::fs::open(&at.path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())

@@ -21,6 +21,7 @@ use super::table::{Kind, State, is_listed};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, failure, returned};
+use regrow_protocol::crc;
 use regrow_protocol::rank::Recalled;
 use regrow_shm::{Board, WRITES_MADE_AT, clock, fd};
 use regrow_undo::identity::{true_size, true_size_where};
@@ -50,7 +51,7 @@ pub struct Run {
     /// When its files were claimed, if they are now.
     claimed: Option<Duration>,
     len: u64,
-    digest: crc32fast::Hasher,
+    digest: u64,
     /// Numbers the latest write, from a multiple of [`POSITIONS`] that stands for the run.
     position: u64,
     /// The last write that an earlier incarnation is known to have made on this machine, whose cache has not been lost.
@@ -65,7 +66,7 @@ pub struct Run {
 
 impl Run {
     fn progress(&self) -> Progress {
-        [self.position, self.digest.clone().finalize().into()]
+        [self.position, self.digest]
     }
 
     fn note_made(&mut self) {
@@ -80,11 +81,8 @@ impl Run {
         (self.on_board, self.overwrites.in_file) = Default::default();
     }
 
-    fn digest_with(&self, start: u64, bytes: &[u8]) -> crc32fast::Hasher {
-        let mut digest = self.digest.clone();
-        digest.update(&start.to_le_bytes());
-        digest.update(bytes);
-        digest
+    fn digest_with(&self, start: u64, bytes: &[u8]) -> u64 {
+        crc(crc(self.digest, &start.to_le_bytes()), bytes)
     }
 
     pub fn has(&self, position: u64) -> bool {
@@ -340,7 +338,7 @@ impl Session<'_> {
     }
 
     /// Gives or checks the digest that precedes a write, and returns it, unless that only extends the file.
-    fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) -> Option<crc32fast::Hasher> {
+    fn vouch_for_write(&mut self, fd: RawFd, start: u64, bytes: &[u8]) -> Option<u64> {
         let files = &mut self.outside.files;
         let written = files.table[fd].written.get_or_insert_default();
         let (end, has_keeper) = (written.extension.as_ref().map(|it| it.end), written.has_keeper);
@@ -351,10 +349,9 @@ impl Session<'_> {
             matches!(recalled, Recalled::Live).then(|| self.recorder.pass());
             return None;
         }
-        let hasher = files.run.digest_with(start, bytes);
-        let (question, digest) =
-            (Question::about(libc::SYS_pwrite64, fd as usize), hasher.clone().finalize());
-        let write = [files.run.position + 1, digest.into()];
+        let digest = files.run.digest_with(start, bytes);
+        let question = Question::about(libc::SYS_pwrite64, fd as usize);
+        let write = [files.run.position + 1, digest];
         let (since, size, keeper) = match (recalled, known_end) {
             (Recalled::Live, Some(end)) if has_keeper => {
                 self.vouch_in_job_directory(fd, write);
@@ -375,7 +372,7 @@ impl Session<'_> {
                 self.recorder.note(Some(question.encode(&(digest, answer), &[])));
                 answer
             }
-            (Recalled::Found(outcome), _) => match question.decode::<(u32, _)>(&outcome, &mut []) {
+            (Recalled::Found(outcome), _) => match question.decode::<(u64, _)>(&outcome, &mut []) {
                 Some((recorded, answer)) if recorded == digest => answer,
                 Some(_) => self.halt_for_other_bytes(fd),
                 None => self.stray(),
@@ -388,7 +385,7 @@ impl Session<'_> {
         written.extension = Some(end..end);
         (written.since, written.has_keeper) = (written.since.max(since), has_keeper || keeper.is_some());
         (overwrites.keeper, overwrites.latest) = (keeper.or(overwrites.keeper), write);
-        Some(hasher)
+        Some(digest)
     }
 
     /// Live, before the run's first write to `fd`: its [`Written::since`].
@@ -837,7 +834,7 @@ impl Session<'_> {
         if self.outside.files.run.since.is_none() {
             return;
         }
-        let (digest, written) = (self.outside.files.run.digest.clone().finalize(), self.written_files());
+        let (digest, written) = (self.outside.files.run.digest, self.written_files());
         let recorded = self.remember(Question::about(libc::SYS_sync, 0), |session| {
             written.iter().for_each(|&fd| session.sync_run(fd));
             // A file server stamps a file when it gets the bytes, and the log's stamp must follow that for `locks`.

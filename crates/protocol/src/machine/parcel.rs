@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 /// At least one part, each of up to `most` bytes.
 pub fn parts(bytes: &[u8], most: u64) -> impl Iterator<Item = (Part, &[u8])> {
-    let (len, digest) = (bytes.len() as u64, crc32fast::hash(bytes));
+    let (len, digest) = (bytes.len() as u64, crate::crc(0, bytes));
     let part = move |at| (Part { at, len, digest }, &bytes[at as usize..len.min(at + most) as usize]);
     (0..len.max(1)).step_by(most as usize).map(part)
 }
@@ -16,7 +16,7 @@ pub fn parts(bytes: &[u8], most: u64) -> impl Iterator<Item = (Part, &[u8])> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Parcel {
     /// Its length and digest, which tell it from the one before.
-    whole: (u64, u32),
+    whole: (u64, u64),
     parts: BTreeMap<u64, Vec<u8>>,
 }
 

@@ -14,7 +14,7 @@
 use crate::ids::crc;
 
 pub const SIZE: usize = 20;
-pub const TRAILER: usize = 4;
+pub const TRAILER: usize = 8;
 
 const STANDARD: u16 = u16::from_le_bytes(*b"se");
 const SYNCHRONOUS: u16 = u16::from_le_bytes(*b"sy");
@@ -40,16 +40,16 @@ pub enum Header {
 /// What follows a payload at whose end the stream has this digest.
 ///
 /// The digest itself would cancel out in the stream's later digests, which would then hide all earlier differences.
-/// This is the digest times x^32. It leaves them the digest times 1 + x^32, from which nothing is lost.
+/// This is the digest times x^64. It leaves them the digest times 1 + x^64, from which nothing is lost.
 #[inline]
-pub fn trailer(digest: u32) -> [u8; TRAILER] {
+pub fn trailer(digest: u64) -> [u8; TRAILER] {
     (!crc(!digest, &[0; TRAILER])).to_le_bytes()
 }
 
 /// Whether this is the right [`trailer`], judged by the stream's digest *after* it. That is at hand where a piece ends.
 #[inline]
-pub fn is_trailer(trailer: [u8; TRAILER], digest: u32) -> bool {
-    digest == u32::from_le_bytes(trailer) ^ crc(0, &trailer)
+pub fn is_trailer(trailer: [u8; TRAILER], digest: u64) -> bool {
+    digest == u64::from_le_bytes(trailer) ^ crc(0, &trailer)
 }
 
 #[inline]

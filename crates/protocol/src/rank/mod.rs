@@ -218,7 +218,7 @@ pub trait Port {
     }
 
     /// Appends as many of `len` bytes to the sender log as there is room for, and says how many. `fill` writes them
-    /// there, a part at a time, and returns the stream's digest after each.
+    /// there, a part at a time, and returns the low half of the stream's digest after each, for a lane's frame.
     fn append(&mut self, to: Rank, len: usize, fill: impl FnMut(&mut [u8]) -> u32) -> usize;
 
     fn report(&mut self, report: Report);

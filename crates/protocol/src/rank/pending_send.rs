@@ -34,17 +34,17 @@ impl PendingSend {
         &mut self,
         port: &mut impl Port,
         payload: &(impl Payload + ?Sized),
-        digest: &mut u32,
+        digest: &mut u64,
     ) -> bool {
         port.append(self.to, self.len - self.appended, |room| {
             *digest = self.fill(room, payload, *digest);
-            *digest
+            *digest as u32
         });
         self.appended == self.len
     }
 
     #[inline]
-    fn fill(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), mut digest: u32) -> u32 {
+    fn fill(&mut self, room: &mut [u8], payload: &(impl Payload + ?Sized), mut digest: u64) -> u64 {
         let (at, trailer_at) = (self.appended, envelope::SIZE + payload.size());
         self.appended += room.len();
         let (body, end) = room.split_at_mut(room.len().min(trailer_at.saturating_sub(at)));

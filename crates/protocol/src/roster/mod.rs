@@ -175,7 +175,7 @@ pub struct Finish {
     /// How many bytes it wrote to stdout, and to stderr.
     pub printed: [u64; 2],
     /// The digest of the lines of its stdout, if it was restarted.
-    pub digest: Option<u32>,
+    pub digest: Option<u64>,
     /// It left without `MPI_Finalize`, as a handler of a signal may make it.
     pub is_early: bool,
     /// As [`Proposal::Terminated`] says, which this may overtake.

@@ -71,11 +71,11 @@ fn a_buffer_that_changes_while_its_send_waits_for_room_still_makes_a_sound_messa
 
 #[test]
 fn a_trailer_hides_no_earlier_difference_from_the_streams_digest() {
-    // All is affine, so nothing is lost if the images of the 32 bits are independent.
+    // All is affine, so nothing is lost if the images of the 64 bits are independent.
     let after = |digest| Mark { digest, ..Mark::START }.after(&trailer(digest)).digest;
     let mut basis = Vec::new();
-    for bit in 0..32 {
-        basis.push(basis.iter().fold(after(1 << bit) ^ after(0), |rest: u32, it| rest.min(rest ^ it)));
+    for bit in 0..64 {
+        basis.push(basis.iter().fold(after(1 << bit) ^ after(0), |rest: u64, it| rest.min(rest ^ it)));
     }
     assert!(!basis.contains(&0));
 }

@@ -63,7 +63,7 @@ fn a_closed_outlet_shows_every_claim_when_the_rank_goes_on_from_where_the_daemon
 
 /// A mark that is made of two others shows.
 fn mark(number: u32) -> Mark {
-    Mark { position: number.into(), digest: number, line: 0 }
+    Mark { position: number.into(), digest: number.into(), line: 0 }
 }
 
 /// The third goes where the first was. Gives the last that succeeded.

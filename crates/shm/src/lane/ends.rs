@@ -98,18 +98,19 @@ impl Outlet {
 #[repr(C, align(128))]
 pub struct Inlet {
     commits: AtomicU64,
-    marks: [[AtomicU64; 2]; 2],
+    marks: [[AtomicU64; 3]; 2],
 }
 
 impl Inlet {
     #[inline]
     pub(crate) fn commit(&self, mark: Mark) -> bool {
         let commits = self.commits.load(Relaxed) & !CLOSED;
-        let [position, digest] = &self.marks[(commits as usize + 1) % 2];
+        let [position, digest, check] = &self.marks[(commits as usize + 1) % 2];
         // A daemon that sees these stores must see the last commit too, and so know that it has read the wrong mark.
         fence(Release);
         position.store(mark.position, Relaxed);
-        digest.store(sealed(mark, commits + 1), Relaxed);
+        digest.store(mark.digest, Relaxed);
+        check.store(seal(mark, commits + 1), Relaxed);
         self.commits.compare_exchange(commits, commits + 1, AcqRel, Relaxed).is_ok()
     }
 
@@ -131,20 +132,19 @@ impl Inlet {
 
     fn try_read(&self) -> Option<Option<Mark>> {
         let commits = self.commits.load(Acquire) & !CLOSED;
-        let [position, digest] = self.marks[commits as usize % 2].each_ref().map(|word| word.load(Relaxed));
+        let [position, digest, check] =
+            self.marks[commits as usize % 2].each_ref().map(|word| word.load(Relaxed));
         fence(Acquire);
-        let mark =
-            (commits > 0).then_some(Mark { position: position & !CLOSED, digest: digest as u32, line: 0 });
-        let is_whole = mark.is_none_or(|mark| sealed(mark, commits) == digest);
+        let mark = (commits > 0).then_some(Mark { position: position & !CLOSED, digest, line: 0 });
+        let is_whole = mark.is_none_or(|mark| seal(mark, commits) == check);
         (is_whole && self.commits.load(Relaxed) & !CLOSED == commits).then_some(mark)
     }
 }
 
 /// Zeros do not pass for a mark.
 #[inline]
-fn sealed(mark: Mark, commits: u64) -> u64 {
-    u64::from(!fold(mark.position ^ commits.rotate_left(32), mark.digest.into())) << 32
-        | u64::from(mark.digest)
+fn seal(mark: Mark, commits: u64) -> u64 {
+    u64::from(!fold(mark.position ^ commits.rotate_left(32), mark.digest))
 }
 
 #[cfg(all(test, not(loom)))]
@@ -153,11 +153,12 @@ mod tests {
 
     #[test]
     fn a_wild_store_into_an_inlet_is_not_taken_for_a_mark() {
-        for word in 0..3 {
+        for word in 0..4 {
             let (inlet, mark) = (Inlet::default(), Mark::START.after(b"taken"));
             assert!(inlet.commit(mark));
             assert_eq!(inlet.taken(), Some(Some(mark)));
-            [&inlet.commits, &inlet.marks[1][0], &inlet.marks[1][1]][word].fetch_add(1001, Relaxed);
+            [&inlet.commits, &inlet.marks[1][0], &inlet.marks[1][1], &inlet.marks[1][2]][word]
+                .fetch_add(1001, Relaxed);
             assert_eq!((inlet.taken(), inlet.close()), (None, None));
         }
     }

@@ -5,7 +5,7 @@
 //! | position | length | carried, kind, stream | sum | seal | bytes ...
 //! ```
 //!
-//! The seal covers the header. In a *piece* of a stream the sum is the stream's digest at its end. Sender and receiver
+//! The seal covers the header. In a *piece* of a stream the sum is the low half of the stream's digest at its end. Sender and receiver
 //! both work that out anyway, and only the receiver can check it. In any other frame it is the CRC-32 of the bytes.
 //!
 //! A piece says how many frames of [carried](regrow_protocol::carry) receipts its stream has had, so that it is not taken

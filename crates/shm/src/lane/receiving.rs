@@ -308,7 +308,7 @@ impl Lane {
                 match merger.fit(self.source, position, &self.private[piece.clone()]) {
                     _ if carried != self.carried => return Err(Corrupt),
                     Fit::Stale => self.pass(next, len),
-                    Fit::Next(_, end) if digest != Some(end.digest) => return Err(Corrupt),
+                    Fit::Next(_, end) if digest != Some(end.digest as u32) => return Err(Corrupt),
                     Fit::Next(fresh, end) if self.memory.stream(self.index).inlet.commit(end) => {
                         let fresh = piece.end - fresh.len()..piece.end;
                         merger.advance(self.source, end);
@@ -356,7 +356,7 @@ impl Lane {
             None => copy.copy_from_slice(frame.bytes),
         }
         let Fit::Next(fresh, end) = merger.fit(self.source, frame.position, copy) else { return None };
-        let is_sound = fresh.len() == copy.len() && end.digest == digest;
+        let is_sound = fresh.len() == copy.len() && end.digest as u32 == digest;
         (is_sound && self.memory.stream(self.index).inlet.commit(end)).then(|| {
             merger.advance(self.source, end);
             self.ring.advance(next);

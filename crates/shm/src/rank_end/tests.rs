@@ -63,7 +63,7 @@ impl Pair {
         let appended = self.sender.append(1, len, |room| {
             room.iter_mut().zip(self.sent.position..).for_each(|(byte, at)| *byte = (at % 251) as u8);
             self.sent = self.sent.after(room);
-            self.sent.digest
+            self.sent.digest as u32
         });
         assert_eq!(appended, len);
     }
@@ -155,7 +155,7 @@ fn assert_recalled_by(recall: impl FnOnce(&mut Pair)) {
     let mut pair = Pair::lending();
     pair.sender.append(1, 1 << 20, |room| {
         pair.sent = pair.sent.after(room);
-        pair.sent.digest
+        pair.sent.digest as u32
     });
     assert!(pair.receiver.take(|_| ()).is_some());
     recall(&mut pair);

@@ -80,7 +80,7 @@ pub struct DaemonState {
     overheard: Vec<Mark>,
     answering: Answering,
     /// The parts that have come of each parcel of carried receipts, by its digest and length.
-    parcels: BTreeMap<(u32, u64), BTreeMap<u64, Vec<u8>>>,
+    parcels: BTreeMap<(u64, u64), BTreeMap<u64, Vec<u8>>>,
     marks: lanes::carrying::SharedMarks,
     /// The answers to its own gathers, each with its era.
     gathered: Vec<(u64, Vec<u8>)>,

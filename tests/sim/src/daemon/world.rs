@@ -55,7 +55,7 @@ impl DaemonIo<'_> {
         } else if self.env.has(Bug::KeepOldAnswers) {
             list.clone_from(self.here.first_answers.entry(id.by).or_insert_with(|| body.to_vec()));
         }
-        let part = Part { at: 0, len: list.len() as u64, digest: crc32fast::hash(&list) };
+        let part = Part { at: 0, len: list.len() as u64, digest: regrow_protocol::crc(0, &list) };
         self.env.transmit(self.here.peer(), to, Message::Gathered { id, part }, list);
     }
 

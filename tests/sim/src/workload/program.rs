@@ -322,7 +322,7 @@ impl Program {
         let letter = Letter { peer: status.source, context: pattern.context, tag: status.tag, payload };
         *received = Received::Letter(letter);
         system.note(Entry::Saw(Sight::Delivery { receive: ORIGIN + place as u64, letter }));
-        let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest.into());
+        let gist = mix(mix(status.source.into(), status.tag as u64), payload.digest);
         self.arrived = self.arrived.wrapping_add(gist);
         self.latest_source = status.source;
         self.notice(gist);

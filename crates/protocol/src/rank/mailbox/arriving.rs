@@ -25,7 +25,7 @@ pub(super) enum Cursor {
         receive: Option<Request>,
         filled: u64,
         len: u64,
-        trailer: u32,
+        trailer: u64,
     },
 }
 
@@ -82,7 +82,7 @@ impl<B: Buffer> Mailbox<B> {
                     }
                     *filled += part.len() as u64;
                     let part = split_off(&mut bytes, *len - *filled);
-                    *trailer = part.iter().fold(*trailer, |word, &byte| word >> 8 | u32::from(byte) << 24);
+                    *trailer = part.iter().fold(*trailer, |word, &byte| word >> 8 | u64::from(byte) << 56);
                     *filled += part.len() as u64;
                     if filled == len {
                         if !envelope::is_trailer(trailer.to_le_bytes(), digest_before(bytes)) {

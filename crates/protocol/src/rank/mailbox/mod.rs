@@ -37,7 +37,7 @@ struct Peer {
     cursor: Cursor,
     next_arriving: u64,
     next_leaving: u64,
-    sent_digest: u32,
+    sent_digest: u64,
     /// Receives that name this peer, in the order of posting.
     posted: VecDeque<Request>,
     unexpected: VecDeque<Unexpected>,
@@ -133,7 +133,7 @@ impl<B: Buffer> Mailbox<B> {
 
     /// The digest of all that has been appended for `to`.
     #[inline]
-    pub fn sent_digest(&mut self, to: Rank) -> &mut u32 {
+    pub fn sent_digest(&mut self, to: Rank) -> &mut u64 {
         &mut peer(&mut self.peers, to).sent_digest
     }
 
