@@ -33,3 +33,9 @@ fn a_replay_that_skips_a_change_to_a_file_reaches_no_survivor() {
 fn known_issue_a_replay_that_skips_a_message_to_a_rank_that_failed_with_it_reaches_no_survivor() {
     diverge("message 60", &["m0", "m1"]);
 }
+
+#[test]
+fn a_replay_that_gives_a_file_another_time_halts() {
+    diverge("utime 1", &["m0"]);
+    diverge("futimens 1", &["m0"]);
+}

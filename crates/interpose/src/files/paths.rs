@@ -173,6 +173,17 @@ fn arguments(call: Syscall, place: Place) -> Vec<u8> {
         SYS_chown | SYS_lchown | SYS_fchownat => ints(next..next + 2),
         SYS_truncate => call.args[1].to_le_bytes().to_vec(),
         SYS_renameat2 => ints(4..5),
+        SYS_utime => call.input::<[u8; size_of::<utimbuf>()]>(next).map(Vec::from).unwrap_or_default(),
+        SYS_utimes | SYS_futimesat => {
+            call.input::<[u8; size_of::<[timeval; 2]>()]>(next).map(Vec::from).unwrap_or_default()
+        }
+        SYS_utimensat => {
+            Vec::from_iter(call.input::<[timespec; 2]>(next).into_iter().flatten().flat_map(|time| {
+                // The kernel ignores the seconds of these, so a program need not set them.
+                let seconds = if [UTIME_NOW, UTIME_OMIT].contains(&time.tv_nsec) { 0 } else { time.tv_sec };
+                [seconds, time.tv_nsec].map(i64::to_le_bytes).concat()
+            }))
+        }
         SYS_setxattr | SYS_lsetxattr => attribute(call),
         SYS_removexattr | SYS_lremovexattr => call.path(1).to_vec(),
         _ => Vec::new(),
