@@ -460,3 +460,12 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restored rank loaded a library twice, or got another](bugs/library-is-loaded-twice-after-a-recovery.md) | the loader knows libraries by device and inode |
 | [Replay read again what a command had taken from a here-document](bugs/replay-rereads-what-a-command-took-from-stdin.md) | an inherited pipe was not lent to children |
 | [A slow writer in the background was taken for an idle server](bugs/background-work-is-cut-short-with-code-0.md) | the job ended with 0 before its file was whole |
+| [A replay that had skipped a message reached a survivor](bugs/diverged-replay-reaches-a-survivor.md) | each stream was compared by itself; partly open |
+| [A replay gave a file another time, and the job ended with 0](bugs/diverged-replay-ends-with-0-after-setting-a-files-time.md) | times were not compared |
+| [The program was blamed for receipts that had been lost](bugs/lost-receipts-are-blamed-on-the-program.md) | no note was kept of their last holders |
+| [Replay kept a second copy of a message whose receive was posted](bugs/replay-buffers-posted-receives.md) | it was matched only when needed; partly open |
+| [Replay of many posted receives took cubic time](bugs/replay-of-many-receives-is-cubic.md) | every receive was tried against every message |
+| [A late failure ended a job that does not call MPI_Finalize](bugs/late-failure-ends-a-job-without-finalize.md) | the grace ran out during a recovery |
+| [A halt for silent machines came too early](bugs/halt-comes-before-twice-the-failure-timeout.md) | one of two waits lacked its floor |
+| [One failed deposit halted a rank that went on to compute](bugs/one-failed-deposit-halts-a-computing-rank.md) | a clock ran on with nothing to deposit |
+| [The launcher never exited while a store hung](bugs/run-never-ends-with-a-hung-store.md) | its last wait had no limit |
