@@ -215,6 +215,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restore lost a timer's expiry](bugs/resume-loses-a-timers-expiry.md) | the C library's own signal came back without its value |
 | [A restored thread hung in `newlocale`](bugs/resumed-thread-hangs-in-newlocale.md) | a lock of the C library's named the old thread |
 | [SSSD halted a recovery](bugs/sssd-halts-a-recovery.md) | the node's cache counted as a file of the job's |
+| [A write in a handler overran its stack](bugs/write-in-a-handler-overruns-its-stack.md) | a diverted call used over 8 KiB of any stack |
+| [An input that was staged again was not open to Fortran](bugs/restaged-input-is-not-open-to-fortran.md) | its copy was taken only at the next use |
+| [Lookups of names differed in replay](bugs/lookups-differ-in-replay.md) | what the name service did to answer was recorded |
 | [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
 | [A step of the calendar](bugs/calendar-step.md) | it ended a timed wait early |
 | [The log of `tee` ended at the first archive](bugs/tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
