@@ -12,11 +12,13 @@
 //! On any other file system these do nothing. Only those that stand for `std::fs` call the C library, so a rank can use the rest.
 
 mod heard;
+mod nameless;
 mod names;
 mod pages;
 mod std_fs;
 
 pub use heard::{Heard, this_computer};
+pub use nameless::create_nameless;
 pub use names::{forget_devices, is_regular, refresh, refresh_at};
 pub use pages::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, without_appending};
 pub use std_fs::{

@@ -1,17 +1,22 @@
 //! On NFS the server answers every call of the job's, so that it does not matter which machine makes it (`regrow_nfs`).
 
 use super::change::at;
-use super::table::{Found, Kind};
+use super::location::open_path;
+use super::table::{File, Found, Kind, State};
 use super::{Place, second_place, show};
 use crate::Session;
 use crate::outage::is_outage;
 use crate::route::place_of;
-use crate::syscall::{Returned, Syscall, borrow, returned};
+use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
+use regrow_shm::clock;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+const LONGEST_CREATION: Duration = Duration::from_secs(3);
 
 /// In an outage the cache would answer the call. Any other error is for the call itself to give.
 fn only_outage(result: Result<()>) -> Result<()> {
@@ -73,7 +78,37 @@ pub fn set_appending(call: Syscall) -> Option<Returned> {
     is_regular(file).ok()?.then(|| returned(fcntl_setfl(file, flags - OFlags::DIRECT).map(|()| 0)))
 }
 
+/// Makes an `openat`. Ranks create files with `O_EXCL`, and on NFS 3 such a file has the mode 0 until a second request.
+pub(super) fn open_despite_creation(call: Syscall) -> Returned {
+    let (directory, path) = (at(call.int(0)), call.path(1));
+    let is_being_created = || {
+        let file = refresh_at(directory, path).and_then(|()| open_path(directory, path));
+        file.is_ok_and(|file| {
+            is_regular(file.as_fd()) == Ok(true)
+                && rustix::fs::fstat(file).is_ok_and(|it| it.st_mode & 0o7777 == 0 && it.st_size == 0)
+        })
+    };
+    let result = call.execute();
+    if result != failure(EACCES) {
+        return result;
+    }
+    let end = clock() + LONGEST_CREATION;
+    while is_being_created() && clock() < end {
+        super::sleep(Duration::from_millis(5));
+    }
+    call.execute()
+}
+
 impl Session<'_> {
+    /// Whether an NFS server that answers for the file's directory no longer has the file. That will not pass, as an outage does.
+    pub(super) fn is_deleted_on_server(&self, fd: RawFd) -> bool {
+        let directory = super::parent(&self.outside.files.table[fd].found.at.path);
+        self.is_uncached(fd)
+            && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
+            && matches!(refresh_at(rustix::fs::CWD, directory), Ok(()) | Err(Errno::NOENT))
+            && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
+    }
+
     /// Live, before one of the rank's own calls.
     pub(super) fn refresh_for(&mut self, call: Syscall) {
         if refresh_for(call).is_err() {
@@ -97,8 +132,9 @@ impl Session<'_> {
     }
 
     pub(super) fn is_uncached(&self, fd: RawFd) -> bool {
-        let found = &self.outside.files.table[fd].found;
-        (found.kind == Kind::Regular || found.flags & O_DIRECT != 0)
+        let File { found, state, .. } = &self.outside.files.table[fd];
+        *state != State::Scratch
+            && (found.kind == Kind::Regular || found.flags & O_DIRECT != 0)
             && found.at.host.is_none()
             && is_regular(borrow(fd)) == Ok(true)
     }

@@ -6,6 +6,7 @@ use super::claims::{Action, Claim};
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
+use super::nfs::open_despite_creation;
 use super::paths::Place;
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
@@ -145,7 +146,7 @@ impl Session<'_> {
                     session.require_all(asked);
                     session.refuse_if_missed(call);
                     session.list_in_inventory(call);
-                    let result = session.look_for_program(|| call.path(place.argument), || call.execute());
+                    let result = session.look_for_program(|| call.path(1), || open_despite_creation(call));
                     session.opened(result, &mut inode)
                 });
             } else if let Some(opened) = self.open_changing(call, place, asked, &mut inode) {
@@ -258,7 +259,7 @@ impl Session<'_> {
                 }
                 Target::Nothing => {
                     session.list_in_inventory(call);
-                    session.look_for_program(|| call.path(1), || call.execute())
+                    session.look_for_program(|| call.path(1), || open_despite_creation(call))
                 }
                 Target::New(name, path) => {
                     let call = path.as_ref().map_or(call, |path| call.with(1, path.as_ptr() as usize));

@@ -819,7 +819,9 @@ impl Session<'_> {
         write: impl Fn(&mut Self) -> Returned,
     ) -> Returned {
         let result = write(self);
-        let Some(errno) = self.outage_in(fd, result) else { return result };
+        let Some(errno) = self.outage_in(fd, result).filter(|_| !self.is_deleted_on_server(fd)) else {
+            return result;
+        };
         let mut failed = errno;
         self.wait_out(&format!("write {}", self.outside.files.table[fd].name()), |session| {
             session.store_again(fd, failed);

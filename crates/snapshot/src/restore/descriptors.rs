@@ -250,12 +250,18 @@ fn create_disconnected(is_datagram: bool, descriptor: &Descriptor) -> Result<Own
 
 /// Opens a file that has no name again, with its own flags and offset. Either end of a pipe can be had so.
 fn reopen(nameless: &impl AsRawFd, descriptor: &Descriptor) -> Result<OwnedFd, Errno> {
-    open_as(ProcPath::of_fd(nameless.as_raw_fd()).as_c_str().to_bytes(), descriptor)
+    let fd = open_as(ProcPath::of_fd(nameless.as_raw_fd()).as_c_str().to_bytes(), descriptor)?;
+    // It may have been on NFS, where alone that flag needs no alignment.
+    if matches!(descriptor.source, Source::Unlinked { .. }) {
+        fs::fcntl_setfl(&fd, fs::fcntl_getfl(&fd)? - OFlags::DIRECT).ok();
+    }
+    Ok(fd)
 }
 
 /// On the same file system if possible: a scratch file may grow too large for memory.
 fn create_unlinked(directory: &[u8], size: u64) -> Result<OwnedFd, Errno> {
-    let create_in = |directory| fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR);
+    let create_in =
+        |directory: &std::path::Path| regrow_nfs::create_nameless(directory.as_os_str().as_encoded_bytes());
     // Its directory may have been moved or removed since.
     let nearest = as_path(directory).ancestors().find(|path| path.is_dir());
     let in_memory = || fs::memfd_create("unlinked", MemfdFlags::ALLOW_SEALING);
