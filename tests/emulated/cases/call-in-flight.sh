@@ -18,6 +18,8 @@ check() {
     cut_in_call file
     until_said '^awaiting go'
     heal
+    # A read that moved the time of last access would forbid the repair.
+    until [ "$(dd if=/export/file1 iflag=noatime status=none)" = abc ]; do sleep 1; done
     on login 'touch signs/go'
     finish
     [ "$(paste /export/file{1,2,3})" = $'aXc\tabc.\tabc' ]

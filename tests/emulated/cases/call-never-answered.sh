@@ -15,7 +15,7 @@ check() {
     cut_in_call file
     until_said '^awaiting go'
     on login 'regrow kill job --rank 1'
-    until_said 'rank 1 .*recovered'
+    until_said 'recovered: rank 1'
     stop job
     printf '%s\n' m3:1 m2:1 m0:1 >/export/hosts
     on login 'touch signs/go'
