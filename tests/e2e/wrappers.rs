@@ -1,4 +1,5 @@
-//! A process behind a wrapper is killed by itself. If it is the rank, that has failed. Otherwise the script goes on, as under MPICH.
+//! A process behind a wrapper is killed by itself. If it is the rank, or the rank can still start afresh, that has failed.
+//! Otherwise the script goes on, as under MPICH.
 
 use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
@@ -76,8 +77,8 @@ fn assert_goes_on_as_under_mpich(mut job: Job, how: &str, signal: Signal) {
 }
 
 #[test]
-fn a_script_goes_on_as_under_mpich_when_a_command_before_beside_or_after_the_program_is_killed() {
-    for how in ["command", "preparing", "background", "finishing"] {
+fn a_script_goes_on_as_under_mpich_when_a_command_beside_or_after_the_program_is_killed() {
+    for how in ["background", "finishing"] {
         assert_goes_on_as_under_mpich(run("-n 1", how), how, Signal::KILL);
     }
 }
@@ -91,11 +92,27 @@ fn a_restored_script_goes_on_as_under_mpich_when_a_command_is_killed() {
 
 #[test]
 fn a_script_goes_on_as_under_mpich_when_its_program_dies_before_mpi_init() {
-    for signal in [Signal::KILL, Signal::TERM, Signal::SEGV] {
-        assert_goes_on_as_under_mpich(run("-n 1", "early"), "early", signal);
-    }
-    for how in ["early-peeking", "early-unwatched", "early-beside", "unloaded"] {
+    assert_goes_on_as_under_mpich(run("-n 1", "early"), "early", Signal::SEGV);
+    for how in ["early-peeking", "early-unwatched", "early-beside"] {
         assert_goes_on_as_under_mpich(run("-n 1", how), how, Signal::KILL);
+    }
+}
+
+#[test]
+fn a_rank_starts_afresh_if_its_program_or_a_command_is_killed_before_mpi_init() {
+    let kills = ["early", "unloaded", "command", "preparing"].map(|how| (how, Signal::KILL));
+    for (how, signal) in kills.into_iter().chain([("early", Signal::TERM)]) {
+        let mut calm = run("-n 1", how);
+        calm.tell("go");
+        let calm = calm.finish();
+        let mut job = run("-n 1", how);
+        job.wait_for_line("under way").expect_restart_of(&[0]);
+        let struck = strike(job, signal).finish();
+        assert_eq!(
+            results(&struck.file("."), &struck.stdout),
+            results(&calm.file("."), &calm.stdout),
+            "{how}"
+        );
     }
 }
 

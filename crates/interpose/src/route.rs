@@ -126,6 +126,7 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_getpgid | SYS_getsid | SYS_getpriority | SYS_setpriority | SYS_pidfd_open => Kind::Identity,
         SYS_getpgrp | SYS_setpgid | SYS_setsid | SYS_timer_create | SYS_clock_getres => Kind::Identity,
         SYS_getpid
+        | SYS_pidfd_send_signal
         | SYS_kcmp
         | SYS_ioprio_get
         | SYS_ioprio_set

@@ -52,9 +52,11 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
     };
     let has_server = |it: msghdr| is_server(it.msg_name as usize, it.msg_namelen as usize);
     match call.number {
-        SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo if call.int(1) != 0 => return lasts("sent a signal"),
+        SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo | SYS_pidfd_send_signal if call.int(1) != 0 => {
+            return lasts("sent a signal");
+        }
         SYS_tgkill | SYS_rt_tgsigqueueinfo if call.int(0) != real_pid() => return lasts("sent a signal"),
-        // What is sent through such a descriptor is not watched.
+        // Such a descriptor may be handed to a process that is not watched.
         SYS_pidfd_open => return lasts("sent a signal"),
         SYS_connect | SYS_bind if is_server(call.args[1], call.args[2]) => return lasts("used a socket"),
         SYS_sendto if is_server(call.args[4], call.args[5]) => return lasts("used a socket"),

@@ -26,7 +26,7 @@ const UNWATCHED: [(&str, &str); 9] = [
         "it needs or makes a descriptor that no checkpoint brings back",
         "socket listen shutdown getsockname getpeername getsockopt epoll_create epoll_create1 timerfd_create inotify_init \
          inotify_init1 inotify_add_watch inotify_rm_watch fanotify_init fanotify_mark userfaultfd memfd_secret bpf \
-         pidfd_send_signal pidfd_getfd process_mrelease",
+         pidfd_getfd process_mrelease",
     ),
     (
         "nothing passes without a call that is watched or refused",

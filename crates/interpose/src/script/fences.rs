@@ -27,6 +27,12 @@ fn due() -> Option<(Fence, u32)> {
     (board.saved_fence() < due.1 && !board.is_dismissed()).then_some(due)
 }
 
+/// Whether the rank can still start afresh, since nothing has been done that another process could notice.
+pub fn can_start_afresh() -> bool {
+    let board = board();
+    board.rank_process().is_none() && board.glance().wanted_fence == 0 && !board.is_dismissed()
+}
+
 /// Comes before a process of the script does something that cannot be repeated. `what` continues "it had".
 pub fn before_change(what: &str) {
     let Some((fence, number)) = due() else { return };

@@ -223,6 +223,12 @@ pub fn wait(call: Syscall) -> Returned {
     } else if WIFSIGNALED(status) {
         heed_interrupt(WTERMSIG(status));
     }
+    // It may have been the program. The script has not killed it, since to send a signal is a change. One that dies so
+    // each time, as under `ulimit -t`, is left to the script in the end.
+    let is_killed = WIFSIGNALED(status) && [SIGKILL, SIGTERM].contains(&WTERMSIG(status));
+    if is_killed && super::fences::can_start_afresh() && !board().wants_core() {
+        end_incarnation(&board());
+    }
     let is_rank = board().rank_process() == Some(result as u32);
     let takes_rank_along = || CHILD_ABOVE_RANK.load(Relaxed) == result as i32 && !board().has_rank_left();
     if WIFSIGNALED(status) && (is_rank || takes_rank_along()) {
