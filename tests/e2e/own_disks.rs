@@ -331,6 +331,13 @@ fn a_mkdir_that_would_elect_one_rank_for_two_computers_leaves_a_doubt() {
         "lose b; finish",
         &["has run `mkdir` without `-p` for /mnt/d", "exit 1"],
     );
+    assert_says(
+        PACKED,
+        PLAIN,
+        "*:wait:go *:mkdir:/mnt/d",
+        "lose b; finish",
+        &["has called `mkdir` for /mnt/d", "exit 1"],
+    );
 }
 
 #[test]

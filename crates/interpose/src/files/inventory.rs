@@ -102,15 +102,16 @@ fn is_command(names: &[&str]) -> bool {
     rustix::thread::name().is_ok_and(|own| names.iter().any(|name| name.as_bytes() == own.to_bytes()))
 }
 
-/// Whether this process fails if its directory is there already, as in `if mkdir lock`.
-fn is_strict_mkdir() -> bool {
+/// Whether this process may act on finding that its directory is there already, as in `if mkdir lock`.
+fn may_elect_by_mkdir() -> bool {
     let is_lenient = |word: &[u8]| match word {
         [b'-', b'-', name @ ..] => name.starts_with(b"p"),
         [b'-', letters @ ..] => letters.contains(&b'p'),
         _ => false,
     };
     let line = || crate::script::read(crate::threads::real_pid() as u32, "cmdline");
-    is_command(&["mkdir"]) && !line().split(|&byte| byte == 0).any(is_lenient)
+    !(is_command(&["cp", "install", "rsync", "tar", "unzip"])
+        || is_command(&["mkdir"]) && line().split(|&byte| byte == 0).any(is_lenient))
 }
 
 fn is_rename(call: Syscall) -> bool {
@@ -338,12 +339,16 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
             if may_share {
                 lists.follow()?;
             }
-            let may_elect = may_share && !lists.has_directory(&path) && is_strict_mkdir();
+            let may_elect = may_share
+                && matches!(change, Change::Directory { .. })
+                && !lists.has_directory(&path)
+                && may_elect_by_mkdir();
             lists.list(&path, change, cut)?;
             // Of two groups that race, the one that lists it later sees the other.
             if may_elect && lists.follow().map(|()| lists.is_anothers_directory(&path))? {
                 crate::doubt::note(&format!(
-                    "has run `mkdir` without `-p` for {}, which ranks of another machine had made on this one's own disk",
+                    "has {} for {}, which ranks of another machine had made on this one's own disk",
+                    if is_command(&["mkdir"]) { "run `mkdir` without `-p`" } else { "called `mkdir`" },
                     show(&path)
                 ));
             }
