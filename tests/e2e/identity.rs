@@ -3,11 +3,11 @@
 use crate::own_disks::{PACKED, SPARE, assert_says_after};
 use regrow_tests::Program;
 
-/// The spare has one processor, and whatever is started there may use one CPU.
+/// The spare has one processor, and whatever is started there may use one CPU, and has its own umask and limits.
 const SMALL_SPARE: &str = r#"echo 0 >one; for it in online possible; do ssh d mount --bind one /sys/devices/system/cpu/$it; done
     mkdir real; mv bin/ssh real; cpu=$(taskset -cp $$ | grep -o '[0-9]*$')
     echo '#!/bin/sh
-    case " $* " in *" d "*) taskset -cp '$cpu' $$ >/dev/null; esac; exec $INSIDE/real/ssh "$@"' >bin/ssh; chmod +x bin/ssh"#;
+    case " $* " in *" d "*) taskset -cp '$cpu' $$ >/dev/null; umask 007; ulimit -S -s 4000; ulimit -S -n 1111; esac; exec $INSIDE/real/ssh "$@"' >bin/ssh; chmod +x bin/ssh"#;
 
 /// `ps -p` lists all processes, which leaves a doubt while a script has none. `ps -q` does not.
 fn assert_keeps_identity(options: &str, before_program: &str, commands: &str) {
@@ -30,7 +30,7 @@ fn a_rank_that_is_resumed_on_other_computers_keeps_its_names_ids_and_cores() {
 /// It has no receipts, and must print the same again.
 #[test]
 fn a_script_that_starts_afresh_on_a_smaller_spare_is_told_of_its_first_computer() {
-    let script = "echo told $(hostname) $(nproc) $(getconf _NPROCESSORS_ONLN); echo waiting for go
+    let script = "echo told $(hostname) $(nproc) $(getconf _NPROCESSORS_ONLN) $(umask; ulimit -s; ulimit -n); echo waiting for go
         until [ -e go ]; do sleep 0.1; done;";
     assert_keeps_identity(SPARE, script, "await '[ $(grep -c told out) = 6 ]'; lose b; finish");
 }

@@ -31,6 +31,7 @@ mod files;
 mod forecasts;
 mod forks;
 mod fortran_arguments;
+mod identity;
 mod inputs;
 mod install;
 mod kill;

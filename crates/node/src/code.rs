@@ -150,6 +150,10 @@ pub fn start() -> ! {
             ))
         });
         command.args(words).env_clear().envs(variables);
+        if let Some((home, _)) = Board::inherited().filter(|it| it.incarnation() > 0).and_then(|it| it.home())
+        {
+            crate::rank_process::home::take_settings(&home)?;
+        }
         outlast(|| Err(command.exec()))
     };
     let Err(cause) = run();

@@ -31,7 +31,7 @@ pub struct Launcher {
     pub rolled_back: std::sync::Mutex<Option<std::ops::Range<i64>>>,
     lib: PathBuf,
     /// The limit on descriptors that the daemon had before it raised its own.
-    descriptors: Rlimit,
+    pub descriptors: Rlimit,
 }
 
 /// What a rank inherits, apart from its doorbell.

@@ -16,6 +16,9 @@ pub struct Home {
     pub host_name: Vec<u8>,
     /// The CPUs that the rank may use, as a `cpu_set_t`.
     pub cpus: [u64; 16],
+    pub umask: u32,
+    /// The soft limits that a daemon passes on. `None` stands for no limit.
+    pub limits: Vec<Option<u64>>,
     /// The contents of each of [`HOME_FILES`], where they are known.
     pub files: [Option<Vec<u8>>; HOME_FILES.len()],
 }

@@ -13,7 +13,7 @@
 //! | the rank's id, to its commands | the first one | `commands` |
 //! | clocks, and each thread's processor time | they go on from where they were | `time` |
 //! | device and inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
-//! | the environment, and addresses | the first ones | the image, or the daemon |
+//! | the environment, the umask, soft limits and addresses | the first ones | the image, or the daemon |
 //! | free memory, load, the kernel's release, the rest of `/proc` | the present ones, with a receipt | `route` |
 //! | the present CPU, the kind of processor, the rest of `/sys` and `/etc` | the present ones | |
 

@@ -3,10 +3,12 @@
 //! A rank behind a script inherits no receipts, so its first start leaves its home in `JOB/homes/RANK`.
 
 use crate::blocking::{self, Blocking, Job};
+use crate::process::Launcher;
 use regrow_job::Description;
 use regrow_protocol::Rank;
 use regrow_shm::{Board, HOME_FILES, Home};
 use regrow_snapshot::affinity::Cpus;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -16,6 +18,16 @@ use std::time::Duration;
 
 /// A restart does not wait longer for a job directory that is out of reach.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+const LIMITS: [Resource; 7] = [
+    Resource::Stack,
+    Resource::Data,
+    Resource::As,
+    Resource::Cpu,
+    Resource::Fsize,
+    Resource::Memlock,
+    Resource::Nofile,
+];
 
 /// The name of the machine to which `rank` was dealt.
 pub fn machine_of(job: &Description, rank: Rank) -> &str {
@@ -34,10 +46,11 @@ pub fn post(
     board: &Board<File>,
     machine: &str,
     cpus: Cpus,
+    launcher: &Launcher,
     blocking: &Blocking,
 ) -> io::Result<()> {
     let dealt = &job.description().hosts[place_of(job.description(), board.rank())];
-    let mut here = examine(cpus, blocking);
+    let mut here = examine(cpus, launcher, blocking)?;
     // If the first start has left nothing, the rank must still not share a name with its new neighbours.
     if dealt.name != machine && !dealt.address.ip().is_loopback() {
         here.host_name = dealt.name.clone().into();
@@ -56,9 +69,30 @@ pub fn post(
 }
 
 #[expect(clippy::disallowed_methods, reason = "it may wait")]
-fn examine(cpus: Cpus, _: &Blocking) -> Home {
+fn examine(cpus: Cpus, launcher: &Launcher, _: &Blocking) -> io::Result<Home> {
     let host_name = rustix::system::uname().nodename().to_bytes().into();
-    Home { host_name, cpus, files: HOME_FILES.map(|path| fs::read(path).ok()) }
+    // The call that reads the umask also sets it, for every thread.
+    let status = fs::read_to_string("/proc/self/status")?;
+    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:\t")).unwrap_or_default();
+    let umask = u32::from_str_radix(umask, 8).map_err(io::Error::other)?;
+    let soft = |it| if it == Resource::Nofile { launcher.descriptors } else { getrlimit(it) }.current;
+    Ok(Home {
+        host_name,
+        cpus,
+        umask,
+        limits: LIMITS.map(soft).into(),
+        files: HOME_FILES.map(|path| fs::read(path).ok()),
+    })
+}
+
+/// Gives the process that is about to become the rank the umask and the limits of its first start, as far as this machine allows.
+pub fn take_settings(home: &Home) -> io::Result<()> {
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(home.umask));
+    for (resource, &first) in LIMITS.into_iter().zip(&home.limits) {
+        let maximum = getrlimit(resource).maximum;
+        setrlimit(resource, Rlimit { current: first.into_iter().chain(maximum).min(), maximum })?;
+    }
+    Ok(())
 }
 
 /// The home that is kept under `name`, which is the `offered` one if there was none.

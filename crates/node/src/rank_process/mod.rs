@@ -4,7 +4,7 @@ mod admission;
 mod computers;
 mod deaths;
 mod doubts;
-mod home;
+pub mod home;
 mod input;
 mod input_readers;
 mod lingering;
@@ -250,7 +250,7 @@ impl RankProcess {
                     own_disks::arrive(&job, &board, blocking);
                 }
                 if job.description().protection && checkpoint.is_none() {
-                    home::post(&job, &board, &machine, crate::binding::given(&cpus), blocking)?;
+                    home::post(&job, &board, &machine, crate::binding::given(&cpus), &launcher, blocking)?;
                 }
                 board.set_rolled_back(drop_stale_caches(&job, &launcher, blocking)?);
                 admission::wait_for_memory(&promise, image_len, blocking)?;
