@@ -38,6 +38,7 @@ pub mod inputs;
 pub mod locks;
 pub mod outage;
 pub mod own_disks;
+pub mod printed;
 mod record;
 mod recording;
 mod rollback;
@@ -51,7 +52,7 @@ pub mod unsynced;
 
 pub use error::Error;
 pub use identity::is_on_own_disk;
-pub use recording::apart::is_recorders_thread;
+pub use recording::apart::{is_recorders_thread, run as run_apart};
 pub use recording::{At, Length, Move, UndoRecorder};
 pub use rollback::{OnDoubt, Report};
 use times::Changed;

@@ -6,17 +6,16 @@
 use super::journal::{Item, Reader};
 use super::lines::Lines;
 use super::streams::{Entry, StreamId};
+use crate::words::output::{publish_notes, write_all};
 use crate::words::{self, count};
 use regrow_job::JobDir;
 use regrow_protocol::roster::Finish;
 use regrow_protocol::{Destination, Mark, ORIGIN, Rank};
 use regrow_undo::outage::may_pass;
-use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
-use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -68,6 +67,9 @@ impl Printer {
             goes_on,
             shared: shared.clone(),
         };
+        if job.description().protection {
+            publish_notes(job.clone());
+        }
         let journal = Reader::new(job.leg_path(), job.description().id);
         Printer { thread: thread::spawn(move || terminal.follow(journal)), shared }
     }
@@ -295,16 +297,4 @@ impl Terminal {
         }
         self.buffer.clear();
     }
-}
-
-/// Also waits for a descriptor that another process has made nonblocking, as ssh does.
-fn write_all(fd: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        match rustix::io::write(fd, bytes) {
-            Ok(written) => bytes = &bytes[written..],
-            Err(Errno::AGAIN | Errno::INTR) => drop(poll(&mut [PollFd::new(&fd, PollFlags::OUT)], None)),
-            Err(errno) => return Err(errno.into()),
-        }
-    }
-    Ok(())
 }

@@ -3,6 +3,7 @@
 pub mod event_json;
 pub mod imbalance;
 pub mod lateness;
+pub mod output;
 pub mod story;
 pub mod timeline;
 pub mod tuning;
@@ -47,7 +48,7 @@ pub fn line(text: impl fmt::Display) -> String {
 
 /// Unlike `eprintln!`, this writes the line in one piece and survives a closed stderr.
 pub fn say(text: impl fmt::Display) {
-    let _ = io::stderr().write_all(line(text).as_bytes());
+    let _ = output::write_all(rustix::stdio::stderr(), line(text).as_bytes());
 }
 
 /// Prints the answer to a question. A reader that has gone, such as `head`, is no error.

@@ -1,27 +1,35 @@
 //! Writes at the end of a file.
 //!
 //! Other ranks may append too, so where the bytes will land is not known. Each is announced with the size of the
-//! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims.
+//! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims,
+//! and that the launcher has not [printed](regrow_undo::printed).
 
 use super::ask::Asked;
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
 use super::late::effects::State;
 use super::location::refresh;
+use super::reopening::{reopen, with_own};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, borrow};
+use regrow_shm::clock;
 use regrow_undo::identity::{system_of, true_size_where};
+use regrow_undo::printed::Printed;
 use rustix::fs::{OFlags, SeekFrom};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{OwnedFd, RawFd};
+use std::time::Duration;
 
 /// How much is searched at a time, beyond the length of what is looked for.
 const WINDOW: usize = 1 << 20;
 /// A longer append that another rank is in doubt of is taken to contain anything.
 const LONGEST_EXAMINED: u64 = 16 << 10;
+
+/// A launcher that has not brought its note up to date within this time is taken to have died.
+const LAUNCHERS_DELAY: Duration = Duration::from_secs(5);
 
 /// Where some or all of the bytes were found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +53,9 @@ impl Session<'_> {
         let mut is_replayed = true;
         let (result, end) = self.once(asked, in_doubt, std::slice::from_ref(&claim), |session| {
             is_replayed = false;
+            // The launcher tells of each failure in its log, and takes no lock for that.
+            let file = || Vec::from_iter(reopen(fd, OFlags::PATH));
+            session.require_no_intruder_unless(file, |session| session.note_of_launcher(fd).is_some());
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
             let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
             if in_doubt {
@@ -114,13 +125,42 @@ impl Session<'_> {
         let file = &self.outside.files.table[fd];
         let (doing, is_shared) = (format!("appending to {}", file.name()), file.found.at.host.is_none());
         let reading = format!("read {}, to see how far it had got in appending", file.name());
-        let file = self
-            .wait_out(&reading, |session| session.open_despite_mode(borrow(fd), claim.key, OFlags::RDONLY));
         self.await_proof(&doing, |session| {
-            let region = claim.range.start..session.persist(&reading, |_| refresh(&file));
+            let region = claim.range.start..session.end_of_file(fd);
             let rivals = session.rivals(std::slice::from_ref(claim), since, is_shared, &doing);
-            (session.persist(&reading, |_| own_copy(&file, bytes, region.clone(), &rivals)), rivals)
+            let printed = session.printed_within(fd, &region);
+            let find = |file: &OwnedFd| {
+                refresh(file).and_then(|_| own_copy(file, bytes, region.clone(), &rivals, printed.clone()))
+            };
+            let found = session.wait_out(&reading, |session| match with_own(fd, OFlags::RDONLY, find) {
+                Err(Errno::ACCESS) => {
+                    find(&session.open_despite_mode(borrow(fd), claim.key, OFlags::RDONLY)?)
+                }
+                found => found,
+            });
+            (found, rivals)
         })
+    }
+
+    /// The launcher's note on the file, if it prints there.
+    fn note_of_launcher(&mut self, fd: RawFd) -> Option<Vec<u8>> {
+        let name = Printed::name(self.outside.files.table[fd].found.at.id);
+        self.in_job_directory(|log| log.read(name.as_bytes(), u64::MAX)).map(|(note, _)| note)
+    }
+
+    /// What the launcher has printed in `region`.
+    fn printed_within(&mut self, fd: RawFd, region: &Range<u64>) -> Vec<Range<u64>> {
+        let (mut printed, deadline) = (Printed::default(), clock() + LAUNCHERS_DELAY);
+        while !region.is_empty()
+            && let Some(note) = self.note_of_launcher(fd)
+        {
+            printed = Printed::decode(&note).unwrap_or(printed);
+            if printed.file_len >= region.end || clock() > deadline {
+                break;
+            }
+            super::sleep(Duration::from_millis(50));
+        }
+        Vec::from_iter(printed.ranges.into_iter().filter(|it| region.start < it.end && it.start < region.end))
     }
 }
 
@@ -169,9 +209,15 @@ fn is_filled_by(rivals: &[Rival], region: &Range<u64>) -> bool {
     BTreeMap::from_iter(within).values().sum::<u64>() == region.end - region.start
 }
 
-/// The copy in `region` that no other rank made, which is empty if there is none. `None` if that is not certain.
-fn own_copy(file: &OwnedFd, bytes: &[u8], region: Range<u64>, rivals: &[Rival]) -> Result<Option<Copy>> {
-    let (mut taken, mut doubted) = (Vec::new(), Vec::new());
+/// The copy in `region` that no other rank made and the launcher has not `printed`, which is empty if there is none. `None` if that is not certain.
+fn own_copy(
+    file: &OwnedFd,
+    bytes: &[u8],
+    region: Range<u64>,
+    rivals: &[Rival],
+    printed: Vec<Range<u64>>,
+) -> Result<Option<Copy>> {
+    let (mut taken, mut doubted) = (printed, Vec::new());
     for Rival { claim, is_made, .. } in rivals {
         match claim.action {
             Action::Append { len, .. } if *is_made && claim.range.end - claim.range.start <= len => {
@@ -226,7 +272,7 @@ mod tests {
     fn own(contents: &[u8], bytes: &[u8], from: u64, others: &[Rival]) -> Option<(u64, usize)> {
         let file = rustix::fs::memfd_create("log", rustix::fs::MemfdFlags::empty()).unwrap();
         rustix::io::write(&file, contents).unwrap();
-        own_copy(&file, bytes, from..contents.len() as u64, others)
+        own_copy(&file, bytes, from..contents.len() as u64, others, Vec::new())
             .unwrap()
             .map(|copy| (copy.start, copy.len))
     }

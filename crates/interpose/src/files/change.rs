@@ -239,7 +239,7 @@ impl Session<'_> {
     /// Live, within [`once`](Self::once). `names` are those that the call changes, as they were looked up.
     pub(super) fn execute_claimed(&mut self, call: Syscall, claims: &[Claim], names: &[Name]) -> Returned {
         super::await_resumed_ranks(&regrow_shm::Board(borrow(regrow_shm::fd::BOARD)), call);
-        self.require_no_intruder(|| overwritten_by(call));
+        self.require_no_intruder_for(call);
         // Only known kinds of file system give such proof.
         let is_on_server = |name: &Name| name.directory.id.is_proof() && name.directory.host.is_none();
         // This may take long, so others are not made to wait for it.

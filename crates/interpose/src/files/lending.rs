@@ -3,6 +3,7 @@
 use super::MOST_RECORDED;
 use super::descriptors::SETTABLE;
 use super::location::reopen;
+use super::reopening::with_own;
 use super::scratch::Attributes;
 use super::table::{Kind, State};
 use crate::Session;
@@ -46,7 +47,7 @@ fn changed(fd: RawFd) -> Stamp {
 /// The program's description may be for writing only.
 pub(super) fn read_at(fd: RawFd, piece: &mut [u8], at: u64) -> rustix::io::Result<usize> {
     rustix::io::pread(borrow(fd), &mut *piece, at)
-        .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, piece, at))
+        .or_else(|_| with_own(fd, OFlags::RDONLY, |file| rustix::io::pread(file, piece, at)))
 }
 
 /// The same, once a further change is sure to give another time. `None` if times are kept in seconds, and it is too soon.

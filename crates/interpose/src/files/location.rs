@@ -3,6 +3,7 @@
 
 use super::claims::{Key, key};
 use super::own_disk::this_host;
+pub use super::reopening::reopen;
 use regrow_shm::{Board, clock};
 pub use regrow_undo::identity::refresh;
 use regrow_undo::identity::{FileId, Generation, is_own_disk, system_of};
@@ -123,11 +124,6 @@ impl crate::Session<'_> {
 /// A symbolic link is not followed. Closing the result drops no locks.
 pub fn open_path(directory: BorrowedFd, path: &[u8]) -> Result<OwnedFd> {
     rustix::fs::openat(directory, path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
-}
-
-/// Another description of the same file, whatever its name is now.
-pub fn reopen(fd: RawFd, flags: OFlags) -> Result<OwnedFd> {
-    rustix::fs::open(proc_path(fd), flags | OFlags::CLOEXEC, Mode::empty())
 }
 
 pub fn proc_path(fd: RawFd) -> String {

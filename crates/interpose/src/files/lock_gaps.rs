@@ -5,12 +5,12 @@
 //! explain that, or the rank had opened that very version before it failed. The job halts instead. If the gap is that
 //! of a stop it gets a doubt, since every resume would halt again.
 
-use super::change::{TIMES, at, overwritten_by};
+use super::change::{TIMES, at};
 use super::claims::{Action, Claim, Key, Log, Tick, key};
 use super::file_times::{SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, examine, inode_of, time_of, version, version_of};
-use super::{flags_of, show};
+use super::{Place, flags_of, second_place, show};
 use crate::syscall::{Syscall, borrow};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
@@ -189,16 +189,29 @@ fn name_of_gaps(rank: u32) -> Vec<u8> {
     format!("gaps-{rank}").into()
 }
 
+/// The files that a call opens or changes, by their names or by its descriptor.
+fn named_by(call: Syscall) -> Vec<OwnedFd> {
+    use libc::{SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat};
+    let Some(first) = crate::route::place_of(call) else {
+        return Vec::from_iter(reopen(call.int(0), OFlags::PATH));
+    };
+    let mut flags = OFlags::PATH | OFlags::CLOEXEC;
+    flags.set(
+        OFlags::NOFOLLOW,
+        [SYS_unlink, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number),
+    );
+    let open = |place: Place| match call.path(place.argument) {
+        [] => reopen(place.directory, OFlags::PATH).ok(),
+        path => rustix::fs::openat(at(place.directory), path, flags, Mode::empty()).ok(),
+    };
+    [first].into_iter().chain(second_place(call)).filter_map(open).collect()
+}
+
 /// Comes before each call by a child or a script.
 pub fn check_for_others(call: Syscall) {
     let Some(place) = crate::route::place_of(call) else { return };
     let flags = flags_of(call, place);
-    if flags.is_none()
-        && !matches!(
-            call.number,
-            libc::SYS_rename | libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_truncate
-        )
-    {
+    if flags.is_none() && !super::paths::is_recorded_change(call, place) {
         return;
     }
     let Some(board) = Board::lent().or_else(Board::inherited).filter(Board::has_lock_gaps) else { return };
@@ -214,17 +227,13 @@ pub fn check_for_others(call: Syscall) {
             .max()
             .filter(|_| flags.is_some_and(super::open::is_change));
         super::sleep(end.unwrap_or_default().saturating_sub(calendar()).min(2 * SKEW));
-        let opened = || {
-            rustix::fs::openat(
-                at(place.directory),
-                call.path(place.argument),
-                OFlags::PATH | OFlags::CLOEXEC,
-                Mode::empty(),
-            )
-        };
-        let Some(file) = overwritten_by(call).or_else(|| opened().ok()) else { return Ok(Ok(())) };
-        let (found, _) = find_intruded(&log, &gaps, file.as_fd(), |it| cleared.contains(it))?;
-        Ok(found.map_or(Ok(()), |(gap, at)| gap.report_use(&at)))
+        for file in named_by(call) {
+            if let (Some((gap, at)), _) = find_intruded(&log, &gaps, file.as_fd(), |it| cleared.contains(it))?
+            {
+                return Ok(gap.report_use(&at));
+            }
+        }
+        Ok(Ok(()))
     };
     match crate::outage::patiently(check) {
         Ok(Err(reason)) => crate::script::halt_by(&board, &reason),
@@ -315,20 +324,22 @@ impl Session<'_> {
         board.set_lock_gaps(!all.gaps.is_empty());
     }
 
-    /// Live, before the rank reads or changes what `open` gives.
-    pub(super) fn require_no_intruder(&mut self, open: impl FnOnce() -> Option<OwnedFd>) {
-        self.require_no_intruder_unless(open, |_| false);
+    /// Live, before any change but a write. Merely to open a file is no use of it.
+    pub(super) fn require_no_intruder_for(&mut self, call: Syscall) {
+        let flags = crate::route::place_of(call).and_then(|place| flags_of(call, place));
+        let is_change = flags.is_none_or(|flags| flags & libc::O_TRUNC != 0);
+        self.require_no_intruder_unless(|| if is_change { named_by(call) } else { Vec::new() }, |_| false);
     }
 
-    fn require_no_intruder_unless(
+    pub(super) fn require_no_intruder_unless(
         &mut self,
-        open: impl FnOnce() -> Option<OwnedFd>,
+        open: impl FnOnce() -> Vec<OwnedFd>,
         is_harmless: impl Fn(&mut Self) -> bool,
     ) {
         self.review_borrowed_locks();
         let locked = self.outside.files.table.select(|file| !file.locks.history.gaps.is_empty());
-        let Some(file) = locked.first().and_then(|_| open()) else { return };
-        for fd in locked {
+        let files = if locked.is_empty() { Vec::new() } else { open() };
+        for (file, fd) in files.iter().flat_map(|file| locked.iter().map(move |&fd| (file, fd))) {
             let mut history = std::mem::take(&mut self.outside.files.table[fd].locks.history);
             let is_cleared = |it: &_| history.cleared.contains(it);
             let (found, entry) =
@@ -350,7 +361,7 @@ impl Session<'_> {
             let earlier = input.filter(|it| (it.id, Some(it.version)) != (at.id, version(borrow(fd))));
             earlier.is_some_and(|input| session.holds_input(borrow(fd), &input))
         };
-        self.require_no_intruder_unless(|| reopen(fd, OFlags::PATH).ok(), is_restaged);
+        self.require_no_intruder_unless(|| Vec::from_iter(reopen(fd, OFlags::PATH)), is_restaged);
     }
 
     /// After an open or a read, live or not. A version that the rank had before a failure is not from the gap that followed.

@@ -56,6 +56,7 @@ mod paths;
 pub mod pinned;
 mod read;
 mod read_ahead;
+mod reopening;
 mod rewritten_blocks;
 mod scratch;
 mod script_locks;

@@ -177,9 +177,7 @@ impl Session<'_> {
         for (index, piece) in contents.chunks_mut(MOST_RECORDED).enumerate() {
             is_whole &= self.remember_filling(question, piece, |_, piece| {
                 let at = (index * MOST_RECORDED) as u64;
-                // Our own description can read even if the program's cannot.
-                let read = rustix::io::pread(borrow(fd), &mut *piece, at)
-                    .or_else(|_| rustix::io::pread(reopen(fd, OFlags::RDONLY)?, &mut *piece, at));
+                let read = super::lending::read_at(fd, piece, at);
                 (read == Ok(piece.len()), piece.len())
             });
         }
