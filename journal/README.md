@@ -472,3 +472,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A halt for silent machines came too early](bugs/halt-comes-before-twice-the-failure-timeout.md) | one of two waits lacked its floor |
 | [One failed deposit halted a rank that went on to compute](bugs/one-failed-deposit-halts-a-computing-rank.md) | a clock ran on with nothing to deposit |
 | [The launcher never exited while a store hung](bugs/run-never-ends-with-a-hung-store.md) | its last wait had no limit |
+| [A program that was killed before MPI_Init behind a wrapper was not restarted](bugs/kill-before-init-behind-a-wrapper-is-not-restarted.md) | its script went on without it |
+| [The launcher's lines were taken for a rank's append](bugs/append-lost-to-the-launchers-own-line.md) | an append was left out, or the job halted |
+| [Regrow's look at a file dropped the program's lock](bugs/recovered-rank-drops-its-own-lock.md) | closing any descriptor drops a process's `fcntl` locks |
+| [An append or a deletion missed an outsider's change under a lost lock](bugs/append-under-a-lock-misses-the-intruder.md) | only reads and overwrites were checked |
+| [A rank that started afresh on a spare got its umask and limits](bugs/joined-spare-has-its-own-umask-and-limits.md) | files were readable by all, or the stack overflowed |
