@@ -20,12 +20,8 @@ pub fn bypass_cache(file: BorrowedFd) -> Result<bool> {
     Ok(true)
 }
 
-/// Gives a description on NFS `O_DIRECT` in place of `O_APPEND` for one call. No other process may be using it.
-pub fn without_appending<T>(file: BorrowedFd, call: impl FnOnce() -> T) -> Result<T> {
-    with_flags(file, OFlags::DIRECT, call)
-}
-
-fn with_flags<T>(file: BorrowedFd, wanted: OFlags, call: impl FnOnce() -> T) -> Result<T> {
+/// Gives a description on NFS the flags `wanted` in place of `O_APPEND` and `O_DIRECT`, for one call.
+pub fn with_flags<T>(file: BorrowedFd, wanted: OFlags, call: impl FnOnce() -> T) -> Result<T> {
     let flags = fs::fcntl_getfl(file)?;
     fs::fcntl_setfl(file, flags.difference(OFlags::APPEND | OFlags::DIRECT) | wanted)?;
     let result = call();

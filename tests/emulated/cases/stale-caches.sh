@@ -21,7 +21,11 @@ check() {
     until_said '^rank (1 pread 1: abc\.|1 map 2: mno\.|0 pread 3: abcd|1 show out/new: x/)$' 4
     [ "$(cd /export && cat page mapped log copy printed {older,out}/restart | xargs)" = 'abc. mno. abcd p... pq.. r old new' ]
 
-    on login 'mv job job.old; echo "0 show page" >other'
-    start second "regrow run -k 2 --hosts hosts $patient --job job -- steps other"
+    # Three ranks of one machine append at once, under the name of the last job's directory.
+    on login 'mv job job.old'
+    printf '%s\n' m0:3 'm1:3 spare' 'm2:3 spare' >/export/hosts
+    (echo '* open 1 common wca' && printf '* write 1 x\n%.0s' $(seq 40)) >/export/list
+    start second "regrow run -k 2 --hosts hosts $patient --job job -- steps list"
     finish
+    (($(wc -c </export/common) == 120))
 }

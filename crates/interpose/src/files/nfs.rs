@@ -3,6 +3,7 @@
 use super::change::at;
 use super::location::open_path;
 use super::table::{File, Found, Kind, State};
+use super::writing_through::{system_at, system_for};
 use super::{Place, second_place, show};
 use crate::Session;
 use crate::outage::is_outage;
@@ -78,6 +79,17 @@ pub fn set_appending(call: Syscall) -> Option<Returned> {
     is_regular(file).ok()?.then(|| returned(fcntl_setfl(file, flags - OFlags::DIRECT).map(|()| 0)))
 }
 
+/// Live. Adds `O_DSYNC` to an `openat` for appending on NFS. That keeps an append from being widened to its page.
+pub(super) fn with_exact_appends(call: Syscall) -> Syscall {
+    let (directory, path) = (at(call.int(0)), call.path(1));
+    let is_on_nfs = || system_for(path, |path| system_at(directory, path)) == Ok(NFS_SUPER_MAGIC);
+    if call.int(2) & O_APPEND != 0 && is_on_nfs() {
+        call.with(2, call.args[2] | O_DSYNC as usize)
+    } else {
+        call
+    }
+}
+
 /// Makes an `openat`. Ranks create files with `O_EXCL`, and on NFS 3 such a file has the mode 0 until a second request.
 pub(super) fn open_despite_creation(call: Syscall) -> Returned {
     let (directory, path) = (at(call.int(0)), call.path(1));
@@ -139,20 +151,51 @@ impl Session<'_> {
             && is_regular(borrow(fd)) == Ok(true)
     }
 
-    /// Live: reads or writes a file that [`is_uncached`](Self::is_uncached). `transfer` is told whether the description
-    /// has lost its `O_APPEND` for the call.
-    pub(super) fn transfer_uncached(
+    /// Live, before a file that [`is_uncached`](Self::is_uncached) is read or written.
+    ///
+    /// An append has to go through the cache. Only there does the kernel keep those of one machine apart.
+    pub(super) fn prepare_transfer(&mut self, fd: RawFd) -> Result<()> {
+        flush_stores(borrow(fd)).unwrap_or_else(|errno| {
+            if !self.is_deleted_on_server(fd) {
+                self.halt_unstored(fd, errno)
+            }
+        });
+        if self.outside.files.table[fd].found.flags & O_APPEND == 0 { Ok(()) } else { drop_pages(borrow(fd)) }
+    }
+
+    /// Live: reads such a file.
+    pub(super) fn read_uncached(
         &mut self,
         fd: RawFd,
-        transfer: impl FnOnce(&mut Self, bool) -> Returned,
-    ) -> Returned {
-        let file = borrow(fd);
-        flush_stores(file).unwrap_or_else(|errno| self.halt_unstored(fd, errno));
-        let result = match self.outside.files.table[fd].found.flags & O_APPEND {
-            0 => Ok(transfer(self, false)),
-            _ if self.outside.children.may_be_running() => drop_pages(file).map(|()| transfer(self, false)),
-            _ => regrow_nfs::without_appending(file, || transfer(self, true)),
-        };
-        result.unwrap_or_else(|errno| returned(Err(errno)))
+        buffer: &mut [u8],
+        read: impl Fn(&mut [u8]) -> Result<usize>,
+    ) -> Result<usize> {
+        self.prepare_transfer(fd)?;
+        // The kernel may zero bytes beyond the count, and replay would not.
+        let mut own = vec![0; buffer.len()];
+        let len = match self.outside.files.table[fd].found.flags & O_APPEND != 0
+            && !self.outside.children.may_be_running()
+        {
+            true => regrow_nfs::with_flags(borrow(fd), OFlags::DIRECT, || read(&mut own))?,
+            false => read(&mut own),
+        }?;
+        buffer[..len].copy_from_slice(&own[..len]);
+        Ok(len)
+    }
+
+    /// Live: writes it.
+    pub(super) fn write_uncached(
+        &mut self,
+        fd: RawFd,
+        is_append: bool,
+        write: impl FnOnce(&mut Self) -> Returned,
+    ) -> Result<Returned> {
+        self.prepare_transfer(fd)?;
+        match is_append && self.outside.files.table[fd].found.flags & O_APPEND == 0 {
+            true => regrow_nfs::with_flags(borrow(fd), OFlags::empty(), || {
+                drop_pages(borrow(fd)).map(|()| write(self))
+            })?,
+            false => Ok(write(self)),
+        }
     }
 }

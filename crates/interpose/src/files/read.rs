@@ -265,11 +265,7 @@ impl Session<'_> {
         };
         let mut read = |session: &mut Self| match session.is_uncached(fd) {
             false => returned(read_into(buffer)),
-            true => session.transfer_uncached(fd, |_, _| {
-                // The kernel may zero bytes beyond the count, and replay would not.
-                let mut own = vec![0; buffer.len()];
-                returned(read_into(&mut own).inspect(|&len| buffer[..len].copy_from_slice(&own[..len])))
-            }),
+            true => returned(session.read_uncached(fd, buffer, read_into)),
         };
         let result = read(self);
         if self.outage_in(fd, result).is_none() {

@@ -726,13 +726,14 @@ impl Session<'_> {
         let is_append = appends.unwrap_or(found.flags & libc::O_APPEND != 0);
         let range = if is_append { 0..u64::MAX } else { start..start + bytes.len() as u64 };
         let claims = [Claim { key: found.at.key(), range, action: Action::Write }];
-        let write = |session: &mut Self, lacks_flag: bool| {
-            let appends = if lacks_flag { is_append.then_some(true) } else { appends };
+        let write = |session: &mut Self| {
             let execute = if is_append { Self::execute_change } else { Self::execute_write };
             write_with(|call| execute(session, call, &claims), fd, bytes, at, appends)
         };
-        let result =
-            if self.is_uncached(fd) { self.transfer_uncached(fd, write) } else { write(self, false) };
+        let result = match self.is_uncached(fd) {
+            true => self.write_uncached(fd, is_append, write).unwrap_or_else(|errno| returned(Err(errno))),
+            false => write(self),
+        };
         if !is_append {
             self.follow_write(fd, start, &bytes[..result.max(0) as usize]);
         }

@@ -9,9 +9,17 @@ use regrow_shm::Board;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use std::os::fd::{AsFd, BorrowedFd};
 
-fn needs_sync(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<bool> {
+pub(super) fn system_at(directory: BorrowedFd, path: &[u8]) -> rustix::io::Result<i64> {
     let file = rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    Ok(matches!(regrow_undo::identity::system_of(file.as_fd())?, FUSE_SUPER_MAGIC | NFS_SUPER_MAGIC))
+    regrow_undo::identity::system_of(file.as_fd())
+}
+
+/// The kind of file system that has the file at `path`, or will.
+pub(super) fn system_for(
+    path: &[u8],
+    look: impl Fn(&[u8]) -> rustix::io::Result<i64>,
+) -> rustix::io::Result<i64> {
+    look(path).or_else(|_| look(if path.contains(&b'/') { parent(path) } else { b"." }))
 }
 
 /// Comes before each call, and tells the rank which file system it has to sync.
@@ -63,9 +71,9 @@ pub fn open(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     let flags = flags_of(call, place).filter(|flags| flags & O_ACCMODE != O_RDONLY)? | O_SYNC;
     let directory = if place.directory < 0 { CWD } else { borrow(place.directory) };
     let path = call.path(place.argument);
-    let holder = if path.contains(&b'/') { parent(path) } else { b"." };
-    let look = |path| crate::outage::others::look_before(call, || needs_sync(directory, path));
-    look(path).or_else(|_| look(holder)).ok().filter(|&is| is)?;
+    let system =
+        system_for(path, |path| crate::outage::others::look_before(call, || system_at(directory, path)));
+    matches!(system, Ok(FUSE_SUPER_MAGIC | NFS_SUPER_MAGIC)).then_some(())?;
     let call = match call.number {
         SYS_creat => Syscall { number: SYS_open, ..call.with(2, call.args[1]) },
         _ => call,
