@@ -13,7 +13,7 @@ prepare() {
             NF_CONFIG="$netcdf/bin/nf-config" LDFLAGS="-Wl,-rpath,$netcdf/lib"
 }
 
-check() {
+disturb() {
     printf '%s\n' m0:1 m1:1 m2:1 'm3:1 spare' >/export/hosts
     start first "regrow run -k 2 --hosts hosts $patient --checkpoint-every 5s --archive-every 20s --job job --" \
         'coast --cells 16 --until stop --history disturbed --writers all'
@@ -28,6 +28,10 @@ check() {
     until_said '^hour'
     on m0 touch stop
     finish
+}
+
+check() {
+    disturb
 
     # That one is unprotected, has one writer, and uses no NFS.
     local hours

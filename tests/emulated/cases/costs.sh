@@ -14,7 +14,7 @@ check() {
         [[ $command != *python* ]] || make_package
         calls m0 >/tmp/before
         # The job directory is elsewhere, so that its requests are not counted.
-        on m0 "rm -rf /var/tmp/job; regrow run -n 1 --machines 2 -k 2 $patient --job /var/tmp/job -- $command"
+        on m0 "rm -rf /var/tmp/job; regrow run -n 1 --machines 3 -k 2 $patient --job /var/tmp/job -- $command"
         calls m0 | awk -v name="$command" 'NR == FNR { before[$1] = $2; next }
             $2 > before[$1] { all += $2 - before[$1]; kinds = kinds " " $1 "=" $2 - before[$1] }
             END { print name ": " all + 0 kinds }' /tmp/before - >>/out/counts
