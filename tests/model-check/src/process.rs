@@ -79,7 +79,8 @@ impl Process {
             driver.script =
                 Some(std::mem::take(&mut script).to_vec()).filter(|_| incarnation_id.incarnation > 0);
         }
-        let to_replay = Receipt::all(script).map(|(receipt, _)| match receipt {
+        let own = Receipt::all(script).filter(|(receipt, _)| !matches!(receipt, Receipt::Receiver(_)));
+        let to_replay = own.map(|(receipt, _)| match receipt {
             Receipt::Delivery { source, .. } => source,
             other => panic!("no rank made {other:?}"),
         });
