@@ -12,6 +12,7 @@ Each stream was held and compared by itself. A stream that was behind held up no
 
 A restarted rank withholds new messages, new stdout, its exit and, on new ground, its leases. It lets them go when it has replayed its receipts, and has matched what every receiver has (`protocol/src/machine/hosted_rank/withholding.rs`).
 The daemon makes a receipt for each stream's first bytes, so that a successor knows whom to ask.
+The model check leaves that receipt out of its scenarios of forecasts and of carrying. Their ranks send once, so it hid two deliberate bugs.
 
 [An earlier attempt](diverged-rank-writes.md) feared that this would hang sound jobs. It cannot where the receiver has survived: a predecessor got as far as replay must while that rank lacked the bytes.
 So a stream is let go if its receiver is recovering, or asks for it from within a replay. All are let go if they alone fill the log, which may be smaller than the predecessor's.

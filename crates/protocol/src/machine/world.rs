@@ -292,6 +292,9 @@ pub struct Limits {
     pub batch: u64,
     /// The largest body of a frame of carried receipts.
     pub parcel: u64,
+    /// Whether a stream's first bytes get [a receipt](crate::receipt::Receipt::Receiver). Only the model check turns that off,
+    /// where one message stands for any. See journal/bugs/diverged-replay-reaches-a-survivor.md.
+    pub notes_receivers: bool,
     /// The least and the most that one source may send ahead of what its receiver has taken.
     pub window: Range<u64>,
     /// What all of a receiver's windows should add up to.
@@ -326,6 +329,7 @@ impl Default for Limits {
             piece: 64 << 10,
             batch: 256 << 10,
             parcel: 256 << 10,
+            notes_receivers: true,
             window: 4 << 10..4 << 20,
             windows: 8 << 20,
             receipts_in_flight: 2 << 20,

@@ -15,7 +15,9 @@ use crate::{Destination, ORIGIN};
 impl HostedRank {
     /// Call before bytes that begin at `start` are held. A successor that skips them must know whom to ask.
     pub(super) fn note_receiver(&mut self, to: Destination, start: u64, cx: &Context<impl World>) {
-        if let (Destination::Rank(rank), ORIGIN, true) = (to, start, cx.config.protected) {
+        if let (Destination::Rank(rank), ORIGIN, true) =
+            (to, start, cx.config.protected && cx.config.limits.notes_receivers)
+        {
             self.receipt_replicator.insert(&Receipt::Receiver(rank));
         }
     }
