@@ -23,6 +23,7 @@ use std::time::Duration;
 
 /// How long to search for all the files that have moved, before it is known whether the program will use them again.
 pub(super) const BRIEF: Duration = Duration::from_secs(1);
+const MOST_LIFTS: u32 = 100;
 
 impl Files {
     /// What the latest capture found open, and a restored rank would not find. It continues a sentence that starts
@@ -340,21 +341,31 @@ impl Session<'_> {
     ) -> rustix::io::Result<OwnedFd> {
         let log = &self.outside.files.claims;
         let (note, path) = (log.path(format!("mode-{key:x}").as_bytes()), proc_path(file.as_raw_fd()));
-        let noted = rustix::fs::readlink(&note[..], Vec::new())
-            .ok()
-            .and_then(|mode| mode.to_str().ok()?.parse().ok());
-        let mode = match (reopen(file.as_raw_fd(), flags), noted) {
-            (_, Some(mode)) => mode,
-            (Err(Errno::ACCESS), None) => rustix::fs::fstat(file)?.st_mode & 0o7777,
-            (opened, None) => return opened,
-        };
-        self.recorder.await_lease();
-        let _ = rustix::fs::symlink(mode.to_string(), &note[..]);
-        let opened = rustix::fs::chmod(&path, Mode::from_raw_mode(mode | 0o600)).and_then(|()| {
-            let opened = reopen(file.as_raw_fd(), flags);
-            rustix::fs::chmod(&path, Mode::from_raw_mode(mode)).and(opened)
-        });
-        let _ = rustix::fs::unlink(&note[..]);
-        opened
+        // Other ranks may be doing the same to this file, and put its mode back at any moment.
+        for _ in 0..MOST_LIFTS {
+            let noted = rustix::fs::readlink(&note[..], Vec::new())
+                .ok()
+                .and_then(|mode| mode.to_str().ok()?.parse().ok());
+            let mode = match (reopen(file.as_raw_fd(), flags), noted) {
+                (_, Some(mode)) => mode,
+                (Err(Errno::ACCESS), None) => rustix::fs::fstat(file)?.st_mode & 0o7777,
+                (opened, None) => return opened,
+            };
+            // That would not have refused its owner, so it is not the true mode.
+            if mode & 0o600 == 0o600 {
+                continue;
+            }
+            self.recorder.await_lease();
+            let _ = rustix::fs::symlink(mode.to_string(), &note[..]);
+            let opened = rustix::fs::chmod(&path, Mode::from_raw_mode(mode | 0o600)).and_then(|()| {
+                let opened = reopen(file.as_raw_fd(), flags);
+                rustix::fs::chmod(&path, Mode::from_raw_mode(mode)).and(opened)
+            });
+            let _ = rustix::fs::unlink(&note[..]);
+            if !matches!(opened, Err(Errno::ACCESS)) {
+                return opened;
+            }
+        }
+        Err(Errno::ACCESS)
     }
 }
