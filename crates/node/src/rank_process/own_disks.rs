@@ -55,6 +55,9 @@ pub fn arrive(job: &Job, board: &Board<File>, blocking: &Blocking) {
                 !board.has_real_address(),
             )?)
         })?;
+        if board.incarnation() == 0 {
+            crate::temporary::mark_directories(job.description(), board.rank(), blocking);
+        }
         // This only tells the user early. The look at the end is the one that counts.
         if board.ranks_here() != 0 && lists.follow().is_ok() {
             doubt_about_unproven(&lists, board).inspect(|doubt| board.note_doubt(doubt));
