@@ -502,6 +502,11 @@ impl ArchiveStore for DaemonIo<'_> {
                     return state.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
                 }
                 let rank_process = state.rank_processes.get(&id.rank);
+                if rank_process.is_some_and(|it| it.is_terminated) {
+                    // Every resume would end in the same way, and meanwhile the good archives would be pushed out.
+                    let reason = format!("rank {} has been sent SIGTERM, and may be on its way out", id.rank);
+                    return state.archivist.give_up(archive, reason, true);
+                }
                 let may_lack = rank_process.is_some_and(|it| {
                     it.has_left_unsynced || crate::unsynced::has_unlisted(&it.board) || !it.is_running()
                 });
