@@ -37,7 +37,8 @@ fn with_recorder(
 
 /// A job directory that is missing has been renamed, or its file system is being mounted again.
 pub(crate) fn as_outage_if_away(board: &Board<BorrowedFd>, errno: Errno) -> Errno {
-    let is_away = || rustix::fs::stat(board.undo().strip_suffix(b"/undo").unwrap_or(b"/")).is_err();
+    // An empty directory may be in its place, as a mount point is. Every job directory has this one.
+    let is_away = || rustix::fs::stat([crate::files::parent(&board.undo()), b"/legs"].concat()).is_err();
     if errno == Errno::NOENT && is_away() { Errno::NOTCONN } else { errno }
 }
 
