@@ -360,3 +360,30 @@ fn a_resume_waits_for_a_lock_that_another_process_has_and_a_check_says_so() {
     job.wait_for_growth("out/log2");
     end(job);
 }
+
+#[test]
+fn a_directory_that_was_moved_is_followed_though_another_run_has_its_path() {
+    let program = Program::new("renaming.c", "idle").through("working_apart.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
+    job.wait_for_checkpoints(1).stop_with_archive();
+    shell(
+        &job,
+        "echo first >out/run/name && mv out/run out/first && mkdir out/run && echo second >out/run/name",
+    );
+    job.resume("");
+    let outcome = job.stop();
+    assert!(outcome.file("out/first/mark").exists() && !outcome.file("out/run/mark").exists());
+}
+
+#[test]
+fn another_runs_directory_is_not_taken_for_one_that_is_gone() {
+    let program = Program::new("renaming.c", "idle").through("working_apart.sh");
+    let mut job = Job::run("-n 1 --machines 5 --checkpoint-every 1s", &program);
+    shell(job.wait_for_checkpoints(1), "echo first >out/run/name");
+    job.stop_with_archive();
+    shell(&job, "rm -r out/run && mkdir out/run && echo second >out/run/name");
+    job.assert_refuses("resume job --check", "out/run, which is gone");
+    shell(&job, "echo first >out/run/name");
+    job.resume("");
+    assert_eq!(job.stop().read("out/run/mark"), "ended\n");
+}

@@ -4,6 +4,8 @@
 //! a rank had open was at its path once all ranks stood still. A stop looks at that, and a resume of the copy then tells
 //! the ranks which file is whose.
 
+mod restored;
+
 use crate::identity::FileId;
 use crate::inputs::Needed;
 use crate::locks::HeldLock;
@@ -23,6 +25,8 @@ const TOKEN: &str = "token";
 pub(crate) const COPIES: &str = "copies";
 /// Archives before this cut know the originals of files that are now copies.
 const COPIED_AT: &str = "copied-at";
+/// The latest archive. An earlier one shows that an older backup has been unpacked over the job.
+const PUBLISHED: &str = "published";
 
 /// A file or directory that a rank or its script had open, mapped or as its working directory when it was captured.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,10 @@ pub struct OpenFile {
     /// If the capture has just found it at that path: in which [`mount_namespace`].
     pub(crate) found_in: Option<u64>,
     at_cut: AtCut,
+    /// The seconds of its time of modification at a stop.
+    modified: Option<i64>,
+    /// Of a directory at a stop: some of its newest files, with their lengths.
+    sample: Vec<(Vec<u8>, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +81,8 @@ impl OpenFile {
             needed,
             locks: Vec::new(),
             found_in: None,
+            modified: None,
+            sample: Vec::new(),
             at_cut: AtCut::Unknown,
         }
     }
@@ -93,6 +103,15 @@ impl OpenFile {
     pub fn decode(bytes: &[u8]) -> Option<OpenFile> {
         postcard::from_bytes(bytes).ok()
     }
+}
+
+/// What the job's latest leg shows of the time since an archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Since {
+    /// It ended with that archive.
+    Stopped,
+    Unstarted,
+    RanOn,
 }
 
 /// What has become of an [`OpenFile`] in the copy.
@@ -122,18 +141,39 @@ impl Undo {
     /// Gets a rank's files ready for an archive. Call after its cut. Only if the job `stops` there are they still as then.
     pub fn look_at(&self, files: &[OpenFile], stops: bool) -> io::Result<Vec<OpenFile>> {
         let job = self.job.canonicalize()?;
-        let at_cut = |file: &OpenFile| {
-            let Some(seen) = look(&file.path)? else { return Ok(AtCut::Elsewhere) };
+        let status = |file: &OpenFile| {
+            let Some(seen) = look(&file.path)? else { return Ok(None) };
             let is_same = self.stands_for(FileId::of(seen.file.as_fd())?, file.id);
             let status = if seen.kind.is_file() { seen.true_status()? } else { seen.status()? };
-            io::Result::Ok(status.filter(|_| is_same).map_or(AtCut::Elsewhere, |it| AtCut::of(&it)))
+            io::Result::Ok(status.filter(|_| is_same))
         };
         let look_at = |file: &OpenFile| {
             let path = as_path(&file.path);
             let path = path.strip_prefix(&job).unwrap_or(path).as_os_str().as_bytes().to_vec();
-            Ok(OpenFile { path, at_cut: if stops { at_cut(file)? } else { AtCut::Unknown }, ..file.clone() })
+            if !stops {
+                return Ok(OpenFile { path, ..file.clone() });
+            }
+            let status = status(file)?;
+            let at_cut = status.as_ref().map_or(AtCut::Elsewhere, AtCut::of);
+            let sample =
+                if at_cut == AtCut::Directory { restored::sample(as_path(&file.path)) } else { Vec::new() };
+            Ok(OpenFile {
+                path,
+                at_cut,
+                sample,
+                modified: status.map(|it| it.stx_mtime.tv_sec),
+                ..file.clone()
+            })
         };
         files.iter().map(look_at).collect()
+    }
+
+    /// Call before archive `cut` is made valid.
+    pub fn note_published(&self, cut: u64) -> io::Result<()> {
+        self.set_bound(PUBLISHED, cut).map_err(|error| match error {
+            Error::Io { cause, .. } => cause,
+            other => io::Error::other(other),
+        })
     }
 
     /// Whether these records have been copied, emptied or restored since the job last ran.
@@ -175,33 +215,30 @@ impl Undo {
         Ok([known, lacking])
     }
 
-    fn is_at_stop(&self, cut: u64, files: &[OpenFile], has_run_on: bool) -> Result<bool, Error> {
-        Ok(!has_run_on
-            && self.cuts()?.last() < Some(&cut)
-            && files.iter().all(|it| it.at_cut != AtCut::Unknown))
+    fn is_at_stop(&self, cut: u64, files: &[OpenFile], since: Since) -> Result<bool, Error> {
+        // A monitor goes on writing after the cut of a stop, and so leaves records.
+        let has_stood_still =
+            since == Since::Stopped || since == Since::Unstarted && self.cuts()?.last() < Some(&cut);
+        Ok(has_stood_still && files.iter().all(|it| it.at_cut != AtCut::Unknown))
     }
 
     /// Whether the program's files are copies of those that archive `cut` knows, though these records are not a copy.
-    /// So they are if a directory of a stopped job has been replaced, and nothing that the job had open is missing.
-    pub fn has_copied_files(&self, cut: u64, files: &[OpenFile], has_run_on: bool) -> Result<bool, Error> {
+    pub fn has_copied_files(&self, cut: u64, files: &[OpenFile], since: Since) -> Result<bool, Error> {
         if self.bound(COPIED_AT)?.is_some_and(|copied| cut < copied) {
             return Ok(true);
-        } else if !self.is_at_stop(cut, files, has_run_on)? {
+        } else if !self.is_at_stop(cut, files, since)? {
             return Ok(false);
         }
-        let [files, _] = self.as_taken_up(cut, files)?;
-        let fates = self.find_copies(&files)?.0;
-        Ok(files.iter().any(|it| it.at_cut == AtCut::Directory && fates.contains_key(&it.id))
-            && !fates.values().any(|it| matches!(it, Fate::Missing)))
+        self.are_restored(&self.as_taken_up(cut, files)?[0])
     }
 
     /// [`Undo::check`], for records that are no copy. The job may once have been one that lacked files, or a copy may have
-    /// stood in for it. `has_run_on` says whether the job is known to have gone beyond `cut`.
+    /// stood in for it.
     pub fn check_original(
         &self,
         cut: u64,
         files: &[OpenFile],
-        has_run_on: bool,
+        since: Since,
         on_doubt: OnDoubt,
     ) -> Result<(), Error> {
         self.check(cut, on_doubt)?;
@@ -217,7 +254,7 @@ impl Undo {
             return Err(Error::Copy(doubts));
         }
         // Others may add to a stopped job's logs. But while its directory was away, that may have been a copy of the job.
-        if self.was_moved() && self.is_at_stop(cut, files, has_run_on)? {
+        if self.was_moved() && self.is_at_stop(cut, files, since)? {
             let others = self.find_copies(&known)?.0;
             known.retain(|it| {
                 matches!(it.at_cut, AtCut::File { .. })
@@ -243,13 +280,16 @@ impl Undo {
         &self,
         cut: u64,
         files: &[OpenFile],
-        has_run_on: bool,
+        since: Since,
         on_doubt: OnDoubt,
     ) -> Result<BTreeSet<String>, Error> {
         let mut doubts = self.find_copies(files)?.1;
-        if !self.is_at_stop(cut, files, has_run_on)? {
+        if !self.is_at_stop(cut, files, since)? {
             doubts =
                 ["the job was not stopped at its archive, so its files may have changed since".into()].into();
+        }
+        if on_doubt == OnDoubt::Refuse && self.bound(PUBLISHED)?.is_some_and(|published| published < cut) {
+            return Err(Error::Mixed(cut));
         }
         match self.check(cut, OnDoubt::GoOn) {
             Ok(()) | Err(Error::Tampered(..)) if doubts.is_empty() || on_doubt == OnDoubt::GoOn => Ok(doubts),
@@ -295,7 +335,7 @@ impl Undo {
     }
 
     /// Also says why a file at such a path may be another than the one that was open.
-    fn find_copies(&self, files: &[OpenFile]) -> Result<(Fates, BTreeSet<String>), Error> {
+    pub(crate) fn find_copies(&self, files: &[OpenFile]) -> Result<(Fates, BTreeSet<String>), Error> {
         let (mut fates, mut doubts) = (Fates::new(), BTreeSet::new());
         let (mut by_id, logs) = (BTreeMap::new(), self.common_logs()?);
         for file in files.iter().filter(|it| !it.is_on_own_disk || !self.goes_on_remotely) {

@@ -51,6 +51,11 @@ pub enum Error {
         crate::rollback::some_of(.0, "; ")
     )]
     Outdated(BTreeSet<String>),
+    #[error(
+        "a backup from before archive {0} has been put over the job directory, so the program's files may be of either \
+         time. Nothing has been touched. Remove the job directory and those files, and restore the backup again."
+    )]
+    Mixed(u64),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

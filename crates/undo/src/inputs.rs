@@ -25,7 +25,7 @@ pub const PIECE: u64 = 256 << 20;
 /// Whoever has begun a piece so long ago has failed.
 const ABANDONED_SECONDS: i64 = 120;
 /// A restored rank searches for as long.
-const SEARCH: Duration = Duration::from_secs(10);
+pub(crate) const SEARCH: Duration = Duration::from_secs(10);
 /// A capture searches for as long.
 const BRIEF_SEARCH: Duration = Duration::from_secs(1);
 
@@ -162,33 +162,54 @@ impl Input {
     }
 }
 
+fn open_fresh(path: &Path, flags: OFlags) -> Option<std::os::fd::OwnedFd> {
+    regrow_nfs::refresh(path);
+    let file = fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    regrow_nfs::bypass_cache(file.as_fd()).ok().map(|_| file)
+}
+
 impl Undo {
+    fn version_at(&self, file: &OpenFile, path: &Path) -> Option<(u64, i64, u32)> {
+        let opened = open_fresh(path, OFlags::PATH)?;
+        let now = Input::of(opened.as_fd(), FileId::of(opened.as_fd()).ok()?).ok()?;
+        self.stands_for(now.id, file.id).then_some(now.version)
+    }
+
+    pub(crate) fn is_at(&self, file: &OpenFile, path: &Path) -> bool {
+        self.version_at(file, path).is_some()
+    }
+
+    pub(crate) fn has_contents(&self, path: &Path, input: Input) -> bool {
+        open_fresh(path, OFlags::RDONLY).is_some_and(|it| input.is_in(&self.job, it.as_fd(), 0, |_| false))
+    }
+
+    /// Where `file` has been moved from `path`.
+    pub(crate) fn search_for(
+        &self,
+        path: &Path,
+        file: &OpenFile,
+        patience: Duration,
+        is_it: impl Fn(&Path) -> bool,
+    ) -> Option<PathBuf> {
+        let began = Instant::now();
+        let entries =
+            search::outwards(path.parent().map(Into::into), []).take_while(|_| began.elapsed() < patience);
+        entries
+            .flatten()
+            .find(|entry| entry.inode == file.id.inode && is_it(&entry.path))
+            .map(|entry| entry.path)
+    }
+
     /// Whether a restored rank would find `file`, which was at `path`.
     fn is_there(&self, file: &OpenFile, path: &Path, needed: Needed, patience: Duration) -> bool {
         let Needed { input, is_mapped } = needed;
-        let open = |path: &Path, flags| {
-            regrow_nfs::refresh(path);
-            let file = fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            regrow_nfs::bypass_cache(file.as_fd()).ok().map(|_| file)
-        };
         let is_original = |path: &Path| {
-            let now = open(path, OFlags::PATH)
-                .and_then(|it| Input::of(it.as_fd(), FileId::of(it.as_fd()).ok()?).ok());
-            now.is_some_and(|now| {
-                self.stands_for(now.id, file.id)
-                    && input.is_none_or(|input| !is_mapped || input.version == now.version)
-            })
+            self.version_at(file, path)
+                .is_some_and(|now| input.is_none_or(|input| !is_mapped || input.version == now))
         };
-        let is_copy = |input: Input| {
-            open(path, OFlags::RDONLY).is_some_and(|it| input.is_in(&self.job, it.as_fd(), 0, |_| false))
-        };
-        let is_moved = || {
-            let began = Instant::now();
-            let entries = search::outwards(path.parent().map(Into::into), [])
-                .take_while(|_| began.elapsed() < patience);
-            entries.flatten().any(|entry| entry.inode == file.id.inode && is_original(&entry.path))
-        };
-        is_original(path) || input.is_some_and(is_copy) || is_moved()
+        is_original(path)
+            || input.is_some_and(|input| self.has_contents(path, input))
+            || self.search_for(path, file, patience, is_original).is_some()
     }
 
     /// The first of a rank's `files` that its capture found, and that another process deleted or replaced before `cut`.

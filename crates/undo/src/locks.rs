@@ -36,8 +36,10 @@ impl HeldLock {
 impl Undo {
     /// The first of `files` on which another process has a lock that is in a rank's way.
     pub fn first_locked(&self, files: &[OpenFile], sees_own_disks: bool) -> Option<PathBuf> {
-        let visible = files.iter().filter(|it| !it.is_on_own_disk || sees_own_disks);
-        let mut all = visible.map(|it| (it, self.job.join(as_path(&it.path))));
-        all.find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path))).map(|it| it.1)
+        let all =
+            files.iter().filter(|it| !it.locks.is_empty()).map(|it| (it, self.job.join(as_path(&it.path))));
+        let mut visible =
+            all.filter(|(it, path)| !it.is_on_own_disk || sees_own_disks || self.is_at(it, path));
+        visible.find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path))).map(|it| it.1)
     }
 }

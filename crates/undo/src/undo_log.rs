@@ -7,6 +7,8 @@
 //! A record is written under a name of its own, synced, and then linked to its key. So it is whole or absent, and
 //! of two that race the first stands. A link is atomic on NFS, which an append is not.
 
+mod thinning;
+
 use crate::directory::{self, list};
 use crate::record::{BLOCK, Key, Record};
 use crate::{Error, TALLIES, step};
@@ -217,6 +219,22 @@ impl UndoLog {
             }));
         }
         Ok(keys)
+    }
+
+    /// Nobody may be adding to the undo log. Its tallies go first, since they must never say too much.
+    pub fn remove_records(&self, keys: &[Key]) -> std::result::Result<(), Error> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let mut others = self.keys()?;
+        keys.iter().for_each(|key| _ = others.remove(key));
+        let mut paths = self.tallies().into_iter().chain(keys.iter().map(|&key| self.path_of(key)));
+        let remove = |path: PathBuf| {
+            crate::unless_gone(std::fs::remove_file(&path))?;
+            crate::sync(path.parent().unwrap_or(&path))
+        };
+        paths.try_for_each(remove).map_err(Error::io("remove", &self.path))?;
+        self.sync(&Vec::from_iter(others)).map_err(Error::io("write in", &self.path))
     }
 
     /// Takes the undo log away in one step, since some of its records make no sense without the others.

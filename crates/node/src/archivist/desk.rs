@@ -87,7 +87,7 @@ impl Desk {
                     self.publish(index);
                     continue;
                 }
-                ArchiveTask::Discard { archive, all: true } => self.job.own_archive(archive).remove(),
+                ArchiveTask::Discard { archive, all: true } => self.discard(archive),
                 ArchiveTask::Discard { archive, all: false } => parts
                     .extract_if(.., |&mut (of, _)| of == archive)
                     .try_for_each(|(_, rank)| self.job.own_archive(archive).remove_part(rank)),
@@ -97,6 +97,16 @@ impl Desk {
                 tracing::warn!("cannot delete an archive from {}: {cause}", self.job.path().display());
             }
         }
+    }
+
+    fn discard(&self, archive: u64) -> io::Result<()> {
+        self.job.own_archive(archive).remove()?;
+        let newest = self.job.archives()?.first().map(|it| it.name.number);
+        // Archives that are out of sight may come back.
+        if newest.is_none() && self.job.was_archived() || self.job.is_latest()? != Some(true) {
+            return Ok(());
+        }
+        Undo::in_job(self.job.path()).thin_out(newest).map_err(io::Error::other)
     }
 
     fn prune(&self, kept: &[Archived]) -> io::Result<()> {
@@ -191,7 +201,8 @@ impl Desk {
         let (number, path) = (index.archived.number, self.job.path().display());
         let publish = |_| {
             self.job.require_own()?;
-            Undo::in_job(self.job.path()).begin()?;
+            let undo = Undo::in_job(self.job.path());
+            undo.begin().and_then(|()| undo.note_published(number))?;
             self.job.own_archive(number).publish(index.clone())
         };
         match wait_out(|cause| may_pass(cause) && number > self.discarded.load(Ordering::Relaxed), publish) {

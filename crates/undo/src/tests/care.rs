@@ -606,3 +606,28 @@ fn a_symbolic_link_that_gains_or_loses_a_hard_link_gets_its_time_of_change_back(
         assert_eq!(world.listing(), listing);
     }
 }
+
+#[test]
+fn cuts_without_an_archive_are_thinned_out_and_the_files_still_go_back() {
+    let (mut world, _) = model(false);
+    let before = world.listing();
+    for _ in 0..6 {
+        world.run(&[Write("c", 0, 100), Move("c", "a"), Write("b", 0, 10)]);
+        if world.cut == 3 {
+            world.run(&[Remove("d/e/a")]);
+        }
+        world.pass_cut();
+        world.undo().thin_out(Some(1)).unwrap();
+    }
+    let copies = |cut| {
+        let undo_log = world.undo().undo_log(cut);
+        let records =
+            undo_log.keys().unwrap().into_iter().map(|key| undo_log.open(key).unwrap().unwrap().record);
+        records
+            .filter(|it| matches!(it, crate::record::Record::Whole(_) | crate::record::Record::Block(..)))
+            .count()
+    };
+    assert_eq!([1, 2, 3, 4, 5].map(copies), [2, 0, 1, 0, 2]);
+    world.roll_back(1).unwrap();
+    assert_eq!(world.listing(), before);
+}

@@ -5,10 +5,10 @@ use crate::contact::address;
 use crate::words::{Result, refusal, say};
 use regrow_control::Founder;
 use regrow_job::{Description, JobDir};
-use regrow_undo::copies::OpenFile;
+use regrow_undo::copies::{OpenFile, Since};
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Files that have passed their check.
 pub struct Files {
@@ -22,15 +22,15 @@ pub struct Files {
 }
 
 impl Files {
-    /// It changes nothing. `hosts` are those of the next leg, if they are known. `has_run_on` is about the archive.
+    /// It changes nothing. `hosts` are those of the next leg, if they are known.
     pub fn check(
         job: &JobDir,
         choice: &Choice,
         hosts: &[Founder],
-        has_run_on: bool,
+        since: Since,
         on_doubt: OnDoubt,
     ) -> Result<Files> {
-        let Description { programs, environment, hosts: last_hosts, .. } = job.description();
+        let Description { programs, environment, hosts: last_hosts, home, id, .. } = job.description();
         let are_remote = |hosts: &[Founder]| hosts.iter().any(|host| !address::is_local(host.address.ip()));
         let undo = programs.iter().fold(Undo::in_job(job.path()), |undo, program| {
             let temporary = program.variables.get("TMPDIR").or(environment.get("TMPDIR"));
@@ -47,12 +47,23 @@ impl Files {
         let undo = undo.going_on_remotely(are_remote(next_hosts));
         let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
         let refused = |cause| refusal!("{cause}");
-        if is_copy || undo.has_copied_files(cut, &open, has_run_on).map_err(refused)? {
-            let copy = Some(undo.check_copy(cut, &open, has_run_on, on_doubt).map_err(refused)?);
+        if is_copy || undo.has_copied_files(cut, &open, since).map_err(refused)? {
+            let is_taken =
+                |home: &&PathBuf| JobDir::open(home).is_ok_and(|there| there.description().id != *id);
+            if let Some(home) = home.as_ref().filter(is_taken).filter(|_| on_doubt == OnDoubt::Refuse)
+                && undo.has_other_directory(&open).map_err(refused)?
+            {
+                return Err(refusal!(
+                    "another job is now in {}, and this one's ranks would write to its files, in {}. Nothing was changed. Move that job and its files away, and put the copies in their place.",
+                    home.display(),
+                    programs[0].cwd.display()
+                ));
+            }
+            let copy = Some(undo.check_copy(cut, &open, since, on_doubt).map_err(refused)?);
             return Ok(Files { undo, cut, on_doubt, open, copy });
         }
         let undo = undo.going_on_remotely(are_remote(hosts));
-        undo.check_original(cut, &open, has_run_on, on_doubt).map_err(refused)?;
+        undo.check_original(cut, &open, since, on_doubt).map_err(refused)?;
         Ok(Files { undo, cut, on_doubt, open, copy: None })
     }
 

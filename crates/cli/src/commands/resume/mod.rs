@@ -25,6 +25,7 @@ use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
 use regrow_undo::OnDoubt;
+use regrow_undo::copies::Since;
 use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -61,8 +62,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     refuse_copy_beside_original(&last)?;
     let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
     choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
-    let files =
-        Files::check(&last, &choice, &description.hosts, has_run_on(&last, &survey, &choice), on_doubt)?;
+    let files = Files::check(&last, &choice, &description.hosts, since(&last, &survey, &choice), on_doubt)?;
     choice.older.truncate(description.keep_archives as usize - 1);
     inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
     if !options.no_start {
@@ -117,7 +117,7 @@ fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
             refuse_copy_beside_original(&job)?;
             check_input(&job, on_doubt)?;
             choice.check_build(&job, false)?;
-            let files = Files::check(&job, &choice, &[], has_run_on(&job, &survey, &choice), on_doubt)?;
+            let files = Files::check(&job, &choice, &[], since(&job, &survey, &choice), on_doubt)?;
             if let Some(finding) =
                 inputs::finding(&job, &files, &choice)?.filter(|_| matches!(on_doubt, OnDoubt::Refuse))
             {
@@ -267,8 +267,12 @@ fn is_from_stop(survey: &Survey, choice: &Choice) -> bool {
         && survey.view.roster.archives.kept.last() == Some(&choice.index.archived)
 }
 
-fn has_run_on(last: &JobDir, survey: &Survey, choice: &Choice) -> bool {
-    last.has_started() && !is_from_stop(survey, choice)
+fn since(last: &JobDir, survey: &Survey, choice: &Choice) -> Since {
+    match (is_from_stop(survey, choice), last.has_started()) {
+        (true, _) => Since::Stopped,
+        (false, false) => Since::Unstarted,
+        (false, true) => Since::RanOn,
+    }
 }
 
 fn begin_leg(last: &JobDir, survey: &Survey, choice: &Choice, description: Description) -> Result<JobDir> {
