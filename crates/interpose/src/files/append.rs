@@ -67,7 +67,7 @@ impl Session<'_> {
                 files.claims.subject.clone_from(&files.table[fd].found.at.path);
                 session.claim(Stage::Begun, vec![claim.clone()], None);
                 let written = session.write_leased(fd, &bytes[made.len..], None, flag);
-                if session.is_uncached(fd) {
+                if written < 0 && session.is_uncached(fd) && !session.is_deleted_on_server(fd) {
                     session.halt_if_outage(fd, written);
                 }
                 let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
@@ -117,7 +117,7 @@ impl Session<'_> {
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {
         let is_remote = self.outside.files.table[fd].found.at.host.is_none();
-        self.persist("find the end of a file", |_| true_size_where(borrow(fd), is_remote))
+        self.wait_out("find the end of a file", |session| true_size_where(borrow(fd), is_remote).or_else(|errno| if session.is_deleted_on_server(fd) { Ok(0) } else { Err(errno) }))
     }
 
     /// What an earlier incarnation appended of `bytes`.

@@ -221,6 +221,9 @@ impl Session<'_> {
                 self.halt_for_scratch(fd, errno);
             }
             self.outside.files.table[fd].state = State::Scratch;
+            // No other machine has it, so NFS's cache cannot be stale.
+            let flags = OFlags::from_bits_retain(self.outside.files.table[fd].found.flags as u32);
+            let _ = rustix::fs::fcntl_setfl(borrow(fd), flags - OFlags::DIRECT);
         }
         descriptions.first().into_iter().for_each(|&fd| self.move_mappings_to_scratch(fd, anew.as_ref()));
         anew.into_iter().for_each(|anew| kept.attributes.apply(anew.as_raw_fd()));
@@ -426,8 +429,7 @@ fn is_open_elsewhere(inode: Inode) -> bool {
 
 /// As near to `path` as possible: a scratch file may grow too large for memory, or be linked there.
 fn create(path: &[u8], mut contents: &[u8]) -> rustix::io::Result<OwnedFd> {
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-    let create_in = |directory: &[u8]| rustix::fs::open(directory, flags, Mode::RUSR | Mode::WUSR);
+    let create_in = regrow_nfs::create_nameless;
     let mut directories =
         std::iter::successors(Some(parent(path)), |it| Some(parent(it)).filter(|it| it.len() > 1));
     let file = (directories.find_map(|it| create_in(it).ok()))
