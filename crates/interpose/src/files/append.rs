@@ -117,7 +117,10 @@ impl Session<'_> {
 
     fn end_of_file(&mut self, fd: RawFd) -> u64 {
         let is_remote = self.outside.files.table[fd].found.at.host.is_none();
-        self.wait_out("find the end of a file", |session| true_size_where(borrow(fd), is_remote).or_else(|errno| if session.is_deleted_on_server(fd) { Ok(0) } else { Err(errno) }))
+        self.wait_out("find the end of a file", |session| {
+            true_size_where(borrow(fd), is_remote)
+                .or_else(|errno| if session.is_deleted_on_server(fd) { Ok(0) } else { Err(errno) })
+        })
     }
 
     /// What an earlier incarnation appended of `bytes`.
