@@ -117,6 +117,8 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Output that a replay does not repeat](output-that-differs.md) | stderr is in the receipts, and the digest of stdout is a sum over lines |
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
 | [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
+| [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
+| [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, since nothing can fence them |
 
 ## Scripts, commands and signals
 
@@ -477,3 +479,33 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Regrow's look at a file dropped the program's lock](bugs/recovered-rank-drops-its-own-lock.md) | closing any descriptor drops a process's `fcntl` locks |
 | [An append or a deletion missed an outsider's change under a lost lock](bugs/append-under-a-lock-misses-the-intruder.md) | only reads and overwrites were checked |
 | [A rank that started afresh on a spare got its umask and limits](bugs/joined-spare-has-its-own-umask-and-limits.md) | files were readable by all, or the stack overflowed |
+| [Opening a file made its later reads stale](bugs/opening-a-file-makes-its-later-reads-stale.md) | its digest filled the cache |
+| [Reading ahead made later reads stale](bugs/read-ahead-makes-later-reads-stale-on-nfs.md) | it filled the cache too |
+| [A moved rank followed stale names](bugs/moved-rank-follows-stale-names.md) | only pages were dropped |
+| [A rank that moved back followed stale names](bugs/moved-back-rank-follows-stale-names.md) | its old machine had kept them |
+| [A moved rank met stale pages](bugs/moved-rank-meets-stale-pages.md) | mappings, children and writes were left out |
+| [A survivor read stale bytes beside a moved rank](bugs/survivor-reads-stale-beside-a-moved-rank.md) | only restarted ranks refreshed |
+| [A resume trusted a cached length](bugs/resume-trusts-a-cached-length.md) | the roll-back did not ask the server |
+| [A job directory's name could not be used again](bugs/job-directory-name-cannot-be-used-again.md) | daemons opened the old one |
+| [A truncation that was under way was skipped](bugs/truncation-under-way-is-skipped.md) | the successor saw a cached length |
+| [A rename that was under way was made twice](bugs/rename-under-way-is-made-twice.md) | the successor saw a cached name |
+| [Preallocating zeroed written bytes](bugs/preallocate-zeroes-written-bytes.md) | the C library trusted a cached length |
+| [`MPI_File_set_size` did nothing](bugs/set-size-does-nothing.md) | the client had that length cached |
+| [A collective open gave two files](bugs/mpi-io-opens-two-files-after-a-directory-is-rotated.md) | a renamed directory was still cached |
+| [`MPI_File_delete` missed a file](bugs/delete-misses-a-file-on-nfs-with-protection-off.md) | its absence was cached |
+| [A short read spoilt the buffer](bugs/short-read-on-nfs-spoils-the-buffer-and-the-replay.md) | NFS's padding went into it |
+| [Preallocating failed in a write-only file](bugs/preallocate-fails-in-a-write-only-file.md) | the C library reads first |
+| [A second sync succeeded after a failed one](bugs/second-sync-succeeds-after-a-failed-one.md) | the error was forgotten |
+| [A rename was lost in a short outage](bugs/rename-is-lost-in-a-short-outage.md) | the program got the error |
+| [The next console erased output](bugs/next-console-erases-output.md) | it appended through a stale page |
+| [A returning console erased output](bugs/returning-console-erases-output.md) | the server had dropped its lock |
+| [The job's own write was taken for an outsider's](bugs/own-write-is-taken-for-an-outsiders.md) | its claim ended before it was stored |
+| [A healed link erased later records](bugs/healed-link-erases-later-records.md) | a whole page landed late |
+| [A healed link halted the job](bugs/healed-link-halts-the-job.md) | no repair was tried on NFS |
+| [A late write landed after the end](bugs/late-write-lands-after-the-end.md) | it still can, but now leaves a doubt |
+| [A scratch file moved from NFS to a small disk](bugs/scratch-file-moves-from-nfs-to-a-small-disk.md) | NFS has no `O_TMPFILE` |
+| [A new file was refused to other ranks](bugs/new-file-is-refused-to-other-ranks-on-nfs-3.md) | on NFS 3 it has no mode at first |
+| [A removed log stalled the job](bugs/removed-log-stalls-and-halts-on-nfs.md) | a stale handle was taken for an outage |
+| [Appends on one machine erased each other](bugs/appends-on-one-machine-erase-each-other.md) | direct appends are not kept apart |
+| [A neighbour's mapping erased writes](bugs/neighbours-mapping-erases-writes.md) | its page was written back over direct writes |
+| [A child's short read zeroed its buffer](bugs/childs-short-read-zeroes-its-buffer.md) | NFS's padding went into it |

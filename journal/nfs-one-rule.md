@@ -1,0 +1,39 @@
+# One rule for NFS
+
+## The problem
+
+An independent test on Linux's own NFS server found twenty ways to a stale or erased byte, most with exit code 0. An earlier fix had dropped a restarted rank's pages before its first read.
+That missed names, lengths, mappings, children, writes, survivors, resumes and consoles.
+
+## The decision
+
+**Nothing that a job or Regrow relies on rests in a client's cache,** whether or not a rank has moved. `crates/nfs` has the rule.
+
+- Each regular file gets `O_DIRECT`, for reads too. Only large inputs that are protected against writing stay cached, and so do nameless scratch files.
+- Before a path is used, the server is asked about each of its parts, from the top. Before a length is used, it is asked about the file.
+- In `undo`, `job` and `cli`, clippy refuses the functions of `std::fs` that go round this. It does not cover raw system calls.
+
+With `--protection off` the rule binds MPI-IO and Regrow's own files.
+
+## What else was tried
+
+On Linux 6.1, in `tests/emulated`:
+
+| Option | Result |
+|---|---|
+| Refresh only after a move | Survivors go stale too, once a new neighbour has the file open |
+| `fadvise` | Keeps mapped pages. A turn from cached to direct reading unmaps them, so a mapping is preceded by that |
+| `O_DSYNC` | Writes are exact, but reads stay stale, and `F_SETFL` cannot set it |
+| Refresh only a name's directory | Misses a directory that was renamed |
+| Lock and unlock | Drops every page, but NFS 3 keeps a lost machine's lock |
+| `O_DIRECT` with `RWF_APPEND`, since the kernel refuses it beside `O_APPEND` | **Lost 35 of 180 lines** of three ranks on one machine, as an independent test found. A direct write takes only a shared lock. Appends go through the cache, with `O_DSYNC` |
+| A direct write beside a neighbour's writable mapping | **Lost 122 of 200 bytes**, as the same test found. The mapped page was written back over them. Such a file is now written through that machine's cache. An empty file in `/dev/shm` marks it, and is not removed |
+
+## What remains
+
+- Stores through a mapping, and plain writes by unwatched programs, send whole pages.
+- On NFS 3, two changes of a directory within one tick of the server's clock hid a name in 50 of 400 tries. `lookupcache=none` cured that.
+- Asking about each directory only once between two messages would be cheaper. It was not tried, since a rank can also learn of a name through a lock, a file or a child.
+- One run of `lost-lock` had ended with a needless doubt. [A claim that ended before its write was stored](bugs/own-write-is-taken-for-an-outsiders.md) gives that symptom, but that run was never reproduced.
+
+[Performance](../docs/performance.md) has the cost.
