@@ -509,3 +509,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Appends on one machine erased each other](bugs/appends-on-one-machine-erase-each-other.md) | direct appends are not kept apart |
 | [A neighbour's mapping erased writes](bugs/neighbours-mapping-erases-writes.md) | its page was written back over direct writes |
 | [A child's short read zeroed its buffer](bugs/childs-short-read-zeroes-its-buffer.md) | NFS's padding went into it |
+| [A resume left write-protected inputs writable](bugs/resume-races-for-write-protected-inputs.md) | one rank took another's lifted mode for the true one |
+| [A backup that was unpacked over its job lost records](bugs/backup-unpacked-over-the-job-loses-records.md) | the later archive stayed beside the older files |
+| [Restored output never resumed](bugs/restored-output-never-resumes.md) | only a copy of the job directory made files count as copies |
+| [The backup of a job with a monitor was refused](bugs/backup-of-a-job-with-a-monitor-is-refused.md) | its records passed for a sign that the job had run on |
+| [`SIGTERM` to a rank spoiled every archive](bugs/sigterm-to-a-rank-spoils-every-archive.md) | it was archived while it wrapped up |
+| [Failed archives filled the job directory](bugs/failed-archives-fill-the-job-directory.md) | each attempt kept another copy of the restart file |
+| [A renamed run resumed in another's directory](bugs/renamed-run-resumes-in-a-new-directory.md) | any directory at the old path passed for a copy |
+| [A restart made a directory of `$TMP`](bugs/restart-makes-a-directory-of-tmp.md) | the variable had named a file |
