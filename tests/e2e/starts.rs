@@ -194,3 +194,12 @@ fn a_copy_of_the_program_that_calls_mpi_init_runs_and_cannot_be_restored() {
     job.tell("go").wait_for_line("joined").kill_rank(0);
     job.assert_halts(&["what it did to files was not recorded"]);
 }
+
+#[test]
+fn a_file_that_was_mapped_before_mpi_init_may_be_touched() {
+    let mut job = waiting(r#"exec "$@""#, "mapping");
+    let input = std::fs::File::open(job.tell("go").wait_for_line("joined").path("input")).unwrap();
+    input.set_modified(std::time::UNIX_EPOCH).unwrap();
+    job.kill_rank(0);
+    assert!(job.stop().stdout.ends_with("heard one given nothing\n"));
+}

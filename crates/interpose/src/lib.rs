@@ -238,7 +238,7 @@ impl Session<'_> {
         script::joining::hold_other_threads();
         self.adopt_inherited_files();
         self.adopt_stdin();
-        self.outside.files.early_mappings.adopt();
+        self.adopt_early_files();
         children::pipes::adopt(&self.inherited_descriptors());
         threads::open(entrance);
     }
@@ -268,7 +268,7 @@ impl Session<'_> {
         files::note_beginning_of_replay(now.try_into().unwrap_or_default());
         self.await_servers_for_capture();
         self.keep_script();
-        self.outside.files.early_mappings.note_capture();
+        self.note_early_mappings();
         self.prepare_files_for_capture();
         self.look_at_background();
         self.outside.reluctance = self.find_reluctance();
@@ -290,8 +290,7 @@ impl Session<'_> {
             self.outside.clocks.note_restore();
             self.detach_files();
             self.join_leg();
-            let files = &mut self.outside.files;
-            files.early_mappings.note_restore(files.comes_from_archive());
+            self.replay_early_mappings();
         }
     }
 }

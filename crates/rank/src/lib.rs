@@ -29,7 +29,7 @@ pub use program_buffer::Scattered;
 pub use regrow_interpose::CLOCK_RESOLUTION;
 pub use regrow_protocol::rank::{Address, Pattern, Payload, Request, Status};
 pub use runtime::end_call;
-pub use stack::apart;
+pub use stack::{allow_trampolines, apart, wipe_for_callback};
 
 use program_buffer::ProgramBuffer;
 use regrow_interpose::Patience;

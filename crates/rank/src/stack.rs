@@ -42,10 +42,29 @@ fn map() {
             // SAFETY: this is the lowest part of that mapping, which nothing uses yet.
             let _ = unsafe { mprotect(start, GUARD, MprotectFlags::empty()) };
             BOTTOM.store(start.cast::<u8>().wrapping_add(GUARD), Relaxed);
-            return SIZE.store(size, Relaxed);
+            SIZE.store(size, Relaxed);
+            return allow_trampolines();
         }
     }
     crate::link::die("this rank has no memory for the library's stack")
+}
+
+/// Lets callbacks run code on this stack if the program has loaded anything that asks for that, as the loader does for the
+/// program's own. gfortran puts code there to pass an internal procedure.
+pub fn allow_trampolines() {
+    unsafe extern "C" fn asks(object: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> i32 {
+        // SAFETY: the loader describes an object.
+        let segments =
+            unsafe { std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into()) };
+        segments.iter().any(|it| it.p_type == libc::PT_GNU_STACK && it.p_flags & libc::PF_X != 0).into()
+    }
+    // SAFETY: `asks` only reads, and the stack only gains an access.
+    unsafe {
+        if libc::dl_iterate_phdr(Some(asks), null_mut()) != 0 {
+            let all = MprotectFlags::READ | MprotectFlags::WRITE | MprotectFlags::EXEC;
+            let _ = mprotect(BOTTOM.load(Relaxed).cast(), SIZE.load(Relaxed), all);
+        }
+    }
 }
 
 /// Runs `action` on the library's stack, or where it is if this thread or another is there already.
@@ -90,6 +109,12 @@ fn wipe_below() {
     std::hint::black_box(&mut [0u8; WIPED]);
 }
 
+/// Call before a reduction of the program's, which runs on the library's stack, and may send what it finds there.
+#[inline(never)]
+pub fn wipe_for_callback() {
+    std::hint::black_box(&mut [0u8; 8 * WIPED]);
+}
+
 /// The program may save these on its stack without having used them.
 #[inline]
 fn clear_scratch_registers() {
@@ -99,6 +124,9 @@ fn clear_scratch_registers() {
             asm!(
                 ".irp n, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31",
                 "vpxord xmm\\n, xmm\\n, xmm\\n",
+                ".endr",
+                ".irp n, 0, 1, 2, 3, 4, 5, 6, 7",
+                "kxorw k\\n, k\\n, k\\n",
                 ".endr",
                 clobber_abi("C"),
                 options(nomem, nostack),

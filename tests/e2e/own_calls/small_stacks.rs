@@ -1,4 +1,4 @@
-//! A diverted call keeps within the stack that it was made on.
+//! A diverted call keeps within the stack that it was made on, and the program has the stacks that it would without Regrow.
 
 use regrow_tests::{Job, Program};
 
@@ -7,4 +7,9 @@ fn a_file_can_be_written_from_a_stack_that_has_eight_kib_left() {
     let said = ["coroutine", "thread", "handlers"]
         .map(|how| Job::run("-n 1", &Program::new("small_stacks.c", how)).finish().stdout);
     assert_eq!(said, ["0 bytes changed\n"; 3]);
+}
+
+#[test]
+fn a_reduction_in_fortran_can_pass_an_internal_procedure() {
+    assert_eq!(Job::run("-n 2", &Program::new("internal_op.f90", "")).finish().stdout, "sum 2.0\nsum 2.0\n");
 }

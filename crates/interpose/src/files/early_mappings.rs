@@ -1,69 +1,95 @@
 //! Files that a program behind a script has mapped before `MPI_Init`, and so before recording began.
 //!
-//! A restore maps them again, and replay reads what they hold by then. So it halts if one has changed since the checkpoint.
+//! A restore maps files again, and replay reads what they hold by then. So it halts if one has changed since the checkpoint.
 
 use super::location::open_path;
-use super::table::{Version, version};
-use super::{is_in_system, show};
+use super::show;
+use super::table::{Found, Version, version};
 use crate::Session;
 use rustix::fs::CWD;
 use std::collections::BTreeMap;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct EarlyMappings {
     /// By their paths, as they were at the latest capture.
-    files: BTreeMap<Vec<u8>, Option<Version>>,
+    files: BTreeMap<Vec<u8>, Option<Found>>,
     pub is_replaying: bool,
 }
 
 /// The user's files that this process has mapped, other than code.
 fn mapped() -> Vec<Vec<u8>> {
-    let is_users = |path: &Vec<u8>| !is_in_system(path) && regrow_code::Name::in_path(path).is_none();
+    let is_users =
+        |path: &Vec<u8>| (super::machine::SURROUNDINGS.origin)(path) == regrow_snapshot::Origin::Job;
     let paths = crate::code::mapped_files().into_iter().map(|(.., path)| path);
     paths.filter(is_users).collect()
+}
+
+fn is_as_known(path: &[u8], known: &Option<Found>) -> bool {
+    version_at(path) == known.as_ref().map(|it| it.version)
 }
 
 pub(super) fn version_at(path: &[u8]) -> Option<Version> {
     version(open_path(CWD, path).ok()?.as_fd())
 }
 
-impl EarlyMappings {
-    pub fn adopt(&mut self) {
-        self.files = mapped().into_iter().map(|path| (path, None)).collect();
-    }
-
-    pub fn note_capture(&mut self) {
-        if !self.files.is_empty() && !self.is_replaying {
-            let mapped = mapped();
-            self.files.retain(|path, _| mapped.contains(path));
-            self.files.iter_mut().for_each(|(path, known)| *known = version_at(path));
-        }
-    }
-
-    pub fn note_restore(&mut self, is_from_archive: bool) {
-        if is_from_archive {
-            // They may be copies, whose contents the restore has just checked.
-            self.is_replaying = false;
-            self.note_capture();
-        }
-        self.is_replaying = !self.files.is_empty();
-    }
-}
-
 impl Session<'_> {
+    /// Call once the inherited files are listed.
+    pub(crate) fn adopt_early_files(&mut self) {
+        self.outside.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
+    }
+
+    pub(crate) fn note_early_mappings(&mut self) {
+        let early = &mut self.outside.files.early_mappings;
+        if early.files.is_empty() || early.is_replaying {
+            return;
+        }
+        let (mut files, mapped) = (std::mem::take(&mut early.files), mapped());
+        files.retain(|path, _| mapped.contains(path));
+        for (path, known) in files.iter_mut().filter(|(path, known)| !is_as_known(path, known)) {
+            *known = self.identify_for_script(&show(path), libc::O_RDONLY, 0);
+        }
+        self.outside.files.early_mappings.files = files;
+    }
+
+    /// This process has just been restored.
+    pub(crate) fn replay_early_mappings(&mut self) {
+        if self.outside.files.comes_from_archive() {
+            // They may be copies, whose contents the restore has just checked.
+            self.outside.files.early_mappings.is_replaying = false;
+            self.note_early_mappings();
+        }
+        let early = &mut self.outside.files.early_mappings;
+        early.is_replaying = !early.files.is_empty();
+    }
+
+    /// Whether the path has the file with the same contents, or a copy of it if it is gone. To look would drop a lock.
+    fn is_only_touched(&mut self, found: &Found) -> bool {
+        self.outside.files.table.files().all(|it| it.found.at.id != found.at.id || it.locks.locks.is_empty())
+            && self.find_copy_of_input(found).is_some()
+            && self
+                .find_or_copy(found, Duration::ZERO)
+                .is_some_and(|it| super::path_of(it.as_raw_fd()) == found.at.path)
+    }
+
     /// Call before anything that depends on them may leave the rank.
     pub(super) fn check_early_mappings(&mut self) {
         let early = &mut self.outside.files.early_mappings;
         if !early.is_replaying {
             return;
         }
-        if let Some((path, _)) = early.files.iter().find(|(path, known)| version_at(path) != **known) {
-            self.recorder.halt(format!(
-                "it had mapped {} before MPI_Init, and that has changed since its checkpoint. Map it after MPI_Init",
-                show(path)
-            ));
+        let mut files = std::mem::take(&mut early.files);
+        for (path, known) in files.iter_mut().filter(|(path, known)| !is_as_known(path, known)) {
+            match (version_at(path), known) {
+                (Some(now), Some(found)) if self.is_only_touched(found) => found.version = now,
+                _ => self.recorder.halt(format!(
+                    "it had mapped {} before MPI_Init, and that has changed since its checkpoint. Map it after MPI_Init",
+                    show(path)
+                )),
+            }
         }
-        early.is_replaying = self.recorder.is_in_replay();
+        self.outside.files.early_mappings =
+            EarlyMappings { files, is_replaying: self.recorder.is_in_replay() };
     }
 }

@@ -12,7 +12,7 @@ const VECTOR_STATE: u32 = 0xe7;
 const VECTOR_ROOM: usize = 3072;
 /// What `divert` uses of the program's stack for a call that it only looks at. That stack may have room for no more.
 const FRAME_ROOM: usize = 1536;
-/// What it uses for a sleep, or for a call that has a session. Those frames differ in replay, so the wiped depth is fixed.
+/// What it uses for a sleep, or for a call that has a path or a session. Those frames differ in replay, so the wiped depth is fixed.
 const SESSION_ROOM: usize = 5120;
 
 /// From the `Syscall` up to the program's stack pointer: itself, rbp, the return address and the red zone.
@@ -196,10 +196,11 @@ extern "C" fn divert(call: &mut Syscall) -> u8 {
     if let Some(outcome) = small_stacks::elsewhere(|| deal_with(call)) {
         return outcome;
     }
-    let is_sleep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep);
+    let goes_deep = matches!(call.number, libc::SYS_nanosleep | libc::SYS_clock_nanosleep)
+        || route::place_of(*call).is_some();
     let outcome = deal_with(call);
     let here = &raw const *call as usize - VECTOR_ROOM;
-    if crate::threads::has_entered_from(here - SESSION_ROOM..here) || is_sleep {
+    if crate::threads::has_entered_from(here - SESSION_ROOM..here) || goes_deep {
         wipe_deeply();
     }
     outcome

@@ -99,6 +99,7 @@ impl Reducer {
                 let most = self.item_len().saturating_mul(i32::MAX as usize);
                 for (left, right) in left.chunks(most).zip(right.chunks_mut(most)) {
                     self.as_laid_out(left, right, |left, right, mut count| {
+                        regrow_rank::wipe_for_callback();
                         // SAFETY: the function is not null, and gets `count` items laid out as its datatype
                         // says. An int is the first half of a wide count on a little-endian machine.
                         unsafe {
@@ -183,6 +184,8 @@ pub fn op_create_x(
 
 fn create(function: Callback, commutes: bool, convention: Convention, op: Slot<Op>) -> Result<()> {
     ensure!(!function.is_null(), ERR_ARG, "The operation's function is a null pointer.");
+    // It may be of a library that has been loaded since the start.
+    regrow_rank::allow_trampolines();
     op.create(Op::Program { function, commutes, convention: convention.into() })
 }
 

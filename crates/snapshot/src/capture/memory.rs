@@ -21,8 +21,8 @@ use crate::sys::{USER_TOP, syscall};
 enum Treatment<'a> {
     /// Map it again, and copy the pages that the process has written to its own copy.
     Remap(Backing<'a>),
-    /// Its file is gone or may go, so copy all of it. It comes back with a stand-in.
-    CopyWhole,
+    /// Its file is gone or may go, so copy all of it.
+    CopyWhole(Backing<'a>),
     Refuse(&'static str),
 }
 
@@ -89,7 +89,7 @@ pub fn save(
             options.substitutes.iter().find(|it| it.inode == area.inode && overlaps(&it.addresses));
         let name = substitute.map_or(area.name, |it| &it.path);
         let otherwise = || match is_copied {
-            true => Treatment::CopyWhole,
+            true => Treatment::CopyWhole(Backing::StandIn),
             false => treatment(&Area { name, ..area }, (options.surroundings.origin)(name), open, identities),
         };
         match treatment_if_unlinked(&area, open).unwrap_or_else(otherwise) {
@@ -108,12 +108,12 @@ pub fn save(
                 }
             }
             // A child of `fork` must still share it.
-            Treatment::CopyWhole if area.shared && i32::from(area.protection) & libc::PROT_WRITE != 0 => {
+            Treatment::CopyWhole(_) if area.shared && i32::from(area.protection) & libc::PROT_WRITE != 0 => {
                 writer.record(&mapping(Backing::SharedAnonymous))?;
                 copy_readable(writer, &area, area.start..area.end, false)?;
             }
-            Treatment::CopyWhole => {
-                writer.record(&mapping(Backing::StandIn))?;
+            Treatment::CopyWhole(backing) => {
+                writer.record(&mapping(backing))?;
                 let mut done = area.start;
                 pagemap.for_each_run(area.start..area.end, false, &mut |run| {
                     let before = std::mem::replace(&mut done, run.end)..run.start;
@@ -196,14 +196,18 @@ fn treatment<'a>(
         _ => {}
     }
     let writes_file = shared && i32::from(area.protection) & libc::PROT_WRITE != 0;
-    if !writes_file && origin == Origin::Machine && !is_generated(path) {
-        return Treatment::CopyWhole;
-    } else if !writes_file && let Some(identity) = identities.of_fixed(path) {
+    let is_of_machine = !writes_file && origin == Origin::Machine && !is_generated(path);
+    let can_be_copied = !shared || is_of_machine;
+    if !writes_file && let Some(identity) = identities.of_fixed(path) {
         return Treatment::Remap(Backing::File { path, offset, shared, identity });
     }
     let mut buffer = ArrayVec::new();
     let Some((c_path, status)) = look_up(path, &mut buffer) else {
-        return if shared { Treatment::Refuse("shared memory") } else { Treatment::CopyWhole };
+        return if !can_be_copied {
+            Treatment::Refuse("shared memory")
+        } else {
+            Treatment::CopyWhole(Backing::StandIn)
+        };
     };
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
         return Treatment::Refuse("the memory of a device or GPU");
@@ -212,9 +216,12 @@ fn treatment<'a>(
         return Treatment::Refuse("a shared, writable mapping of a file");
     }
     match identities.of(origin == Origin::Kept, c_path, &status, open) {
+        Ok(identity) if is_of_machine => {
+            Treatment::CopyWhole(Backing::OfMachine { path, offset, shared, identity })
+        }
         Ok(identity) => Treatment::Remap(Backing::File { path, offset, shared, identity }),
-        Err(_) if shared => Treatment::Refuse("a shared mapping of a file that cannot be read"),
-        Err(_) => Treatment::CopyWhole,
+        Err(_) if !can_be_copied => Treatment::Refuse("a shared mapping of a file that cannot be read"),
+        Err(_) => Treatment::CopyWhole(Backing::StandIn),
     }
 }
 

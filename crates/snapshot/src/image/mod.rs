@@ -167,6 +167,13 @@ pub enum Backing<'a> {
     SharedAnonymous,
     /// A private mapping of a [`STAND_IN`] for a file. Pages that the image lacks could not be read, and still cannot.
     StandIn,
+    /// A file of the machine's. It is mapped where it is the same, and is otherwise a [`Backing::StandIn`].
+    OfMachine {
+        path: &'a [u8],
+        offset: u64,
+        shared: bool,
+        identity: FileIdentity,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -157,7 +157,10 @@ fn add_pages(regions: &mut [Region], pages: Pages, contents_end: u64) -> Result<
         Backing::File { shared: true, .. } | Backing::Unlinked { shared: true, .. } | Backing::Shared { .. }
     );
     ensure(!shared, "it has pages in a shared mapping")?;
-    ensure(!pages.are_of_file || matches!(backing, Backing::StandIn), "it has pages for no file")?;
+    ensure(
+        !pages.are_of_file || matches!(backing, Backing::StandIn | Backing::OfMachine { .. }),
+        "it has pages for no file",
+    )?;
     region.pages.push(pages);
     Ok(())
 }

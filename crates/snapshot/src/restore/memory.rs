@@ -29,6 +29,8 @@ pub struct AddressSpace<'a> {
     pub vdso: Vdso,
     /// By path, and whether it is open for writing.
     files: HashMap<(&'a [u8], bool), OwnedFd>,
+    /// `None` if this machine has another, or none.
+    of_machine: HashMap<&'a [u8], Option<OwnedFd>>,
     /// Where each unlinked file is for now, by the number that it is to have.
     unlinked: HashMap<RawFd, RawFd>,
     /// One file for all that need one, and where each begins in it, by its address.
@@ -63,10 +65,20 @@ impl<'a> AddressSpace<'a> {
                 check_mapped(file, &locate(path).map_err(RestoreError::Missing)?, identity)?;
             }
         }
-        let (mut stand_in_offsets, mut len) = (HashMap::new(), 0);
-        for Region { mapping, .. } in
-            image.regions.iter().filter(|it| matches!(it.mapping.backing, Backing::StandIn))
-        {
+        let (mut stand_in_offsets, mut len, mut of_machine) = (HashMap::new(), 0, HashMap::new());
+        for Region { mapping, .. } in &image.regions {
+            let needs_stand_in = match mapping.backing {
+                Backing::OfMachine { path, identity, .. } => {
+                    let open = || {
+                        open_mapped(path, false).ok().filter(|file| FileIdentity::of(file) == Ok(identity))
+                    };
+                    of_machine.entry(path).or_insert_with(|| numbers.move_aside(open()?).ok()).is_none()
+                }
+                backing => matches!(backing, Backing::StandIn),
+            };
+            if !needs_stand_in {
+                continue;
+            }
             stand_in_offsets.insert(mapping.start, len);
             len += mapping.end - mapping.start;
         }
@@ -74,7 +86,7 @@ impl<'a> AddressSpace<'a> {
             .and_then(|file| rustix::fs::ftruncate(&file, len).map(|()| file))
             .doing("create a stand-in")?;
         let (stand_in, vdso) = (numbers.move_aside(stand_in)?, Vdso::prepare(image, numbers)?);
-        Ok(Self { image, vdso, files, unlinked: HashMap::new(), stand_in, stand_in_offsets })
+        Ok(Self { image, vdso, files, of_machine, unlinked: HashMap::new(), stand_in, stand_in_offsets })
     }
 
     /// The file that the captured process was started from.
@@ -128,7 +140,10 @@ impl<'a> AddressSpace<'a> {
         let Mapping { start, end, protection, settings, backing } = region.mapping;
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0, &b"memory"[..]),
-            Backing::StandIn => {
+            Backing::OfMachine { path, offset, shared, .. } if let Some(same) = &self.of_machine[path] => {
+                (if shared { MAP_SHARED } else { MAP_PRIVATE }, same.as_raw_fd(), offset, path)
+            }
+            Backing::StandIn | Backing::OfMachine { .. } => {
                 (MAP_PRIVATE, self.stand_in.as_raw_fd(), self.stand_in_offsets[&start], &b"a stand-in"[..])
             }
             Backing::SharedAnonymous => (MAP_SHARED | MAP_ANONYMOUS, -1, 0, &b"shared memory"[..]),
@@ -150,8 +165,10 @@ impl<'a> AddressSpace<'a> {
             ),
         };
         let (len, protection) = (end - start, u64::from(protection));
+        let stands_in = self.stand_in_offsets.contains_key(&start);
+        let needed = || region.pages.iter().filter(|it| stands_in || !it.are_of_file);
         let while_filling =
-            if region.pages.is_empty() { protection } else { (libc::PROT_READ | libc::PROT_WRITE) as u64 };
+            if needed().next().is_none() { protection } else { (libc::PROT_READ | libc::PROT_WRITE) as u64 };
 
         script
             .on_failure(&format!("{} could not be mapped and filled at {start:#x}", as_path(name).display()));
@@ -168,7 +185,7 @@ impl<'a> AddressSpace<'a> {
         for (_, (advice, _)) in (0..).zip(ADVICE).filter(|(bit, _)| settings.advice >> bit & 1 == 1) {
             script.attempt(libc::SYS_madvise, &[start, len, advice as u64]);
         }
-        for pages in &region.pages {
+        for pages in needed() {
             for done in (0..pages.contents.len).step_by(PIECE as usize) {
                 let (address, len) = (pages.address + done, PIECE.min(pages.contents.len - done));
                 let at = image_offset + pages.contents.at + done;
@@ -189,7 +206,7 @@ impl<'a> AddressSpace<'a> {
         if while_filling != protection {
             script.call(libc::SYS_mprotect, &[start, len, protection]);
         }
-        if matches!(backing, Backing::StandIn) {
+        if stands_in {
             let ends = region.pages.iter().map(|it| it.address + it.contents.len);
             let starts = region.pages.iter().map(|it| it.address).chain([end]);
             for (from, to) in [start].into_iter().chain(ends).zip(starts).filter(|(from, to)| from < to) {

@@ -34,6 +34,8 @@ int main(void) {
   char text[3] = "";
   int changed = make("machine-changed"), deleted = make("machine-deleted");
   char *mapped[] = {mmap(0, 3, PROT_READ, MAP_SHARED, changed, 0), mmap(0, 3, PROT_READ, MAP_PRIVATE, deleted, 0)};
+  char *same = mmap(0, 3, PROT_READ | PROT_WRITE, MAP_PRIVATE, make("machine-same"), 0);
+  same[0] = 'e';
   int stream = connected(SOCK_STREAM), log = connected(SOCK_DGRAM);
   pthread_t thread;
   watchdog();
@@ -47,6 +49,7 @@ int main(void) {
 
   CHECK(read(changed, text, 3) == 2 && !memcmp(text, "ld", 2) && read(deleted, text, 3) == 3 && !memcmp(text, "old", 3));
   for (int i = 0; i < 2; i++) CHECK(madvise(mapped[i], 3, MADV_DONTNEED) == 0 && !strcmp(mapped[i], "old"));
+  CHECK(!strcmp(same, "eld") && madvise(same, 3, MADV_DONTNEED) == 0 && !strcmp(same, "old"));
   struct pollfd polled = {stream, POLLIN};
   CHECK(poll(&polled, 1, 0) == 1 && polled.revents & POLLHUP && send(log, "", 1, MSG_NOSIGNAL) == -1);
   pthread_barrier_wait(&meeting);
