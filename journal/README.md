@@ -220,6 +220,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A write in a handler overran its stack](bugs/write-in-a-handler-overruns-its-stack.md) | a diverted call used over 8 KiB of any stack |
 | [An input that was staged again was not open to Fortran](bugs/restaged-input-is-not-open-to-fortran.md) | its copy was taken only at the next use |
 | [Lookups of names differed in replay](bugs/lookups-differ-in-replay.md) | what the name service did to answer was recorded |
+| [An uninitialised halo halted a replay](bugs/uninitialised-halo-halts-a-replay.md) | Regrow left bytes on the stack that differ in replay |
+| [A mapping of the system's file halted after a restore](bugs/mapped-system-file-halts-after-a-restore.md) | an unchanged file came back as a stand-in |
+| [A callback that passed an internal procedure crashed](bugs/callback-with-an-internal-procedure-crashes.md) | the library's stack was never executable |
+| [A touched input halted a rank that had mapped it before `MPI_Init`](bugs/touched-input-halts-if-mapped-before-init.md) | it was known only by its size and time |
 | [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
 | [A step of the calendar](bugs/calendar-step.md) | it ended a timed wait early |
 | [The log of `tee` ended at the first archive](bugs/tee-stops-at-an-archive.md) | the keeper's thread closed its own descriptors, and those were taken for the program's |
