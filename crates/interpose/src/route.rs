@@ -257,6 +257,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     let listed = files::semaphores::list_opening(call);
     files::note_unseen_reads(call);
+    files::nfs::note_stores(call);
     let file_call = crate::outage::others::FileCall::begin(call);
     let is_send = matches!(call.number, SYS_sendto | SYS_sendmsg | SYS_sendmmsg);
     let result = match kind {

@@ -313,6 +313,10 @@ impl Session<'_> {
         if flags.contains(OFlags::PATH) {
             return Ok(file);
         }
+        // See `nfs::with_exact_appends`.
+        if flags.contains(OFlags::APPEND) && regrow_nfs::is_regular(file.as_fd()) == Ok(true) {
+            flags |= OFlags::from_bits_retain(libc::O_DSYNC as u32);
+        }
         let opened =
             self.open_despite_mode(file.as_fd(), found.at.key(), flags).map_err(|errno| errno.to_string())?;
         if found.flags & libc::O_DIRECT != 0 {

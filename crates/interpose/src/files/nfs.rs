@@ -11,8 +11,8 @@ use crate::route::place_of;
 use crate::syscall::{Returned, Syscall, borrow, failure, returned};
 use libc::*;
 use regrow_nfs::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, is_regular, refresh_at};
-use regrow_shm::clock;
-use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use regrow_shm::{Board, clock};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::{Errno, Result};
 use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use std::time::Duration;
@@ -48,11 +48,39 @@ pub fn refresh_for(call: Syscall) -> Result<()> {
     }
 }
 
-/// The same for a script or a child. No table follows its descriptors, so each is looked at whenever it is used.
+/// There once the job has mapped the file for writing on this computer. A mapped page would be written back over a
+/// direct write, so the file is then written through the cache.
+fn mark_of_stores(file: BorrowedFd) -> Result<String> {
+    let it = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    let job = Board::lent().or_else(Board::inherited).map_or(0, |board| board.job_id());
+    Ok(format!("/dev/shm/regrow-mapped-{job:x}-{}-{}", it.stx_dev_minor, it.stx_ino))
+}
+
+fn is_stored_into(file: BorrowedFd) -> bool {
+    mark_of_stores(file).and_then(rustix::fs::lstat).is_ok()
+}
+
+/// Comes before each call by any process of the job.
+pub fn note_stores(call: Syscall) {
+    let file = borrow(call.int(4).max(0));
+    if call.number == SYS_mmap
+        && call.int(2) & PROT_WRITE != 0
+        && call.int(3) & (MAP_SHARED | MAP_ANONYMOUS) == MAP_SHARED
+        && is_regular(file) == Ok(true)
+    {
+        let _ = mark_of_stores(file)
+            .and_then(|mark| rustix::fs::mknodat(CWD, mark, FileType::RegularFile, Mode::RUSR, 0));
+    }
+}
+
+/// [`refresh_for`] a script or a child. No table follows its descriptors, so each is looked at whenever it is used.
 pub fn prepare_for_others(call: Syscall) -> Result<()> {
     let transfer = |index| {
         for_descriptor(call.int(index), |file| match bypass_cache(file)? {
             false => Ok(()),
+            true if is_stored_into(file) => {
+                drop_pages(file).and(fcntl_setfl(file, fcntl_getfl(file)? - OFlags::DIRECT))
+            }
             true if fcntl_getfl(file)?.contains(OFlags::APPEND) => drop_pages(file),
             true => flush_stores(file),
         })
@@ -70,9 +98,24 @@ pub fn prepare_for_others(call: Syscall) -> Result<()> {
     }
 }
 
+/// Makes a call of a script's or a child's, if `O_DIRECT` would change what that does.
+pub fn answer_for_others(call: Syscall) -> Option<Returned> {
+    let is_read = matches!(call.number, SYS_read | SYS_pread64) && call.int(0) >= 0 && call.args[1] != 0;
+    if !is_read || is_regular(borrow(call.int(0))) != Ok(true) {
+        return set_appending(call);
+    }
+    // The kernel may zero bytes beyond the count.
+    let mut own = vec![0; call.args[2].min(i32::MAX as usize)];
+    let result = call.with(1, own.as_mut_ptr() as usize).with(2, own.len()).execute();
+    // SAFETY: the kernel would have filled this much of the buffer.
+    let given = unsafe { crate::syscall::buffer(call.args[1], result.max(0) as usize) };
+    given.copy_from_slice(&own[..given.len()]);
+    Some(result)
+}
+
 /// Makes an `F_SETFL` that asks for `O_APPEND` and `O_DIRECT` on NFS, which the kernel would refuse. `fdopen` does so, since it
 /// passes on the flags that it finds.
-pub fn set_appending(call: Syscall) -> Option<Returned> {
+fn set_appending(call: Syscall) -> Option<Returned> {
     let is_meant = call.number == SYS_fcntl && call.int(1) == F_SETFL && call.int(0) >= 0;
     let flags = OFlags::from_bits_retain(call.int(2) as u32);
     let file = (is_meant && flags.contains(OFlags::APPEND | OFlags::DIRECT)).then(|| borrow(call.int(0)))?;
@@ -117,7 +160,7 @@ impl Session<'_> {
         let directory = super::parent(&self.outside.files.table[fd].found.at.path);
         self.is_uncached(fd)
             && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
-            && matches!(refresh_at(rustix::fs::CWD, directory), Ok(()) | Err(Errno::NOENT))
+            && matches!(refresh_at(CWD, directory), Ok(()) | Err(Errno::NOENT))
             && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
     }
 
@@ -191,10 +234,15 @@ impl Session<'_> {
         write: impl FnOnce(&mut Self) -> Returned,
     ) -> Result<Returned> {
         self.prepare_transfer(fd)?;
-        match is_append && self.outside.files.table[fd].found.flags & O_APPEND == 0 {
-            true => regrow_nfs::with_flags(borrow(fd), OFlags::empty(), || {
-                drop_pages(borrow(fd)).map(|()| write(self))
-            })?,
+        let file = borrow(fd);
+        match self.outside.files.table[fd].found.flags & O_APPEND == 0 && (is_append || is_stored_into(file))
+        {
+            true => {
+                let result =
+                    regrow_nfs::with_flags(file, OFlags::empty(), || drop_pages(file).map(|()| write(self)))?;
+                // Its receipt will say that it has arrived.
+                self.prepare_transfer(fd).and(result)
+            }
             false => Ok(write(self)),
         }
     }

@@ -411,7 +411,7 @@ pub(super) fn is_mapped_anywhere(inode: Inode) -> bool {
 }
 
 /// Looks at the descriptors of every process that this user may inspect.
-fn is_open_elsewhere(inode: Inode) -> bool {
+pub(super) fn is_open_elsewhere(inode: Inode) -> bool {
     let own = crate::threads::real_pid().to_string();
     let is_other = |path: &std::path::PathBuf| {
         path.file_name()

@@ -186,7 +186,7 @@ impl FileCall {
     /// The call has been made if there is a `result`.
     pub fn finish(self, result: Option<Returned>) -> Returned {
         let call = self.call;
-        let mut result = result.or_else(|| nfs::set_appending(call)).unwrap_or_else(|| call.execute());
+        let mut result = result.or_else(|| nfs::answer_for_others(call)).unwrap_or_else(|| call.execute());
         let is_copy = matches!(call.number, SYS_sendfile | SYS_splice);
         let is_exec = matches!(call.number, SYS_execve | SYS_execveat);
         let outage = |result| {
