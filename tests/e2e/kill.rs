@@ -1,6 +1,8 @@
 //! `regrow kill`: the job finds out for itself, recovers, and says that it was a rehearsal.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Process, Program};
+use rustix::process::Signal;
+use std::time::Duration;
 
 #[test]
 fn a_rank_a_silent_machine_and_a_rack_are_taken_out_and_the_files_are_right() {
@@ -29,6 +31,23 @@ fn a_rank_a_silent_machine_and_a_rack_are_taken_out_and_the_files_are_right() {
     }
     let program = Program::new("files.c", &outcome.rounds().to_string());
     outcome.assert_same_files_as(&Job::run("-n 6 --protection off", &program).finish());
+}
+
+#[test]
+fn an_order_waits_for_machines_that_are_silent_for_less_than_the_failure_timeout() {
+    let mut job = Job::run("-n 5 --machines 5 --failure-timeout 60s", &Program::new("orphans.c", "0"));
+    let status = job.wait_until("redundancy", |status| status.can_lose == 2);
+    job.expect_restart_of(&[0]);
+    let daemons = Vec::from_iter(status.machines.iter().filter_map(|it| Process::find(it.pid?)));
+    assert!(daemons.len() == 5 && daemons.iter().all(|it| it.signal(Signal::STOP)));
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(4));
+        daemons.iter().for_each(|it| _ = it.signal(Signal::CONT));
+    });
+    job.order("kill job --rank 0").ends_with(0);
+    job.wait_for_recovery();
+    job.tell("enough");
+    job.finish();
 }
 
 #[test]

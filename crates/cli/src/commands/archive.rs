@@ -16,7 +16,7 @@ const REST: Duration = Duration::from_secs(1);
 
 pub fn archive(path: &Path) -> Result<i32> {
     let job = JobDir::open(path)?;
-    let survey = Survey::take(&job)?;
+    let survey = Survey::take_patiently(&job)?;
     survey.require_running(&job)?;
     if !job.description().protection {
         return Err(refusal!("the job runs with --protection off, so it has no checkpoints to archive."));

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 pub fn drain(args: &DrainArgs) -> Result<i32> {
     let job = JobDir::open(&args.job)?;
-    let survey = Survey::take(&job)?;
+    let survey = Survey::take_patiently(&job)?;
     survey.require_running(&job)?;
     let names = orders::choose(&survey.view.roster, &args.machines, &args.racks)?;
     if names.is_empty() {

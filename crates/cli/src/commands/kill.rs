@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 pub fn kill(args: &KillArgs) -> Result<i32> {
     let job = JobDir::open(&args.job)?;
-    let survey = Survey::take(&job)?;
+    let survey = Survey::take_patiently(&job)?;
     survey.require_running(&job)?;
     let roster = &survey.view.roster;
 

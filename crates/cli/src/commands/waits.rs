@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub fn waits(question: &Question) -> Result<i32> {
     let job = JobDir::open(&question.job)?;
-    let survey = Survey::take(&job)?;
+    let survey = Survey::take_patiently(&job)?;
     survey.require_running(&job)?;
     let graph = WaitGraph::of(&survey.view.roster, survey.reports.values());
     let deadlock = graph.deadlock().filter(|_| survey.view.state == JobState::Running);

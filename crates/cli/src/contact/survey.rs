@@ -42,6 +42,8 @@ pub struct Survey {
     /// The daemons that would not talk to this command, and why.
     mismatches: BTreeMap<SocketAddr, String>,
     ignores_other_jobs: bool,
+    /// How long the first view may take, if that is longer than usual.
+    patience_for_view: Duration,
     /// How many addresses were called.
     called: usize,
 }
@@ -49,6 +51,12 @@ pub struct Survey {
 impl Survey {
     pub fn take(job: &JobDir) -> Result<Survey> {
         Survey::default().fill(job)
+    }
+
+    /// For a command that needs the job to run. It gives slow machines as long as the job would.
+    pub fn take_patiently(job: &JobDir) -> Result<Survey> {
+        let patience_for_view = job.description().failure_timeout + PATIENCE * FOR_FIRST_VIEW;
+        Survey { patience_for_view, ..Survey::default() }.fill(job)
     }
 
     /// For a job that is expected to be gone, and whose ports others may have taken.
@@ -63,6 +71,7 @@ impl Survey {
         if job.committed_end().is_none() {
             survey.ask(job, &addresses, started, PATIENCE)?;
         } else if addresses.len() <= TRUNK {
+            survey.patience_for_view = Duration::ZERO;
             survey.ask(job, &addresses, started, PATIENCE_AFTER_END)?;
         }
         survey.end.clone_from(&survey.view.roster.end);
@@ -195,6 +204,9 @@ impl Survey {
             news.pursue(&mut client, &self.view, now);
             let awaits_first_view = self.view.roster.ranks.is_empty() && news.is_pending(&self.view);
             let patience = if awaits_first_view { patience * FOR_FIRST_VIEW } else { patience };
+            let is_blind =
+                self.view.roster.ranks.is_empty() && (self.answered.is_empty() || awaits_first_view);
+            let patience = if is_blind { patience.max(self.patience_for_view) } else { patience };
             if now >= patience || (self.is_complete(known.len()) && !news.is_pending(&self.view)) {
                 return Ok(());
             }
