@@ -522,3 +522,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A renamed run resumed in another's directory](bugs/renamed-run-resumes-in-a-new-directory.md) | any directory at the old path passed for a copy |
 | [A restart made a directory of `$TMP`](bugs/restart-makes-a-directory-of-tmp.md) | the variable had named a file |
 | [`regrow kill` said that no machine answers](bugs/orders-give-up-on-slow-machines.md) | it waited 1.4 s, whatever the failure timeout |
+| [A job never ended if `SIGCHLD` was ignored](bugs/ignored-sigchld-hangs-the-job.md) | the kernel discarded the status of each rank |
