@@ -2,6 +2,7 @@
 
 use crate::words::{Result, refusal};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 pub struct Installation {
     pub executable: PathBuf,
@@ -11,7 +12,11 @@ pub struct Installation {
 
 impl Installation {
     pub fn find() -> Result<Installation> {
-        let executable = std::env::current_exe()
+        // Asked once, since the kernel adds " (deleted)" when an upgrade has replaced the file.
+        static EXECUTABLE: LazyLock<std::io::Result<PathBuf>> = LazyLock::new(std::env::current_exe);
+        let executable = EXECUTABLE
+            .as_ref()
+            .cloned()
             .map_err(|cause| refusal!("cannot find the regrow executable: {cause}. Regrow needs /proc."))?;
         let prefix = executable.ancestors().nth(2).unwrap_or(Path::new("/"));
         let (lib, include) = (prefix.join("lib"), prefix.join("include"));

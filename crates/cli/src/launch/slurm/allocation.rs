@@ -17,6 +17,7 @@ pub struct Allocation {
     pub(super) slots: Vec<u32>,
     /// The node that this process is on, if Slurm started it.
     pub(super) this_node: Option<String>,
+    is_heterogeneous: bool,
 }
 
 impl Allocation {
@@ -60,7 +61,9 @@ impl Allocation {
             (Some(array), Some(index)) => format!("{array}_{index}"),
             _ => id.clone(),
         };
-        Ok(Some(Allocation { id, name, nodes, slots, this_node: variable("SLURMD_NODENAME") }))
+        let (this_node, is_heterogeneous) =
+            (variable("SLURMD_NODENAME"), variable("SLURM_HET_SIZE").is_some());
+        Ok(Some(Allocation { id, name, nodes, slots, this_node, is_heterogeneous }))
     }
 
     /// Whether it is no more than the node that this process is on. There is nothing for srun to do then.
@@ -80,6 +83,7 @@ impl Allocation {
     pub fn srun(&self, nodes: &[&str]) -> Command {
         let mut srun = commands::command("srun");
         srun.arg(format!("--jobid={}", self.id)).arg(format!("--nodelist={}", nodes.join(",")));
+        srun.args(self.is_heterogeneous.then_some("--het-group=0"));
         srun.args([format!("--nodes={}", nodes.len()), format!("--ntasks={}", nodes.len())]);
         srun.args(["--ntasks-per-node=1", "--job-name=regrow", "--export=ALL", "--mpi=none", "--quiet"]);
         // By default, or by a site's choice, a dead node, a failed task or an early exit ends the whole step.

@@ -60,7 +60,9 @@ pub struct Standing {
 
 impl Standing {
     pub fn of(allocation: &str) -> Result<Standing> {
-        let line = ask("squeue", &["--noheader", "--jobs", allocation, "--format=%B %L %N"])?;
+        let lines = ask("squeue", &["--noheader", "--jobs", allocation, "--sort=i", "--format=%B %L %N"])?;
+        // A heterogeneous job has one for each component.
+        let line = lines.lines().next().unwrap_or_default();
         let [batch_host, time_left, nodes] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             return Err(refusal!(
                 "Slurm job {allocation} has no nodes any more. Get a new allocation, or unset SLURM_JOB_ID to run without Slurm."

@@ -29,11 +29,16 @@ const STANDBY_LAUNCHERS: usize = 4;
 const MARGIN: Duration = Duration::from_secs(15 * 60);
 /// The code of `regrow stop` when it has done so.
 const STOPPED: i32 = 75;
+const STEP_NAME: &str = "regrow-standby";
+/// With so little time left, the allocation is not kept for other work.
+const LAST_MOMENT: Duration = Duration::from_secs(2 * 60);
 
 #[derive(Debug, Args)]
 pub struct Orders {
     job: PathBuf,
     allocation: String,
+    /// The node that the launcher runs on
+    launcher: String,
     /// The standby launchers, in the order in which they take over
     #[arg(required = true)]
     nodes: Vec<String>,
@@ -55,8 +60,12 @@ impl Allocation {
         if nodes.is_empty() {
             return None;
         }
-        let mut srun = self.lasting_srun(&nodes);
-        srun.arg(regrow).args(["__slurm", "standby-launcher"]).arg(job).arg(&self.name).args(nodes);
+        let mut srun = self.lasting_srun(STEP_NAME, &nodes);
+        srun.arg(regrow)
+            .args(["__slurm", "standby-launcher"])
+            .arg(job)
+            .args([&self.name, this_node])
+            .args(nodes);
         if let Some(log) = regrow_nfs::read_link("/proc/self/fd/2").ok().filter(|path| path.is_file()) {
             srun.arg("--batch-log").arg(log);
         }
@@ -81,7 +90,9 @@ impl Orders {
                 continue;
             };
             let first = self.nodes.iter().find(|node| nodes.contains(node));
-            if nodes.contains(&batch_host) || first.is_none_or(|first| first != me) {
+            // With no batch script, Slurm names the host that asked for the allocation.
+            let is_needless = nodes.contains(&batch_host) || nodes.contains(&self.launcher);
+            if is_needless || first.is_none_or(|first| first != me) {
                 continue;
             }
             if !std::mem::replace(&mut has_taken_over, true) {
@@ -140,6 +151,7 @@ impl Orders {
             Err(cause) => return self.tell(format_args!("cannot run `regrow stop`: {cause}")),
         }
         if self.can_resume() {
+            self.await_other_work();
             self.tell("the job has stopped, and goes back into the queue");
             if let Err(cause) = ask("scontrol", &["requeue", &self.allocation]) {
                 self.tell(cause);
@@ -177,7 +189,25 @@ impl Orders {
         ask("sbatch", &Vec::from_iter(small.split(' ').chain(args.iter().map(String::as_str)))).map(drop)
     }
 
+    /// The script may have started other jobs beside this one, which would end with the allocation.
+    fn await_other_work(&self) {
+        let is_alone = || {
+            let steps = ask("squeue", &["--noheader", "--steps", "--jobs", &self.allocation, "--format=%j"]);
+            steps.is_ok_and(|names| {
+                names.lines().all(|it| ["batch", "extern", "interactive", STEP_NAME].contains(&it.trim()))
+            })
+        };
+        let is_too_late = || {
+            Standing::of(&self.allocation).is_ok_and(|it| it.time_left.is_some_and(|left| left < LAST_MOMENT))
+        };
+        let period = period();
+        while !is_alone() && !is_too_late() {
+            std::thread::sleep(period);
+        }
+    }
+
     fn give_nodes_back(&self, code: i32) {
+        self.await_other_work();
         self.tell(format_args!(
             "the job has ended with code {code}. The rest of the batch script cannot run, so Slurm job {} is cancelled to free its nodes",
             self.allocation

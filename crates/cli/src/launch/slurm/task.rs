@@ -36,8 +36,9 @@ pub fn leave_srun() {
 
 impl Allocation {
     /// An srun whose tasks [leave it](leave_srun). It passes SIGINT on to them, and kills them at SIGTERM.
-    pub(super) fn lasting_srun(&self, nodes: &[&str]) -> Command {
+    pub(super) fn lasting_srun(&self, step_name: &str, nodes: &[&str]) -> Command {
         let mut srun = self.srun(nodes);
+        srun.arg(format!("--job-name={step_name}"));
         // Slurm keeps a task's stderr open for its own messages, so that must not lead to srun. Only a name with the task's
         // number in it is opened on the node, and one in the job directory would fail the step for one node that lacks that.
         let stderr = format!("/dev/shm/regrow-{:016x}", crate::random::new_id().unwrap_or_default());
@@ -48,7 +49,8 @@ impl Allocation {
 
     /// The step that runs a daemon of `job` on each of `machines`.
     pub fn daemons(&self, regrow: &Path, job: &Path, machines: &[Founder], are_new: bool) -> Command {
-        let mut srun = self.lasting_srun(&machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>());
+        let mut srun =
+            self.lasting_srun("regrow", &machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>());
         srun.arg(regrow).args(["__slurm", "daemon"]).arg(job);
         if are_new {
             srun.args(machines.iter().map(|it| format!("{},{},{}", it.name, it.address, it.rack)));
