@@ -527,3 +527,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A job in `srun --pty` was stopped for a failure that never happened](bugs/slurm-interactive-job-is-stopped.md) | the login node was taken for a failed batch host |
 | [A heterogeneous allocation was refused](bugs/slurm-heterogeneous-job-is-refused.md) | `squeue` gives a line for each component |
 | [No lost node came back after an upgrade](bugs/slurm-node-stays-out-after-an-upgrade.md) | the launcher asked again where it was installed |
+| [Tests that failed by chance](bugs/tests-that-failed-by-chance.md) | ignored signals, and two that did not fail again |

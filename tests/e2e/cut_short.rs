@@ -155,6 +155,9 @@ fn known_issue_a_rank_survives_a_failure_just_after_the_status_of_a_command() {
     let mut job = running("WAIT", "stuck");
     let rank = job.tell("go").process_of(1);
     job.wait("the rank to look into its pipe", |_| rank.read("syscall").starts_with(IN_TEE).then_some(()));
+    // Output is held until all earlier receipts are saved, and so that of the status.
+    fs::write(format!("/proc/{}/fd/2", rank.pid), "a mark\n").unwrap();
+    job.wait("the status to be saved", |job| job.stderr().contains("a mark").then_some(()));
     job.kill_rank(1).tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
     assert!(
         !job.has_warned_of("while a child process was running"),
