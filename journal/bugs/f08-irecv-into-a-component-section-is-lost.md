@@ -18,6 +18,9 @@ which the library could not tell from a row of a matrix, and 12 stops with an in
 From version 12 a variable's bounds are passed from 1, and a copy's from 0. With those versions Regrow's module calls other names, which end the job if a copy would be used after the call.
 `MPI_SUBARRAYS_SUPPORTED` is now false for gfortran, so a program that asks takes its other way. That is all that the first script needed to pass, so it gave way to stricter tests.
 
+An independent test of this change found two valid forms that are now refused too: a pointer function's result, and an allocatable dummy of assumed rank, if counted from 0.
+Their descriptors are those of a copy. The refusal stays, since a lost message is worse, and `a(:)` of a pointer to either is accepted.
+
 With an earlier version, or with MPICH's module, a copy cannot be told from an array whose bounds begin at 0, and the message is still lost.
 
 ## Test
