@@ -22,8 +22,10 @@ A restart waits two seconds for the file. So a rank behind a script that starts 
 The C library compares its own `getpid` with the sender of the signal that cancels a thread. To show it the first id would make `pthread_cancel` do nothing after a restore.
 So its own two calls for ids are left alone, and its table of symbols names Regrow's functions for those who look there.
 
-The C library hands real thread ids to the kernel, and the program hands it first ones. Where a number is both, the real one wins, since `pthread_kill` is far commoner than `tgkill`.
+The C library hands real thread ids to the kernel, and the program hands it first ones. A first version let the real one win where a number was both. An independent test showed that this is common on hosts that have booted together: signals went to the wrong thread, and a command's watchdog killed the rank.
+Now a restore, and each later start of a thread or a process, first uses up ids until the kernel has passed the first ones. Only the restored process's own id is given before that. If it is another thread's first id, the main thread means itself by it.
 
 ## What is not kept
 
-`sched_getcpu`, `/proc/cpuinfo`, the topology in `/sys`, network addresses, the listing of `/proc/self/task`, and the ids in the rank's own `/proc/self/status` describe the present computer and process.
+`sched_getcpu`, `/proc/cpuinfo`, the topology in `/sys`, network addresses, and the ids in the rank's own `/proc/self/status` describe the present computer and process.
+So a moved rank cannot bind a socket to the address of its host's name. To resolve that name to the present computer would give packed ranks one address, by which programs tell nodes apart too.

@@ -10,7 +10,8 @@ Less than 100 kB in each second counted as idle.
 
 ## Fix
 
-A process that still has the job's output, and has a file open for writing, is no server. A server that has either is idle only while it writes nothing at all.
+A process that still has the job's output, and has a file open for writing, is no server. A server that has only the output is idle only while it writes to no file.
+A first version counted every write of any server with an open log. An independent test showed that an event loop which wakes itself then held the job.
 
 ## Test
 

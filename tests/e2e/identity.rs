@@ -34,3 +34,13 @@ fn a_script_that_starts_afresh_on_a_smaller_spare_is_told_of_its_first_computer(
         until [ -e go ]; do sleep 0.1; done;";
     assert_keeps_identity(SPARE, script, "await '[ $(grep -c told out) = 6 ]'; lose b; finish");
 }
+
+fn assert_uses_name_after_a_loss(how: &str) {
+    let wrapper = format!("exec {} {how}", Program::new("own_names.c", "").path.display());
+    assert_says_after(":", SPARE, &wrapper, "", "lose b; finish", &["exit 0"]);
+}
+
+#[test]
+fn a_command_never_gets_its_ranks_first_id_and_sees_its_status_change() {
+    assert_uses_name_after_a_loss("child");
+}

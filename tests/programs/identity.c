@@ -1,13 +1,17 @@
 /* Asks in every way what it is called and how large its computer is, before and after the test has moved it. */
 #define _GNU_SOURCE
 #include "testing.h"
-#include <dlfcn.h>
+#include <fcntl.h>
+#include <glob.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 
 enum { ROOM = 4096 };
 static pthread_barrier_t moved;
+static __thread volatile int signals;
+
+static void count(int signal) { signals++; }
 
 static void describe_thread(char *text) {
     char machine[MPI_MAX_PROCESSOR_NAME], host[99], link[99] = "", path[99];
@@ -17,7 +21,13 @@ static void describe_thread(char *text) {
     sprintf(path, "/proc/%d/task/%d/stat", getpid(), gettid());
     REQUIRE(!gethostname(host, 99) && readlink("/proc/thread-self", link, 98) > 0 && !access(path, R_OK), "it is unknown");
     REQUIRE(!sched_getaffinity(gettid(), sizeof cpus, &cpus) && sched_getscheduler(gettid()) >= 0, "its id is refused");
-    REQUIRE(!tgkill(getpid(), gettid(), 0) && !pthread_kill(pthread_self(), SIGWINCH), "it gets no signal");
+    signals = 0, tgkill(getpid(), gettid(), SIGWINCH), pthread_kill(pthread_self(), SIGWINCH);
+    REQUIRE(signals == 2, "it has got %d of its own signals", signals);
+    glob_t found;
+    sprintf(path, "/proc/self/task/%d*", gettid());
+    REQUIRE(!glob(path, 0, NULL, &found), "it is not listed");
+    sprintf(path, "/proc/%d/comm", gettid());
+    REQUIRE(!access(path, R_OK) && !fcntl(1, F_SETOWN_EX, &(struct f_owner_ex){F_OWNER_TID, gettid()}), "its id is unknown");
     sprintf(text, "%s %s %s %ld %ld %lx %ld %ld\n", machine, host, link, syscall(SYS_getpid), syscall(SYS_gettid), cpus.__bits[0],
             sysconf(_SC_NPROCESSORS_ONLN), sysconf(_SC_NPROCESSORS_CONF));
 }
@@ -49,6 +59,7 @@ int main(int argc, char **argv) {
     char before[ROOM] = "", after[ROOM] = "";
     pthread_t thread;
     start(&argc, &argv, argc - 1, "");
+    signal(SIGWINCH, count);
     pthread_barrier_init(&moved, NULL, 2), pthread_create(&thread, NULL, bind_and_compare, NULL), pthread_barrier_wait(&moved);
     describe(before);
     MPI_Barrier(MPI_COMM_WORLD);

@@ -203,8 +203,7 @@ impl Traces<&File> {
                 _ => Kind::Worker,
             };
             let work = (sum(stat, 11, 4), sum(&read("io"), 0, 4));
-            let is_watched_closely = kind == Kind::Server && (is_attached || has_output_file());
-            let written = if is_watched_closely { sum(&read("io"), 2, 2) } else { 0 };
+            let written = if kind == Kind::Server && is_attached { sum(&read("io"), 10, 2) } else { 0 };
             Some(Leftover { name, kind, pid, parent: sum(stat, 1, 1) as u32, pidfd, work, written })
         };
         list("/proc".as_ref()).filter_map(examine).collect()
@@ -232,7 +231,7 @@ struct Leftover {
     pidfd: Option<OwnedFd>,
     /// The ticks of processor time that it and its children have used, and the bytes that they have read and written.
     work: (u64, u64),
-    /// The bytes that it has written, if it is a server that may be working on a file. However few, they keep it from being idle.
+    /// The bytes that it has written to files, if it is a server that still has the job's output. However few, they keep it from being idle.
     written: u64,
 }
 

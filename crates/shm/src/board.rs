@@ -3,7 +3,7 @@
 //! A script is any number of processes, most of them short-lived. So they read and write it without
 //! mapping it, a word at a time.
 
-use crate::{Home, fd};
+use crate::{FirstIds, Home, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use std::ffi::CStr;
@@ -84,9 +84,9 @@ struct Layout {
     cpus: [u64; 16],
     /// Each of the latest families has room here for its number and a digest of its command.
     commands: [[u64; 2]; FAMILIES as usize],
-    rank_ids: [u32; 2],
-    home_len: u32,
-    home: [u8; LONGEST_HOME],
+    /// Each of these two is a length, and then so many bytes.
+    first_ids: [u8; LONGEST_ENCODED],
+    home: [u8; LONGEST_ENCODED],
 }
 
 macro_rules! at {
@@ -106,7 +106,7 @@ pub const PASSING_FENCE_KINDS: usize = 4;
 /// Those before the first table.
 const GLANCED_WORDS: usize = at!(systems) as usize / 4;
 const FAMILIES: u64 = 1024;
-const LONGEST_HOME: usize = 16 << 10;
+const LONGEST_ENCODED: usize = 16 << 10;
 const LONGEST_PATH: usize = 4096;
 const LONGEST_COMPLAINT: usize = 2048;
 
@@ -825,24 +825,32 @@ impl<F: AsFd> Board<F> {
 
     /// The rank's home, and the CPUs of this computer that stand for its own.
     pub fn home(&self) -> Option<(Home, [u64; 16])> {
-        let mut bytes = vec![0; LONGEST_HOME.min(self.word(at!(home_len)) as usize)];
-        rustix::io::pread(&self.0, &mut bytes[..], at!(home)).ok()?;
-        postcard::from_bytes(&bytes).ok()
+        self.decode(at!(home))
     }
 
     pub fn set_home(&self, home: &Home, cpus: [u64; 16]) {
-        let bytes = postcard::to_stdvec(&(home, cpus)).expect("a Vec has room");
-        self.write_despite_limit(&bytes[..bytes.len().min(LONGEST_HOME)], at!(home));
-        self.set_word(at!(home_len), bytes.len() as u32);
+        self.encode(at!(home), &(home, cpus));
     }
 
-    /// The id that a restarted rank shows, and its real one. Otherwise zeros.
-    pub fn rank_ids(&self) -> [i32; 2] {
-        [0, 4].map(|within| self.word(at!(rank_ids) + within) as i32)
+    /// `None` unless the rank has been restarted.
+    pub fn first_ids(&self) -> Option<FirstIds> {
+        self.decode(at!(first_ids))
     }
 
-    pub fn set_rank_ids(&self, ids: [i32; 2]) {
-        self.write_despite_limit(ids.map(i32::to_ne_bytes).as_flattened(), at!(rank_ids));
+    pub fn set_first_ids(&self, ids: &FirstIds) {
+        self.encode(at!(first_ids), ids);
+    }
+
+    fn decode<T: serde::de::DeserializeOwned>(&self, at: u64) -> Option<T> {
+        let mut bytes = vec![0; (LONGEST_ENCODED - 4).min(self.word(at) as usize)];
+        rustix::io::pread(&self.0, &mut bytes[..], at + 4).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    }
+
+    fn encode(&self, at: u64, value: &impl serde::Serialize) {
+        let bytes = postcard::to_stdvec(value).expect("a Vec has room");
+        self.write_despite_limit(&bytes[..bytes.len().min(LONGEST_ENCODED - 4)], at + 4);
+        self.set_word(at, bytes.len() as u32);
     }
 
     /// Whether this incarnation's fence of that kind stands.

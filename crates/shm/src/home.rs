@@ -22,3 +22,22 @@ pub struct Home {
     /// The contents of each of [`HOME_FILES`], where they are known.
     pub files: [Option<Vec<u8>>; HOME_FILES.len()],
 }
+
+/// How a restarted rank is known to its commands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FirstIds {
+    /// When its first process started, in ticks since that machine did.
+    pub start: u64,
+    /// Each first id with the real one, where they differ.
+    pub pairs: Vec<[i32; 2]>,
+}
+
+impl FirstIds {
+    pub fn real(&self, first: i32) -> Option<i32> {
+        self.pairs.iter().find(|pair| pair[0] == first).map(|pair| pair[1])
+    }
+
+    pub fn first(&self, real: i32) -> Option<i32> {
+        self.pairs.iter().find(|pair| pair[1] == real).map(|pair| pair[0])
+    }
+}

@@ -50,7 +50,7 @@ pub use carrying::reader::RingReader;
 pub use carrying::ring::LARGEST as LARGEST_RING;
 pub use daemon_end::{DaemonEnd, Pages, RankFiles};
 pub use holds::{Counts, Hold, Moment};
-pub use home::{HOME_FILES, Home};
+pub use home::{FirstIds, HOME_FILES, Home};
 pub use layout::{HUGE_PAGE, LOG_START, MAPPED_AHEAD, SMALL_PAGE, Setup};
 pub use rank_end::{RankEnd, wake_self};
 pub use record::{Record, Span};

@@ -66,6 +66,7 @@ impl Link {
             // SAFETY: any other message comes from the script, which has now finished.
             unsafe { restore::take_over(message) };
             crate::revived::forget_all();
+            crate::revived::skip_ids(|| linked().map(|thread| thread.past.first_tid));
             for other in linked().filter(|other| !ptr::eq(*other, &self.thread)) {
                 // SAFETY: only the main thread runs so far, and each of the others is started once.
                 if unsafe { other.context.spawn(other.pointer) }.is_err() {

@@ -2,6 +2,7 @@
 //!
 //! Nothing here allocates, since threads are saved and revived while others are parked.
 
+use crate::procfs;
 use crate::sys::{self, syscall};
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
@@ -25,7 +26,7 @@ fn entries() -> impl Iterator<Item = &'static Entry> {
 
 /// A thread takes this from its capture to its revival.
 pub(crate) struct Past {
-    first_tid: i32,
+    pub first_tid: i32,
     times: Times,
 }
 
@@ -76,6 +77,43 @@ pub fn first_tid(tid: i32) -> i32 {
 /// The inverse of [`first_tid`].
 pub fn real_tid(first: i32) -> i32 {
     permute(first, || entries().map(|it| (it.first_tid.load(SeqCst), it.tid.load(SeqCst))))
+}
+
+/// The present tids of the threads that the restore has revived.
+pub fn tids() -> impl Iterator<Item = i32> {
+    entries().map(|it| it.tid.load(SeqCst))
+}
+
+/// Uses up ids until the kernel is not about to give out any of the `reserved`. Signals must be blocked.
+///
+/// The C library passes real ids to the kernel, and the program first ones. No number may be both.
+pub fn skip_ids<I: Iterator<Item = i32>>(reserved: impl Fn() -> I) {
+    /// Others may take so many before the caller takes one.
+    const MARGIN: i32 = 256;
+    let mut text = [0; 16];
+    let len =
+        procfs::open(c"/proc/sys/kernel/ns_last_pid").and_then(|file| rustix::io::read(file, &mut text[..]));
+    let mut last = len.and_then(|len| procfs::decimal(text[..len].trim_ascii())).ok().map(|it| it as i32);
+    while let Some(id) = last.filter(|&last| reserved().any(|id| (last + 1..=last + MARGIN).contains(&id))) {
+        // The kernel may have begun again from its lowest.
+        last = use_up_id().filter(|&next| next > id);
+    }
+}
+
+/// Starts a process that ends at once, and sends no signal as it does.
+fn use_up_id() -> Option<i32> {
+    let child: i64;
+    // SAFETY: this thread is suspended until the child has exited, which touches no memory.
+    unsafe {
+        std::arch::asm!(
+            "syscall", "test rax, rax", "jnz 2f", "mov eax, {exit}", "syscall", "2:",
+            exit = const libc::SYS_exit,
+            inlateout("rax") libc::SYS_clone => child,
+            in("rdi") i64::from(libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES), in("rsi") 0,
+            lateout("rcx") _, lateout("r11") _,
+        );
+        (child > 0 && syscall!(SYS_wait4, child, 0, libc::__WALL, 0).is_ok()).then_some(child as i32)
+    }
 }
 
 /// Completes `pairs` to a permutation. So a new thread whose tid is an older one's first gets one that nobody shows.

@@ -1,117 +1,128 @@
-//! The commands of a restarted rank know it by its first id, as in `ps -p PID`, `/proc/PID/status` and `$PPID`.
+//! The commands of a restarted rank know it and its threads by their first ids, as in `ps -p PID`, `/proc/PID/status` and `$PPID`.
 //!
-//! Whatever has that id on this computer is hidden from them.
+//! No command gets such an id, and whatever else has one on this computer is hidden from them.
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+use super::home::{open_as, renew};
 use super::procfs::{edit_stat, id_in};
+use crate::children::without_signals;
 use crate::files::{flags_of, path_of};
 use crate::route::{self, place_of};
-use crate::syscall::{Returned, Syscall, buffer};
-use crate::threads::real_pid;
+use crate::syscall::{Returned, Syscall, borrow};
+use crate::undoing::others::is_child;
 use libc::*;
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use regrow_shm::{Board, FirstIds, fd};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// The rank's first id, and its real one.
-static IDS: [AtomicI32; 2] = [const { AtomicI32::new(0) }; 2];
+/// Whether any of the rank's ids has changed.
+static HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
+
+// Whether the call has real ids already.
+thread_local!(static IS_TRANSLATED: Cell<bool> = const { Cell::new(false) });
 
 /// Call as a program starts. A copy of the rank inherits what the rank has found.
 pub fn watch() {
-    if let Some(board) = regrow_shm::Board::lent().or_else(regrow_shm::Board::inherited) {
-        IDS.iter().zip(board.rank_ids()).for_each(|(kept, id)| kept.store(id, Relaxed));
-    }
+    let ids = Board::lent().or_else(Board::inherited).and_then(|board| board.first_ids());
+    HAVE_CHANGED.store(ids.is_some_and(|ids| !ids.pairs.is_empty()), Relaxed);
 }
 
-/// `None` unless this is a command, and the two differ.
-fn ids() -> Option<[i32; 2]> {
-    let [first, real] = IDS.each_ref().map(|id| id.load(Relaxed));
-    (first != real && crate::undoing::others::is_child()).then_some([first, real])
+/// `None` unless this is a command of such a rank.
+fn ids() -> Option<FirstIds> {
+    (HAVE_CHANGED.load(Relaxed) && is_child()).then(|| Board(borrow(fd::LENT_BOARD)).first_ids())?
 }
 
-/// A command that has been given the first id itself, or whose child has, means that process by it.
+/// Comes before the rank or a command starts a thread or a process.
+pub fn spare_first_ids() -> Option<Returned> {
+    let ids = HAVE_CHANGED.load(Relaxed).then(|| Board::lent().or_else(Board::inherited)?.first_ids())??;
+    let _lifted = crate::lift_limits();
+    without_signals(|| regrow_snapshot::revived::skip_ids(|| ids.pairs.iter().map(|pair| pair[0])));
+    None
+}
+
 pub fn with_real_id(mut call: Syscall) -> Syscall {
-    let Some([first, real]) = ids() else { return call };
-    let is_own = || first == real_pid() || crate::script::parent_of(first as u32) == Some(real_pid() as u32);
-    let arguments = super::ids::arguments_with_ids(call);
-    call.args[arguments]
-        .iter_mut()
-        .filter(|id| **id as i32 == first && !is_own())
-        .for_each(|id| *id = real as usize);
+    for at in super::ids::arguments_with_ids(call) {
+        call.args[at] =
+            ids().and_then(|ids| ids.real(call.int(at))).map_or(call.args[at], |real| real as usize);
+    }
     call
 }
 
 pub fn answer(call: Syscall) -> Option<Returned> {
-    answer_with(call, ids()?)
+    (HAVE_CHANGED.load(Relaxed) && is_child()).then(|| translate(call).or_else(|| show(call)))?
 }
 
+/// Makes a call that has a first id.
 #[inline(never)]
-fn answer_with(call: Syscall, [first, real]: [i32; 2]) -> Option<Returned> {
-    let translated = with_real_id(call);
-    match call.number {
-        _ if translated.args != call.args => return Some(route::make(translated)),
-        SYS_getppid => return (call.execute() == real.into()).then_some(first.into()),
-        SYS_getdents64 if path_of(call.int(0)) == b"/proc" => return list(call, [first, real]),
-        _ => {}
+fn translate(call: Syscall) -> Option<Returned> {
+    if IS_TRANSLATED.take() {
+        return None;
     }
+    let make = |call| {
+        IS_TRANSLATED.set(true);
+        let result = route::make(call);
+        IS_TRANSLATED.set(false);
+        Some(result)
+    };
+    let Some(place) = place_of(call) else {
+        return Some(with_real_id(call)).filter(|real| real.args != call.args).and_then(make);
+    };
+    // The path of a directory that is open has real ids.
+    let path = call.path(place.argument).iter().any(u8::is_ascii_digit).then(|| absolute_path(call))??;
+    let (id, rest) = id_in(&path, b"/proc/")?;
+    let (ids, thread) = (ids()?, id_in(rest, b"/task/"));
+    let real = |id| ids.real(id).unwrap_or(id);
+    let (task, rest) =
+        thread.map_or((String::new(), rest), |(tid, rest)| (format!("/task/{}", real(tid)), rest));
+    let real = [format!("/proc/{}{task}", real(id)).as_bytes(), rest, b"\0"].concat();
+    (real[..real.len() - 1] != path).then(|| make(call.with(place.argument, real.as_ptr() as usize)))?
+}
+
+fn absolute_path(call: Syscall) -> Option<Vec<u8>> {
     let place = place_of(call)?;
-    let path = match call.path(place.argument) {
+    Some(match call.path(place.argument) {
         path if place.directory == AT_FDCWD || path.starts_with(b"/") || path.is_empty() => path.to_vec(),
         path => [&path_of(place.directory)[..], b"/", path].concat(),
-    };
-    let (pid, rest) = id_in(&path, b"/proc/")?;
-    if pid == first {
-        let path = [format!("/proc/{real}").as_bytes(), rest, b"\0"].concat();
-        return Some(route::make(call.with(place.argument, path.as_ptr() as usize)));
-    }
-    flags_of(call, place)?;
-    let show = |id: &str| (id.parse() == Ok(real)).then(|| first.to_string());
-    match rest {
-        b"/stat" => super::home::open_as(call, &|line| {
-            edit_stat(line, |field, id| matches!(field, 1 | 4).then(|| show(id))?)
-        }),
-        b"/status" => super::home::open_as(call, &|text| {
-            let edit = |line: &str| {
-                let (name, id) =
-                    line.split_once(":\t").filter(|it| ["Tgid", "Pid", "PPid"].contains(&it.0))?;
-                Some(format!("{name}:\t{}", show(id)?))
-            };
-            let lines = str::from_utf8(text).ok()?.lines();
-            Some(String::from_iter(lines.map(|line| edit(line).unwrap_or_else(|| line.into()) + "\n")).into())
-        }),
-        _ => None,
+    })
+}
+
+/// Makes a call whose answer may have a real id.
+#[inline(never)]
+fn show(call: Syscall) -> Option<Returned> {
+    match call.number {
+        SYS_getppid => ids()?.first(call.execute() as i32).map(Into::into),
+        SYS_read | SYS_pread64 | SYS_readv => renew(call, &show_contents),
+        SYS_getdents64 if path_of(call.int(0)) == b"/proc" => {
+            let ids = ids()?;
+            crate::script::ids::check(&Board(borrow(fd::LENT_BOARD)), call, None);
+            super::listing::renumber(call, |id| {
+                ids.first(id).or_else(|| ids.real(id).is_none().then_some(id))
+            })
+        }
+        _ => {
+            let path = flags_of(call, place_of(call)?).and_then(|_| absolute_path(call))?;
+            matches!(id_in(&path, b"/proc/")?.1, b"/stat" | b"/status")
+                .then(|| open_as(call, &path, &show_contents))?
+        }
     }
 }
 
-/// `getdents64` in `/proc`. Each entry has its length at byte 16, and its name from byte 19.
-fn list(call: Syscall, [first, real]: [i32; 2]) -> Option<Returned> {
-    /// The rank's entry may grow by this much.
-    const GROWTH: usize = 8;
-    let room = (call.args[2] as u32 as usize).checked_sub(GROWTH)?;
-    crate::script::ids::check(&regrow_shm::Board::lent()?, call, None);
-    let mut shown = Vec::new();
-    while shown.is_empty() {
-        let result = call.with(2, room).execute();
-        if result <= 0 {
-            return Some(result);
-        }
-        // SAFETY: the kernel has just filled this.
-        let mut rest = &*unsafe { buffer(call.args[1], result as usize) };
-        while let Some(head) = rest.first_chunk::<19>() {
-            let entry = rest.split_off(..usize::from(u16::from_ne_bytes([head[16], head[17]])))?;
-            match id_in(entry[19..].split(|&byte| byte == 0).next()?, b"").map(|(id, _)| id) {
-                Some(id) if id == first => {}
-                Some(id) if id == real => {
-                    let mut entry = [&head[..], first.to_string().as_bytes()].concat();
-                    let len = (entry.len() + 1).next_multiple_of(8);
-                    entry.resize(len, 0);
-                    entry[16..18].copy_from_slice(&(len as u16).to_ne_bytes());
-                    shown.extend(entry);
-                }
-                _ => shown.extend(entry),
-            }
-        }
+/// Puts first ids into a `stat` or a `status`.
+fn show_contents(text: &[u8]) -> Option<Vec<u8>> {
+    let ids = ids()?;
+    let show = |id: &str| ids.first(id.parse().ok()?).map(|first| first.to_string());
+    if !text.starts_with(b"Name:") {
+        let is_ranks = show(str::from_utf8(text.split(|&byte| byte == b' ').next()?).ok()?).is_some();
+        return edit_stat(text, |field, id| match field {
+            1 | 4 => show(id),
+            _ => (field == 22 && is_ranks).then(|| ids.start.to_string()),
+        });
     }
-    // SAFETY: the kernel would have been free to fill this much.
-    unsafe { buffer(call.args[1], shown.len()) }.copy_from_slice(&shown);
-    Some(shown.len() as Returned)
+    let edit = |line: &str| {
+        let (name, id) = line.split_once(":\t").filter(|it| ["Tgid", "Pid", "PPid"].contains(&it.0))?;
+        Some(format!("{name}:\t{}", show(id)?))
+    };
+    let lines = str::from_utf8(text).ok()?.lines();
+    Some(String::from_iter(lines.map(|line| edit(line).unwrap_or_else(|| line.into()) + "\n")).into())
 }

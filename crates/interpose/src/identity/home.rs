@@ -1,7 +1,7 @@
 //! The rank, its script and its commands see the name and the size of the rank's first computer.
 
 use crate::session::Question;
-use crate::syscall::{Returned, Syscall, failure};
+use crate::syscall::{Returned, Syscall, borrow, failure};
 use crate::{Session, files, route};
 use libc::{O_ACCMODE, O_CLOEXEC, O_DIRECTORY, O_PATH, O_RDONLY};
 use regrow_shm::{Board, HOME_FILES, Home};
@@ -10,6 +10,9 @@ use rustix::fs::MemfdFlags;
 use std::borrow::Cow;
 use std::os::fd::IntoRawFd;
 use std::sync::OnceLock;
+
+/// Begins the name of a file in memory that stands for another.
+const COPY_OF: &[u8] = b"as-at-first:";
 
 static OF_RANK: OnceLock<Home> = OnceLock::new();
 
@@ -49,20 +52,35 @@ pub fn show_name(call: Syscall, result: Returned) -> Returned {
 pub fn open(call: Syscall) -> Option<Returned> {
     let place = route::place_of(call)?;
     let index = HOME_FILES.iter().position(|path| path.as_bytes() == call.path(place.argument))?;
-    open_as(call, &|_| get()?.0.files[index].clone())
+    open_as(call, call.path(place.argument), &|_| get()?.0.files[index].clone())
 }
 
-/// Makes a call that opens a small file of the system's for reading. `show` may put other contents in place of its own.
+/// Makes a call that opens the small file at `path` for reading. `show` may put other contents in place of its own.
 #[inline(never)]
-pub fn open_as(call: Syscall, show: &impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Returned> {
+pub fn open_as(call: Syscall, path: &[u8], show: &impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Returned> {
     let place = route::place_of(call)?;
     let flags =
         files::flags_of(call, place).filter(|it| it & (O_ACCMODE | O_PATH | O_DIRECTORY) == O_RDONLY)?;
-    let real = crate::script::read_at(place.directory, call.path(place.argument));
+    let real = crate::script::read_at(path);
     let Some(shown) = show(&real).filter(|shown| *shown != real) else { return Some(call.execute()) };
     let _lifted = crate::lift_limits();
     let flags = if flags & O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
-    let copy = rustix::fs::memfd_create("as-at-first", flags)
+    let copy = rustix::fs::memfd_create([COPY_OF, path].concat(), flags)
         .and_then(|copy| rustix::io::pwrite(&copy, &shown, 0).map(|_| copy));
     Some(copy.map_or_else(|errno| failure(errno.raw_os_error()), |copy| copy.into_raw_fd().into()))
+}
+
+/// Comes before a read. The kernel makes a file about a process anew whenever it is read from its start, and so must a copy be.
+/// The result is the call's, if the file has gone.
+pub fn renew(call: Syscall, show: &impl Fn(&[u8]) -> Option<Vec<u8>>) -> Option<Returned> {
+    let copy = borrow(Some(call.int(0)).filter(|&fd| fd >= 0)?);
+    let offset =
+        if call.number == libc::SYS_pread64 { call.args[3] as u64 } else { rustix::fs::tell(copy).ok()? };
+    let name = (offset == 0).then(|| files::path_of(call.int(0)))?;
+    let path = name.strip_prefix(b"/memfd:")?.strip_prefix(COPY_OF)?.strip_suffix(b" (deleted)")?;
+    super::procfs::id_in(path, b"/proc/")?;
+    let _lifted = crate::lift_limits();
+    let Some(shown) = show(&crate::script::read_at(path)) else { return Some(failure(libc::ESRCH)) };
+    let renewed = rustix::io::pwrite(copy, &shown, 0).and_then(|len| rustix::fs::ftruncate(copy, len as u64));
+    renewed.err().map(|errno| failure(errno.raw_os_error()))
 }

@@ -7,8 +7,9 @@ use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall};
 use crate::threads::{self, real_pid};
+use regrow_shm::FirstIds;
 use regrow_snapshot::owners::present_tid;
-use regrow_snapshot::revived::{first_tid, real_tid};
+use regrow_snapshot::revived::{self, first_tid, real_tid};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
@@ -115,7 +116,38 @@ pub extern "C" fn getpid() -> libc::pid_t {
 #[unsafe(no_mangle)]
 pub extern "C" fn gettid() -> libc::pid_t {
     let tid = rustix::thread::gettid().as_raw_pid();
-    if threads::is_rank() { swap_main(first_tid(tid)) } else { tid }
+    if threads::is_rank() { shown_tid(tid) } else { tid }
+}
+
+pub(super) fn shown_tid(real: i32) -> i32 {
+    swap_main(first_tid(real))
+}
+
+pub(super) fn first_ids() -> FirstIds {
+    /// So many fit on the board.
+    const MOST: usize = 2000;
+    let tids = [real_pid()].into_iter().chain(revived::tids().filter(|&tid| tid != real_pid()));
+    let pairs = tids.map(|tid| [shown_tid(tid), tid]).filter(|[first, real]| first != real);
+    FirstIds { start: START.load(Relaxed), pairs: pairs.take(MOST).collect() }
+}
+
+pub(super) fn is_thread(tid: i32) -> bool {
+    crate::syscall::raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0
+}
+
+/// The `fcntl` that says who gets a descriptor's signals.
+pub(super) fn set_owner(call: Syscall) -> Option<Returned> {
+    const F_SETOWN_EX: i32 = 15;
+    match call.int(1) {
+        libc::F_SETOWN if threads::is_rank() => {
+            Some(call.with(2, meant_thread(call.int(2)) as usize).execute())
+        }
+        F_SETOWN_EX if threads::is_rank() => {
+            let owner = call.input::<[i32; 2]>(2).map(|[kind, id]| [kind, meant_thread(id)])?;
+            Some(call.with(2, owner.as_ptr() as usize).execute())
+        }
+        _ => None,
+    }
 }
 
 /// A thread learns that it is the main one by finding that its id is the process's, even in a rank that has started afresh.
@@ -127,14 +159,14 @@ fn swap_main(tid: i32) -> i32 {
 }
 
 /// The real id of the thread that is meant. The C library passes real ones, and the program those that it was shown.
+///
+/// Only the main thread's real id can also be another's first, since the rest are [skipped](revived::skip_ids).
 pub fn meant_thread(id: i32) -> i32 {
-    let exists =
-        |&tid: &i32| crate::syscall::raw(libc::SYS_tgkill, [real_pid() as usize, tid as usize, 0, 0]) == 0;
     match real_tid(swap_main(id)) {
-        real if real == id => present_tid(id),
-        real => [id, real].into_iter().find(exists),
+        real if real == id => present_tid(id).unwrap_or(id),
+        real if is_thread(real) && id != rustix::thread::gettid().as_raw_pid() => real,
+        _ => id,
     }
-    .unwrap_or(id)
 }
 
 /// Which arguments of a call are ids of processes or threads.
@@ -182,9 +214,12 @@ pub fn with_real_ids(mut call: Syscall) -> Syscall {
         .chain(&[SYS_pidfd_open, SYS_getpgid, SYS_getsid, SYS_setpgid, SYS_prlimit64])
         .chain(&[SYS_process_vm_readv, SYS_process_vm_writev])
         .any(|&number| number == call.number);
+    let is_by_first_id = call.int(0) == shown && shown != real_pid();
     for at in arguments {
         call.args[at] = match call.int(at) {
             ..=0 => continue,
+            // Whoever names the process by its first id names the thread so too.
+            id if at == 1 && begins_with_process && is_by_first_id => real_tid(swap_main(id)),
             id if at > 0 || !begins_with_process => meant_thread(id),
             id if id == shown => real_pid(),
             id => id,

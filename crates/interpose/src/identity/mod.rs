@@ -21,14 +21,15 @@ mod commands;
 pub mod cpus;
 mod home;
 mod ids;
+mod listing;
 mod procfs;
 
 pub use commands::watch;
 pub use ids::*;
 pub use procfs::{disguise_status, in_own_proc, real_path};
 
+use crate::Session;
 use crate::syscall::{Returned, Syscall};
-use crate::{Session, threads};
 
 impl Session<'_> {
     /// Call as the process becomes the rank.
@@ -42,7 +43,7 @@ impl Session<'_> {
 /// Call after a restore too.
 pub fn tell_commands() {
     if let Some(board) = regrow_shm::Board::inherited().filter(|board| board.incarnation() > 0) {
-        board.set_rank_ids([getpid(), threads::real_pid()]);
+        board.set_first_ids(&first_ids());
         home::of_rank().inspect(|home| board.set_home(home, regrow_snapshot::affinity::present()));
         watch();
     }
@@ -53,7 +54,12 @@ pub fn tell_commands() {
 pub fn answer(call: Syscall) -> Option<Returned> {
     match call.number {
         libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => cpus::answer(call),
-        _ => home::open(call).or_else(|| procfs::read_link(call)).or_else(|| commands::answer(call)),
+        libc::SYS_clone | libc::SYS_clone3 | libc::SYS_fork | libc::SYS_vfork => commands::spare_first_ids(),
+        libc::SYS_fcntl => set_owner(call),
+        _ => home::open(call)
+            .or_else(|| procfs::read_link(call))
+            .or_else(|| procfs::list_threads(call))
+            .or_else(|| commands::answer(call)),
     }
 }
 

@@ -2,7 +2,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
-use super::ids::{GROUP, PARENT, PID, SESSION, START, gettid, meant_thread};
+use super::ids::{GROUP, PARENT, PID, SESSION, START, gettid, is_thread, meant_thread, shown_tid};
 use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads;
 use libc::{SYS_readlink, SYS_readlinkat};
@@ -22,12 +22,29 @@ pub fn in_own_proc(path: &[u8]) -> Option<&[u8]> {
 
 /// The path that the kernel knows, with its NUL, if `path` has the id of the rank or of one of its threads.
 pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
+    // Each thread has a hidden directory beside the process's, of which these two files describe the whole process.
+    if let Some((tid, rest)) = id_in(path, b"/proc/").filter(|&(id, _)| id != PID.load(Relaxed))
+        && let tid = meant_thread(tid)
+        && is_thread(tid)
+    {
+        let is_of_all = tid == threads::real_pid() || rest == b"/stat" || rest.starts_with(b"/task");
+        let task = if is_of_all { String::new() } else { format!("/task/{tid}") };
+        return Some([b"/proc/self", task.as_bytes(), rest, b"\0"].concat());
+    }
     let rest = in_own_proc(path).or_else(|| path.strip_prefix(b"/proc/self"))?;
     let real = match id_in(rest, b"/task/") {
         Some((tid, rest)) => [format!("/proc/self/task/{}", meant_thread(tid)).as_bytes(), rest].concat(),
         None => [b"/proc/self", rest].concat(),
     };
     (real != path).then(|| [&real[..], b"\0"].concat())
+}
+
+/// Lists `/proc/self/task`.
+pub fn list_threads(call: Syscall) -> Option<Returned> {
+    let is_of_threads =
+        || crate::files::path_of(call.int(0)) == format!("/proc/{}/task", threads::real_pid()).as_bytes();
+    (call.number == libc::SYS_getdents64 && threads::is_rank() && !threads::is_inside() && is_of_threads())
+        .then(|| super::listing::renumber(call, |tid| Some(shown_tid(tid))))?
 }
 
 /// Reads one of the two links that name the caller.

@@ -5,14 +5,13 @@ use rustix::fs::{Mode, OFlags};
 
 /// Empty if the process has gone.
 pub fn read(pid: u32, name: &str) -> Vec<u8> {
-    read_at(libc::AT_FDCWD, format!("/proc/{pid}/{name}").as_bytes())
+    read_at(format!("/proc/{pid}/{name}").as_bytes())
 }
 
 /// The whole of a small file. Empty if it cannot be opened.
-pub fn read_at(directory: i32, path: &[u8]) -> Vec<u8> {
+pub fn read_at(path: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let directory = if directory < 0 { rustix::fs::CWD } else { crate::syscall::borrow(directory) };
-    if let Ok(file) = rustix::fs::openat(directory, path, OFlags::CLOEXEC, Mode::empty()) {
+    if let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) {
         loop {
             bytes.reserve(bytes.len().max(512));
             if !matches!(rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes)), Ok(1..)) {

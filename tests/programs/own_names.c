@@ -1,0 +1,52 @@
+/* Uses a name of its own in the way that its argument says. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <sys/wait.h>
+
+static void await_go(void) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) puts("waiting for go"), fflush(stdout);
+    while (access("go", F_OK)) usleep(20000);
+}
+
+/* In a child. The kernel is told to give out the rank's first id next. */
+static int starts_child_and_watches(int first) {
+    char path[99], before[999] = "", after[999] = "";
+    FILE *last = fopen("/proc/sys/kernel/ns_last_pid", "w");
+    if (fprintf(last, "%d", first - 1) < 0 || fclose(last)) return 1;
+    int child = fork();
+    if (child == 0) _exit(0);
+    if (waitpid(child, NULL, 0) == first) return 2;
+    sprintf(path, "/proc/%d/status", first);
+    int status = open(path, O_RDONLY);
+    pread(status, before, 998, 0), kill(first, SIGWINCH), pread(status, after, 998, 0);
+    return strcmp(before, after) ? 0 : 3;
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "HOW");
+    if (!strcmp(argv[1], "exe")) {
+        off_t copied = lseek(open("/proc/self/exe", O_RDONLY), 0, SEEK_END);
+        REQUIRE(copied == lseek(open(argv[0], O_RDONLY), 0, SEEK_END), "/proc/self/exe has other bytes");
+    } else if (!strcmp(argv[1], "links")) {
+        REQUIRE(!system("cc -shared -x c /dev/null -o one.so && ln one.so two.so"), "it has no library");
+        REQUIRE(dlopen("./one.so", RTLD_NOW) == dlopen("./two.so", RTLD_NOW), "a library with two names was loaded twice");
+    } else if (!strcmp(argv[1], "bind")) {
+        char host[99];
+        struct addrinfo *own;
+        await_go();
+        REQUIRE(!gethostname(host, 99) && !getaddrinfo(host, NULL, &(struct addrinfo){.ai_family = AF_INET}, &own), "no address");
+        REQUIRE(!bind(socket(AF_INET, SOCK_STREAM, 0), own->ai_addr, own->ai_addrlen), "it cannot bind to its own name");
+    } else {
+        int first = getpid(), status = 0;
+        sigset_t held;
+        sigemptyset(&held), sigaddset(&held, SIGWINCH), sigprocmask(SIG_BLOCK, &held, NULL);
+        await_go();
+        if (rank == 2 && fork() == 0) _exit(starts_child_and_watches(first));
+        REQUIRE(rank != 2 || (wait(&status) > 0 && status == 0), "its child has ended with %d", status >> 8);
+    }
+    MPI_Finalize();
+}
