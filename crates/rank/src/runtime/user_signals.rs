@@ -88,7 +88,8 @@ pub fn before_sleep() -> Sleep {
     if !has_had_threads() {
         try_with(Patience::Brief, |runtime| {
             due = runtime.signal_before_sleep();
-            if std::mem::take(&mut runtime.has_replayed_miss) {
+            // Only the receipt of a later call shows that a predecessor has slept this time away.
+            if std::mem::take(&mut runtime.has_replayed_miss) && runtime.engine.peek().is_some() {
                 sleep = Sleep::Needless;
             }
         });
