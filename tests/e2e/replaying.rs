@@ -1,6 +1,7 @@
 //! What makes replay quick, and how it shows its progress.
 
 use regrow_tests::{Job, Program};
+use rustix::process::Signal;
 
 const OPTIONS: &str = "-n 4 --machines 5 --slots 2 --checkpoint-every 1h";
 
@@ -43,4 +44,52 @@ fn ranks_that_replay_together_have_lanes_and_skip_the_naps_between_their_polls()
             job.wait_for_file("skipped");
         }
     });
+}
+
+/// `slowest_rank.c`, once these ranks have been killed and have recovered.
+fn slowest_rank_after_kills(ranks: &[usize]) -> Job {
+    let mut job = Job::run(OPTIONS, &Program::new("slowest_rank.c", ""));
+    job.wait_for_line("step 0");
+    for &rank in ranks {
+        job.pause_rank(rank);
+    }
+    for &rank in ranks {
+        job.kill_rank(rank);
+    }
+    job.wait_for_recovery();
+    job
+}
+
+/// In the second case its only source has been restarted too.
+#[test]
+fn a_recovered_rank_that_never_waits_acknowledges_a_synchronous_send_and_takes_a_signal() {
+    for ranks in [&[0][..], &[0, 2]] {
+        let mut job = slowest_rank_after_kills(ranks);
+        job.tell("send").wait_for_line("sent").signal_launcher(Signal::USR1);
+        job.finish().assert_passed();
+    }
+}
+
+/// No source can then say how far the predecessors got.
+fn slowest_rank_after_the_loss_of_its_ring() -> Job {
+    let options = "-n 4 --machines 5 --slots 3 --checkpoint-every 1h";
+    let mut job = Job::run(options, &Program::new("slowest_rank.c", ""));
+    job.wait_for_line("step 0").kill_machines(&["m0"]).wait_for_recovery();
+    job
+}
+
+#[test]
+fn a_recovered_rank_gets_a_signal_though_all_its_sources_were_restarted_too() {
+    let mut job = slowest_rank_after_the_loss_of_its_ring();
+    job.signal_launcher(Signal::USR1).tell("send");
+    job.finish().assert_passed();
+}
+
+/// A known issue. They all follow their forecasts to the end.
+#[test]
+#[should_panic(expected = "the synchronous send waits for the forecasts to end")]
+fn known_issue_a_recovered_rank_acknowledges_a_synchronous_send_though_all_its_sources_were_restarted_too() {
+    let mut job = slowest_rank_after_the_loss_of_its_ring();
+    let is_sent = job.tell("send").comes_within(3, |job| job.stdout().contains("sent"));
+    assert!(is_sent, "the synchronous send waits for the forecasts to end");
 }

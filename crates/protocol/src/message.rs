@@ -54,6 +54,17 @@ pub enum Message {
     },
     /// No predecessor of the rank that waits can have had what it waits for.
     InVain(Wait),
+    /// Asks incarnation `of` of `source` how much of its stream a predecessor of `by` can have had.
+    AskEnd {
+        by: IncarnationId,
+        source: Rank,
+        of: Incarnation,
+    },
+    End {
+        by: IncarnationId,
+        source: Rank,
+        end: u64,
+    },
 
     /// Asks what the vault holds, and lets it delete whatever is older than `durable`.
     Inquire {

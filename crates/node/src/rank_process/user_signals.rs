@@ -32,7 +32,14 @@ impl RankProcess {
         self.offers.at_capture
     }
 
-    pub fn offer_signals(&mut self, job: &crate::blocking::Job, roster: &Roster, now: Time, news: &mut News) {
+    pub fn offer_signals(
+        &mut self,
+        job: &crate::blocking::Job,
+        roster: &Roster,
+        is_level: impl FnOnce() -> bool,
+        now: Time,
+        news: &mut News,
+    ) {
         let owed = job.description().resumed.as_ref().map_or([0; 2], |it| it.user_signals);
         for (kind, count) in roster.user_signals.into_iter().enumerate() {
             self.link.post_signal(kind, (owed[kind] >> 32) as u32, owed[kind] as u32);
@@ -44,7 +51,10 @@ impl RankProcess {
         }
         let is_live = matches!(self.phase, Phase::Starting | Phase::Initialized | Phase::Finalized)
             && roster.placement(self.incarnation_id.rank).is_some_and(|it| !it.recovering);
-        let is_in_replay = self.incarnation_id.incarnation > 0 && !self.offers.has_new_ground;
+        // A receiver that is recovering too may need more than it has.
+        let is_in_replay = self.incarnation_id.incarnation > 0
+            && !self.offers.has_new_ground
+            && (roster.has_recovering_ranks() || !is_level());
         let progress = self.link.progress();
         if std::mem::replace(&mut self.offers.progress, progress) != progress && is_in_replay {
             self.offers.pending_since = [None; 2];

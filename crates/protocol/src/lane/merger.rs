@@ -1,6 +1,6 @@
 //! Makes one gapless stream of what a source's lane and the inbox bring. Either may repeat the other, or be ahead of it.
 
-use crate::rank::Report;
+use crate::rank::{LASTING_VERDICT, Report};
 use crate::{Mark, Rank};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -49,6 +49,9 @@ impl Merger {
     /// An empty piece is the daemon's verdict on a wait, and counts unless the lane has brought more since.
     #[inline]
     pub fn trim<'a>(&mut self, source: Rank, bytes: &'a [u8], end: Mark) -> Option<&'a [u8]> {
+        if end.position == LASTING_VERDICT.position {
+            return Some(&[]);
+        }
         let source = self.source_mut(source);
         let fresh =
             end.position.checked_sub(source.by_lane).filter(|&fresh| fresh > 0 || bytes.is_empty())?;

@@ -265,6 +265,11 @@ impl Incoming {
         self.streams.get(&source).map_or(Mark::START, |stream| stream.received)
     }
 
+    /// How much of each source's stream the rank will have taken before anything that now goes into its inbox.
+    pub fn delivered_ends(&self) -> impl Iterator<Item = (Rank, u64)> {
+        self.streams.iter().map(|(&source, stream)| (source, stream.delivered))
+    }
+
     pub fn received(&self) -> Vec<(Rank, Mark)> {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }

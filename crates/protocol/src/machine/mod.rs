@@ -16,6 +16,7 @@ mod logger_lanes;
 mod manifest;
 mod misses;
 mod outgoing;
+mod overtaking;
 mod parcel;
 mod pool;
 mod receipt_buffer;
@@ -155,6 +156,11 @@ impl Machine {
     /// or until it is decided whether the rank moves.
     pub fn is_congested(&self, rank: Rank) -> bool {
         self.hosted_rank(rank).is_some_and(|hosted_rank| hosted_rank.is_congested(&self.config.limits))
+    }
+
+    /// Whether the rank has repeated all that its predecessors are known to have done.
+    pub fn is_level(&self, rank: Rank) -> bool {
+        self.hosted_rank(rank).is_some_and(HostedRank::is_level)
     }
 
     /// Whether the job cannot go on without a checkpoint of the rank.

@@ -92,10 +92,11 @@ impl Machine {
             Message::Payload { .. } => return,
             Message::Ack(ref ack) => ack.of.rank,
             Message::Awaited { last, .. } if cx.roster.placement(last.by.rank).is_some() => last.source,
-            Message::Awaited { .. } => return,
+            Message::AskEnd { by, source, .. } if cx.roster.placement(by.rank).is_some() => source,
+            Message::Awaited { .. } | Message::AskEnd { .. } => return,
             Message::InVain(wait) => wait.by.rank,
             Message::Saved { writer, .. } | Message::Holding { writer, .. } => writer.incarnation_id.rank,
-            Message::Sealed { by, .. } | Message::Excerpt { by, .. } => by.rank,
+            Message::Sealed { by, .. } | Message::Excerpt { by, .. } | Message::End { by, .. } => by.rank,
         };
         match (self.slots.get_mut(&rank), message, peer) {
             (Some((_, RankSlot::Hosted(hosted_rank))), ..) => {

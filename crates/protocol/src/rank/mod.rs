@@ -82,6 +82,9 @@ pub struct Arrival<'a> {
     pub is_digested: bool,
 }
 
+/// The `end` of an empty [`Arrival`] which says that no predecessor had more of the stream, however much has come since.
+pub const LASTING_VERDICT: Mark = Mark { position: u64::MAX, ..Mark::START };
+
 /// Where a receive puts its payload.
 pub trait Buffer {
     /// Stores `bytes` at `offset`, dropping what does not fit.

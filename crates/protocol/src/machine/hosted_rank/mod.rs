@@ -16,6 +16,7 @@ pub use checkpoints::NO_ROOM;
 
 use super::checkpoint_replicator::CheckpointReplicator;
 use super::incoming::Incoming;
+use super::overtaking::Overtaking;
 use super::pool::Pool;
 use super::receipt_replicator::ReceiptReplicator;
 use super::recovery::Inheritance;
@@ -71,6 +72,7 @@ pub struct HostedRank {
     /// From [`RankEvent::StillFenced`] until its capture.
     is_still_fenced: bool,
     wait_for_probe: WaitForProbe,
+    overtaking: Overtaking,
     schedule: Schedule,
     part: Part,
     wait_for_round: WaitForRound,
@@ -159,6 +161,7 @@ impl HostedRank {
             is_past_output: false,
             is_still_fenced: false,
             wait_for_probe: WaitForProbe::default(),
+            overtaking: Overtaking::default(),
             schedule: Schedule::new(cx.now),
             part: Part::default(),
             wait_for_round: WaitForRound::default(),
@@ -255,6 +258,15 @@ impl HostedRank {
         self.follow_drain(cx);
     }
 
+    /// Whether it has replayed its receipts, and has sent and printed again all that others have.
+    pub fn is_level(&self) -> bool {
+        !self.replaying && self.log.is_level(true)
+    }
+
+    fn is_in_replay(&self) -> bool {
+        self.incarnation_id.incarnation > 0 && !self.on_new_ground && self.stage == Stage::Running
+    }
+
     pub fn handle_new_console(&mut self, cx: &mut Context<impl World>) {
         self.log.handle_new_console(cx);
     }
@@ -282,15 +294,23 @@ impl HostedRank {
                 self.halt_if(checked.err(), cx);
             }
             (&Message::Awaited { first, last, of, hops }, _) if of <= self.incarnation_id.incarnation => {
-                let is_in_replay = self.incarnation_id.incarnation > 0
-                    && !self.on_new_ground
-                    && self.stage == Stage::Running;
                 if self.stage == Stage::Halted {
                 } else if self.log.fence(last.by, cx) <= last.taken {
-                    self.wait_for_probe.answer(first, hops, is_in_replay, cx);
+                    self.wait_for_probe.answer(first, hops, self.is_in_replay(), cx);
                 } else {
                     self.log.let_go(Destination::Rank(last.by.rank));
                 }
+            }
+            (&Message::AskEnd { by, source, of }, _)
+                if of <= self.incarnation_id.incarnation
+                    && !self.is_in_replay()
+                    && self.stage != Stage::Halted =>
+            {
+                let end = self.log.fence(by, cx);
+                cx.world.send(peer, &Message::End { by, source, end }, &[]);
+            }
+            (&Message::End { by, source, end }, _) if by == self.incarnation_id => {
+                self.overtaking.handle_end(source, end)
             }
             (&Message::InVain(wait), _)
                 if self.wait_for_probe.is_about(wait) && !self.on_new_ground && !self.is_isolated() =>
@@ -467,6 +487,9 @@ impl HostedRank {
         }
         if self.stage == Stage::Running && !self.on_new_ground {
             self.wait_for_probe.tick(|source| self.incoming.received_from(source).position, cx);
+        }
+        if self.is_in_replay() && !self.replaying && !self.is_isolated() {
+            self.overtaking.tick(self.incarnation_id, &self.incoming, cx);
         }
         let need = self.recovering.then(|| self.need(cx)).flatten();
         standstill::follow(&mut self.standstill, self.incarnation_id, need, |_| String::new(), cx);

@@ -311,8 +311,10 @@ impl<B: Buffer> Engine<B> {
     fn take_or_stall(&mut self, port: &mut impl Port, probe: Option<Pattern>) -> Result<(), Stall> {
         self.match_deferred(port);
         let mailbox = &mut self.mailbox;
-        let ingest =
-            |arrival: Arrival| mailbox.ingest(arrival).map(|()| (arrival.source, arrival.bytes.is_empty()));
+        let ingest = |arrival: Arrival| match arrival.bytes {
+            [] => Ok((arrival.source, true)),
+            _ => mailbox.ingest(arrival).map(|()| (arrival.source, false)),
+        };
         let Some(taken) = port.take(ingest) else {
             if !self.throttled.is_empty() {
                 self.unthrottle(port, probe);
@@ -320,9 +322,11 @@ impl<B: Buffer> Engine<B> {
             return Err(Stall::Pending);
         };
         let (source, is_verdict) = taken?;
-        self.mailbox.fill_in_place(source, port);
-        if is_verdict && let Some(replay) = &mut self.replay {
+        if !is_verdict {
+            self.mailbox.fill_in_place(source, port);
+        } else if let Some(replay) = &mut self.replay {
             replay.exhausted = Some((source, self.mailbox.taken_from(source)));
+            self.mailbox.note_rest_is_new(source);
         }
         self.report_matches(port);
         if self.mailbox.unexpected_bytes > self.unexpected_limit

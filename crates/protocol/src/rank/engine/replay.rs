@@ -222,15 +222,10 @@ impl<B: Buffer> Engine<B> {
         port: &mut impl Port,
         attempt: impl Fn(&mut Mailbox<B>) -> Result<(), Hitch>,
     ) -> Result<(), Stall> {
-        while let Some(replay) = &mut self.replay {
+        while self.is_in_replay() {
             let followed = attempt(&mut self.mailbox);
-            let awaiting = match followed {
-                Err(Hitch::Awaits(source)) => Some((source, self.mailbox.taken_from(source))),
-                _ => None,
-            };
-            let is_in_vain = awaiting.is_some() && awaiting == replay.exhausted;
             self.report_matches(port);
-            if is_in_vain || followed == Err(Hitch::Impossible) {
+            if followed == Err(Hitch::Impossible) {
                 // A later receipt proves that a predecessor did get past this call.
                 if self.is_replaying_receipts() {
                     return Err(OTHER_CALLS);

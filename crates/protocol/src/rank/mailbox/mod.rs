@@ -61,6 +61,8 @@ pub struct Mailbox<B> {
     pub requests: Requests<B>,
     pub reach: Reach,
     live: bool,
+    /// In replay: for some sources, a message from which on no predecessor can have had any.
+    first_new: BTreeMap<Rank, u64>,
     /// Whether replay has a receive to cancel, whose buffer must then be untouched.
     may_cancel: bool,
     pub unexpected_bytes: usize,
@@ -99,6 +101,7 @@ impl<B: Buffer> Mailbox<B> {
             requests: Requests::new(),
             reach: Reach::new(slack),
             live: true,
+            first_new: BTreeMap::new(),
             may_cancel: false,
             unexpected_bytes: 0,
             deliveries: 0,

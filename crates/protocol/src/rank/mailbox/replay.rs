@@ -106,6 +106,12 @@ impl<B: Buffer> Mailbox<B> {
     pub fn start_replay(&mut self, may_cancel: bool) {
         (self.live, self.may_cancel) = (false, may_cancel);
         self.deferred.clear();
+        self.first_new.clear();
+    }
+
+    /// No predecessor can have had any message of this source that has yet to arrive.
+    pub fn note_rest_is_new(&mut self, source: Rank) {
+        self.first_new.entry(source).or_insert(peer(&mut self.peers, source).next_arriving);
     }
 
     /// From now on, receives that are without a message may take any.
@@ -128,7 +134,8 @@ impl<B: Buffer> Mailbox<B> {
         let peer = self.peers[source as usize].as_ref().ok_or(Hitch::Awaits(source))?;
         let place = peer.unexpected.iter().position(|message| accepts(pattern, message.envelope));
         let earliest = place.map_or(peer.next_arriving, |place| peer.unexpected[place].sequence);
-        if !is_proved && !self.reach.includes(source, earliest) {
+        let is_new = self.first_new.get(&source).is_some_and(|&first| earliest >= first);
+        if !is_proved && (is_new || !self.reach.includes(source, earliest)) {
             return Err(Hitch::Impossible);
         }
         place.ok_or(Hitch::Awaits(source))
