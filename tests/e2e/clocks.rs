@@ -177,6 +177,38 @@ fn replay_may_read_a_clock_more_or_less_often_in_a_parallel_region_of_a_runtime_
     replay_team_timers("team_timers_of_llvm.c", "few");
 }
 
+/// Rank 0 of `block_timers.c` is killed, and its successor gets more blocks.
+fn replay_block_timers(how: &str) -> Job {
+    let mut job =
+        Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("block_timers.c", how));
+    job.wait_for_line("under way").tell("more").kill_rank(0).tell("stop");
+    job
+}
+
+#[test]
+fn clocks_run_through_the_readings_that_replay_adds_in_a_parallel_region() {
+    replay_block_timers("growing").finish().assert_passed();
+}
+
+/// A known issue. That reading has been sent, and the blocks do not fit before it.
+#[test]
+#[should_panic(expected = "the reading after a region is earlier than one in it")]
+fn known_issue_the_reading_after_a_region_follows_those_that_replay_has_added_in_it() {
+    replay_block_timers("compared").finish_or_report();
+}
+
+#[test]
+fn any_number_of_readings_in_a_parallel_region_is_replayed() {
+    replay_block_timers("sent").finish().assert_passed();
+}
+
+#[test]
+fn a_sleep_after_replay_lasts_though_the_latest_poll_was_a_replayed_miss() {
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &Program::new("late_sleep.c", ""));
+    job.wait_for_line("under way").kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
 #[test]
 fn the_process_group_is_replayed() {
     replay_what_is_passed_round("group");

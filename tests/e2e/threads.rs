@@ -111,3 +111,11 @@ fn known_issue_a_rank_survives_a_failure_after_its_threads_have_raced_to_print_t
     assert!(!job.has_warned_of("threads that race"), "it has halted for threads that race");
     job.finish();
 }
+
+#[test]
+fn a_replay_that_is_early_waits_for_a_thread_that_naps_before_its_file_calls() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("napping_thread.c", ""));
+    job.wait("the thread's last file", |job| job.path("done").exists().then_some(()));
+    job.kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}

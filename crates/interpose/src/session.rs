@@ -13,7 +13,8 @@ pub trait Recorder {
     fn recall(&mut self) -> Recalled;
 
     /// The same for a look at a clock, of which replay may take more or fewer. One that is not ended leaves no trace.
-    fn glance(&mut self) -> Recalled;
+    /// If it `shares_number` with the latest glance, it must be ended with an outcome.
+    fn glance(&mut self, shares_number: bool) -> Recalled;
 
     /// In replay: the outcome that the next numbered call will find, if it has one. `None` if no later call has a receipt.
     fn peek(&self) -> Option<Option<Outcome>>;
@@ -41,6 +42,9 @@ pub trait Recorder {
 
     /// Whether the rank has been restarted, and a predecessor may have got further than this, by its forecasts.
     fn is_in_replay(&self) -> bool;
+
+    /// Whether it is known to have got further, since a receiver has more from it than has been sent again.
+    fn owes_sends(&mut self) -> bool;
 
     /// Whether the program has called `MPI_Init`.
     fn has_joined(&self) -> bool;

@@ -34,8 +34,10 @@ impl regrow_interpose::Recorder for Recorder<'_> {
         finish_recall(self.engine, self.link)
     }
 
-    fn glance(&mut self) -> Recalled {
-        self.engine.begin_glance();
+    fn glance(&mut self, shares_number: bool) -> Recalled {
+        if !shares_number {
+            self.engine.begin_glance();
+        }
         finish_recall(self.engine, self.link)
     }
 
@@ -73,6 +75,10 @@ impl regrow_interpose::Recorder for Recorder<'_> {
 
     fn is_in_replay(&self) -> bool {
         self.engine.is_in_replay()
+    }
+
+    fn owes_sends(&mut self) -> bool {
+        self.link.daemon().is_some_and(|daemon| daemon.owes_sends())
     }
 
     fn has_joined(&self) -> bool {

@@ -6,6 +6,7 @@
 
 use super::exchange::{self, Kind, exchange};
 use crate::files;
+use crate::files::turns::{self, Ask};
 use crate::syscall::{Returned, Syscall, borrow};
 use crate::threads::{self, Patience};
 use libc::*;
@@ -295,7 +296,7 @@ fn peek_for_logs(call: Syscall) -> Option<Returned> {
     let mut bytes = vec![0; result.max(0) as usize];
     rustix::io::read(reader, &mut bytes).ok()?;
     drop(writer);
-    threads::enter(Patience::Endless, |session| session.write_for_program(call.int(1), &bytes))?;
+    turns::enter(Ask::Descriptor(call.int(1)), |session| session.write_for_program(call.int(1), &bytes))?;
     Some(result)
 }
 
@@ -334,7 +335,7 @@ fn use_ends(call: Syscall, kind: Kind) -> Option<Returned> {
         }
         COPIED if kind == Kind::Write || is_vector_for_logs(call) => {
             let bytes = files::bytes_written_by(call);
-            threads::enter(Patience::Endless, |session| session.write_for_program(fd, &bytes))?;
+            turns::enter(Ask::Descriptor(fd), |session| session.write_for_program(fd, &bytes))?;
             Some(bytes.len() as i64)
         }
         _ => None,

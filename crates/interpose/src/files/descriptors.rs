@@ -103,7 +103,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
             refuse("`dup2` onto one of Regrow's descriptors (959 to 1009, 1020 and 1021)", Errno::BADF)
         }
         SYS_dup | SYS_dup2 | SYS_dup3 => turns::enter(Ask::Descriptor(fd), |session| session.duplicate(call)),
-        SYS_fchdir => threads::enter(Patience::Endless, |session| {
+        SYS_fchdir => turns::enter(Ask::Descriptor(fd), |session| {
             session.change_directory(Some(call), Asked::of(Question::about(call.number, fd as usize), fd))
         }),
         SYS_mmap => with_file(call.int(4), |session| {

@@ -16,6 +16,7 @@ use super::mapped_pages::{self, PAGE, Pages};
 use super::semaphores;
 use super::stand_ins::{self, areas_in};
 use super::table::{Found, Inode, Kind, State, Version, examine, inode_of, version};
+use super::turns::{self, Ask};
 use super::{Files, MOST_RECORDED, show};
 use crate::Session;
 use crate::session::Question;
@@ -222,7 +223,7 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
         // The child has inherited the mapping, and cannot safely ask its copy of the rank's state which file that is.
         crate::unwatched::begin("made an inherited mapping writable");
     } else if threads::is_rank() {
-        return threads::enter(Patience::Endless, |session| {
+        let remap = |session: &mut Session| {
             slots_in(addresses(call)).for_each(|slot| session.remap(slot, call));
             if stand_ins::would_uncover(call, addresses(call)) {
                 session.recorder.halt(
@@ -237,7 +238,13 @@ pub fn before_remapping(call: Syscall) -> Option<Returned> {
             };
             may_stand_in.then(stand_ins::list);
             Some(result)
-        })?;
+        };
+        // Only a restored rank has stand-ins, so they must not decide which calls are counted.
+        return if is_tracked {
+            turns::enter(Ask::Mapping, remap)
+        } else {
+            threads::enter(Patience::Endless, remap)
+        }?;
     }
     None
 }

@@ -6,15 +6,17 @@
 //!
 //! While turns are short, the main thread's file calls begin them too. So a task may be replayed by another thread than ran it.
 //!
-//! A thread that waits in vain goes on. Its call is then compared with the receipts like any other.
+//! A thread that waits in vain goes on. Its call is then compared with the receipts like any other. Replay has no peers to
+//! wait for, so a thread may be early by as long as the first run took. No wait is in vain before that time has passed too.
 
 use super::sleep;
 use crate::Session;
 use crate::session::Question;
 use crate::threads::{self, Patience};
-use crate::time::{is_in_region, python};
+use crate::time::{end_of_long_sleep, is_in_region, python};
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use regrow_shm::clock;
+use regrow_snapshot::running_time;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -32,7 +34,7 @@ type Limits = (Duration, Duration);
 const FOR_TURN: Limits = (Duration::from_secs(10), Duration::from_secs(300));
 /// A faithful replay may read clocks more or less often, so it gives up that part of the order sooner.
 const FOR_READING: Limits = (Duration::from_secs(1), FOR_TURN.1);
-/// After the last receipt, for a main thread that may be waiting for this one.
+/// After the last receipt and the last send that is known, for a main thread that may be waiting for this one.
 const FOR_NEW_GROUND: Limits = (Duration::from_millis(500), Duration::from_secs(10));
 /// The patience within a long turn, once that has been in vain. Then timing picks the one thread that uses files, as in
 /// OpenMP's `single`.
@@ -53,8 +55,9 @@ pub fn has_thread_used_files() -> bool {
     HAS_USED_FILES.get()
 }
 
-#[derive(Default)]
 pub struct Turns {
+    /// The [`running_time`] at which the process began.
+    born: Duration,
     /// The latest numbered call, and how many file calls have begun since. One such as `close` has no number.
     since: (Call, u64),
     /// How many more calls it takes for the main thread's turn to be long.
@@ -75,16 +78,28 @@ struct Replay {
     halted_at: Call,
     /// The latest step at which it has waited in vain.
     gave_up: Option<(Call, Step)>,
+    /// The age of the process at the latest turn in the record, or at the checkpoint.
+    reached: Duration,
+}
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns { born: running_time(), since: (0, 0), left: 0, replay: Replay::default() }
+    }
 }
 
 impl Turns {
+    fn age(&self) -> Duration {
+        running_time().saturating_sub(self.born)
+    }
+
     /// Whether another thread may begin a turn at any moment, and so need a new receipt.
     pub fn are_short(&self) -> bool {
         self.left > 0
     }
 
     pub fn note_restore(&mut self) {
-        self.replay = Replay::default();
+        self.replay = Replay { reached: self.age(), ..Replay::default() };
     }
 }
 
@@ -100,6 +115,8 @@ struct Turn {
     /// The main thread's readings since the latest numbered call, unless timing decides its share of a parallel region.
     glances: Option<u16>,
     is_second_thread: bool,
+    /// That of the process.
+    age: Duration,
 }
 
 /// What has to keep its place among the turns, and is none itself.
@@ -116,6 +133,7 @@ pub enum Ask<'a> {
     Path(std::os::fd::RawFd, &'a [u8]),
     Descriptor(std::os::fd::RawFd),
     Randomness,
+    Mapping,
 }
 
 impl Ask<'_> {
@@ -124,6 +142,7 @@ impl Ask<'_> {
             Ask::Path(directory, path) => crc32fast::hash(path) ^ directory as u32,
             Ask::Descriptor(fd) => fd as u32,
             Ask::Randomness => u32::MAX,
+            Ask::Mapping => u32::MAX - 1,
         }
     }
 }
@@ -142,6 +161,8 @@ pub struct Wait {
     /// Where replay stands and in which process, and the two clocks when this thread first found it there.
     stand: Option<((Call, u64, i32), Duration, Duration)>,
     nap: Duration,
+    /// The [`running_time`] until which the awaited thread is not late.
+    due: Duration,
 }
 
 impl Wait {
@@ -153,6 +174,10 @@ impl Wait {
         let waited = self.lasted();
         let is_idle = || self.stand.is_some_and(|it| processor_time().saturating_sub(it.2) < waited / 4);
         waited > if_busy || waited > if_idle && is_idle()
+    }
+
+    fn is_in_vain(&self, limits: Limits) -> bool {
+        self.exceeds(limits) && running_time() > self.due.saturating_add(limits.0)
     }
 
     /// Call outside a session.
@@ -234,12 +259,24 @@ impl Session<'_> {
         turn
     }
 
+    /// A main thread that looks now and then whether this one has finished sleeps for ever, so that excuses it only for a while.
+    fn due(&mut self, wait: &Wait) -> Duration {
+        let by_record = self.next_turn().map(|turn| {
+            let (turns, began) = (&self.outside.files.turns, running_time().saturating_sub(wait.lasted()));
+            (turns.born + turn.age).max(began + turn.age.saturating_sub(turns.replay.reached))
+        });
+        let awaits_main = !threads::is_recorded_thread() && wait.lasted() < FOR_TURN.1;
+        by_record.max(awaits_main.then(end_of_long_sleep)).unwrap_or_default()
+    }
+
     /// Starts `wait` anew if replay has moved.
     fn time(&mut self, wait: &mut Wait) {
         let here = (self.latest_call(), self.recorder.progress(), threads::real_pid());
         if wait.stand.is_none_or(|it| it.0 != here) {
             *wait = Wait { stand: Some((here, clock(), processor_time())), ..Wait::default() };
-        } else if wait.lasted() > 3 * FOR_TURN.0 {
+        }
+        wait.due = self.due(wait);
+        if wait.is_in_vain((3 * FOR_TURN.0, 3 * FOR_TURN.0)) {
             self.warn_once("turn", || {
                 "waits in replay for its threads to use files in the same order as before. If they have not in five \
                  minutes, the job may halt"
@@ -265,7 +302,7 @@ impl Session<'_> {
         self.time(wait);
         let replay = &mut self.outside.files.turns.replay;
         replay.halted_at = call;
-        if wait.exceeds(if step == Step::Call { FOR_TURN } else { FOR_READING }) {
+        if wait.is_in_vain(if step == Step::Call { FOR_TURN } else { FOR_READING }) {
             replay.gave_up = Some((call, step));
         }
         true
@@ -288,14 +325,15 @@ impl Session<'_> {
         let (thread, is_second_thread) = (threads::thread(), !threads::is_recorded_thread());
         let begun = begins.then(|| {
             let glances = (is_second_thread && !is_in_region()).then(|| self.glances());
-            let progress = self.recorder.progress();
-            let own = Turn { thread, asked: asked.digest(), after, progress, glances, is_second_thread };
+            let (progress, age) = (self.recorder.progress(), self.outside.files.turns.age());
+            let own = Turn { thread, asked: asked.digest(), after, progress, glances, is_second_thread, age };
             self.remember(question(), |_| own)
         });
         let now = self.latest_call();
         let turns = &mut self.outside.files.turns;
-        turns.replay.have_stood_in |= wait.exceeds(FOR_TURN) && !turns.are_short();
+        turns.replay.have_stood_in |= wait.is_in_vain(FOR_TURN) && !turns.are_short();
         turns.replay.have_swapped |= begun.is_some_and(|it| it.thread != thread);
+        turns.replay.reached = begun.map_or(turns.replay.reached, |it| it.age);
         turns.since = (now, if begins { 1 } else { after + 1 });
         turns.left = if begun.is_some_and(|it| it.is_second_thread) {
             LONG_TURN
@@ -311,7 +349,9 @@ impl Session<'_> {
         if !self.recorder.is_replaying_receipts() {
             // A predecessor's main thread may have sent and written more before this call, with no receipt to show it.
             let may_trail = self.recorder.is_in_replay() || self.outside.files.run.is_in_doubt;
-            return (is_main || !may_trail || wait.exceeds(FOR_NEW_GROUND)).then_some(!is_main || are_short);
+            let goes_first =
+                wait.exceeds(FOR_NEW_GROUND) && (!self.recorder.owes_sends() || wait.is_in_vain(FOR_TURN));
+            return (is_main || !may_trail || goes_first).then_some(!is_main || are_short);
         }
         let (turn, replay) = (self.next_turn(), &self.outside.files.turns.replay);
         let goes_on = !are_short && (is_main || replay.have_stood_in && wait.lasted() > FOR_STAND_IN);
@@ -322,7 +362,7 @@ impl Session<'_> {
         let has_read_clocks = |turn: &Turn| {
             turn.glances <= Some(self.glances())
                 || replay.halted_at == self.latest_call()
-                || wait.exceeds(FOR_READING)
+                || wait.is_in_vain(FOR_READING)
         };
         let is_due = |turn: &Turn| {
             turn.after <= after
@@ -330,12 +370,12 @@ impl Session<'_> {
                 && (is_main || has_read_clocks(turn))
         };
         match turn {
-            Some(turn) if is_own(&turn) && (is_due(&turn) || wait.exceeds(FOR_TURN)) => Some(true),
+            Some(turn) if is_own(&turn) && (is_due(&turn) || wait.is_in_vain(FOR_TURN)) => Some(true),
             Some(turn) if goes_on && after < turn.after => Some(false),
             None if goes_on => Some(false),
             // Only deliveries and the like are left, which this call replays.
             None if is_main && self.recorder.peek().is_none() => Some(true),
-            _ => wait.exceeds(FOR_TURN).then(|| self.recorder.peek().is_none()),
+            _ => wait.is_in_vain(FOR_TURN).then(|| self.recorder.peek().is_none()),
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Every reading that shows a new time is a receipt. All times are in nanoseconds.
 
 use super::RESOLUTION;
+use super::readings::Glance;
+use regrow_protocol::receipt::Call;
 
 /// A program is spinning after this many readings in a row, each within [`RESOLUTION`] of the one before.
 const SPINNING_AFTER: u32 = 16;
@@ -13,6 +15,13 @@ pub struct Advance {
     pub time: u64,
     /// The part of `time` that was spent in the kernel, for the clock that says so.
     pub system: u64,
+}
+
+impl Advance {
+    /// The time in the program and in the kernel.
+    fn parts(self) -> [u64; 2] {
+        [self.time - self.system, self.system]
+    }
 }
 
 /// What a live rank knows at a reading.
@@ -27,12 +36,26 @@ pub struct Look {
     pub must_advance: bool,
 }
 
+/// A reading in a parallel region. The pairs are as in [`Advance::parts`].
+#[derive(Clone, Copy)]
+struct InRegion {
+    /// The latest call that was no glance.
+    call: Call,
+    measured: [u64; 2],
+    /// How far the readings that replay has added have taken the clock beyond the record.
+    lead: [u64; 2],
+}
+
 #[derive(Default)]
 pub struct Clock {
     // These are the same in replay.
     latest: Advance,
     sleeps: u64,
     was_in_region: bool,
+
+    /// The latest reading. Only in a parallel region can it differ from `latest`.
+    shown: Advance,
+    in_region: Option<InRegion>,
 
     // These matter only to a live rank.
     /// The processor time, in the program and in the kernel, that earlier incarnations used.
@@ -59,7 +82,27 @@ impl Clock {
     }
 
     pub fn shown(&self) -> Advance {
-        self.latest
+        self.shown
+    }
+
+    /// Ends a reading that is live, or outside parallel regions.
+    pub fn show(&mut self) {
+        (self.shown, self.in_region) = (self.latest, None);
+    }
+
+    /// Ends any other. The clock runs through readings that replay adds, and keeps that lead until the next call at least.
+    pub(super) fn show_in_region(&mut self, glance: Glance, call: Call, [time, system]: [u64; 2]) {
+        let (measured, recorded) = (Advance { time, system }.parts(), self.latest.parts());
+        let (shown, before) = (self.shown.parts(), self.in_region);
+        let before = before.unwrap_or(InRegion { call, measured, lead: [0; 2] });
+        let parts @ [user, system] = [0, 1].map(|it| match glance {
+            Glance::Added => shown[it] + measured[it].saturating_sub(before.measured[it]),
+            _ if before.call == call => shown[it].max(recorded[it] + before.lead[it]),
+            _ => shown[it].max(recorded[it]),
+        });
+        let lead = [0, 1].map(|it| parts[it].saturating_sub(recorded[it]));
+        self.shown = Advance { time: user + system, system };
+        self.in_region = Some(InRegion { call, measured, lead });
     }
 
     /// Whether a live reading advances the clock.
@@ -76,9 +119,10 @@ impl Clock {
     /// Processor time starts again from zero in each incarnation, and the clock goes on from where it was.
     fn carry(&mut self, [time, system]: [u64; 2]) -> [u64; 2] {
         let [user_carried, system_carried] = &mut self.carried;
-        *system_carried = self.latest.system.saturating_sub(system).max(*system_carried);
+        let [least_user, least_system] = [0, 1].map(|it| self.latest.parts()[it].max(self.shown.parts()[it]));
+        *system_carried = least_system.saturating_sub(system).max(*system_carried);
         let (user, system) = (time - system, system + *system_carried);
-        *user_carried = (self.latest.time - self.latest.system).saturating_sub(user).max(*user_carried);
+        *user_carried = least_user.saturating_sub(user).max(*user_carried);
         [user + *user_carried + system, system]
     }
 }
@@ -90,6 +134,7 @@ mod tests {
     fn read(clock: &mut Clock, now: u64, measured: [u64; 2]) -> Option<[u64; 2]> {
         let advance = clock.decide(Look { now, measured, zero: 0, grain: 0, must_advance: false })?;
         clock.apply(advance);
+        clock.show();
         Some([clock.shown().time, clock.shown().system])
     }
 
@@ -106,6 +151,21 @@ mod tests {
         let mut clock = Clock::default();
         let receipts = (1..=10_000).filter_map(|step| read(&mut clock, step * 50, [step * 50, 0])).count();
         assert!((500..500 + SPINNING_AFTER as usize).contains(&receipts), "{receipts}");
+    }
+
+    #[test]
+    fn a_region_keeps_the_lengths_of_added_and_recorded_intervals_and_later_ones_are_as_recorded() {
+        let mut clock = Clock::default();
+        let mut read = |glance, call, time, now| {
+            clock.apply(Advance { time, system: 0 });
+            clock.show_in_region(glance, call, [now, 0]);
+            clock.shown().time
+        };
+        assert_eq!(read(Glance::Replayed, 1, 100, 9000), 100);
+        assert_eq!(read(Glance::Added, 1, 100, 9050), 150);
+        assert_eq!(read(Glance::Replayed, 2, 120, 9060), 150);
+        assert_eq!(read(Glance::Replayed, 2, 127, 9070), 157);
+        assert_eq!(read(Glance::Replayed, 3, 200, 9080), 200);
     }
 
     #[test]

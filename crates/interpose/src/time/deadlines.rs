@@ -2,7 +2,7 @@
 //! would take it for one on its own.
 
 use super::readings::Source;
-use super::waits::attempt;
+use super::waits::{attempt, note_sleep};
 use super::{UPTIMES, machine_clock, places, source_of, timeline, timespec, unrecorded};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
@@ -58,6 +58,7 @@ pub fn wait(call: Syscall) -> Option<Returned> {
     };
     let left = || deadline.saturating_sub(zero + now());
     let (whole, began) = (left(), running_time());
+    note_sleep(call, whole);
     let mut result = wait_for(call, whole);
     let result = loop {
         match result {

@@ -25,7 +25,7 @@ pub use readings::Clocks;
 pub use teams::is_in_region;
 pub use timeline::{freeze, thaw};
 pub use transfers::transfer_through_checkpoints;
-pub use waits::wait_through_checkpoints;
+pub use waits::{end_of_long_sleep, wait_through_checkpoints};
 
 use crate::files::turns::{self, Step};
 use crate::session::Question;
@@ -59,10 +59,6 @@ pub fn now_for_any_thread() -> Duration {
 impl Session<'_> {
     /// A recorded reading of the job's own time, which is what `MPI_Wtime` shows.
     pub fn job_time(&mut self) -> Duration {
-        if self.is_out_of_glances() {
-            unrecorded::note_ahead(Source::Job);
-            return now_for_any_thread();
-        }
         self.read_clock(Source::Job, Duration::ZERO, Duration::ZERO)
     }
 
@@ -124,9 +120,8 @@ fn read_from(place: Place, clock: c_int, grain: Duration) -> Option<Duration> {
 }
 
 fn if_recorded<T>(action: impl FnOnce(&mut Session) -> T) -> Option<T> {
-    let action = |session: &mut Session| (!session.is_out_of_glances()).then(|| action(session));
     (threads::is_open() && threads::is_recorded_thread())
-        .then(|| turns::enter_for(Step::Reading, Patience::Brief, action)?)
+        .then(|| turns::enter_for(Step::Reading, Patience::Brief, action))
         .flatten()
 }
 

@@ -39,7 +39,7 @@ const SLACK: u64 = super::RESOLUTION.as_nanos() as u64;
 /// What follows the two times in `struct rusage`.
 pub type Counters = [i64; 14];
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Glance {
     Live,
     Replayed,
@@ -49,8 +49,8 @@ pub(super) enum Glance {
 
 pub struct Clocks {
     clocks: [Clock; SOURCES.len()],
-    /// A glance that replay has taken too soon, in a parallel region, and how many more it has been asked for there.
-    overrun: Option<(Call, u64)>,
+    /// A glance that replay has taken too soon, in a parallel region.
+    overrun: Option<Call>,
     pub(super) places: Places,
     pub(super) count: Count,
     pub(super) coder: Coder,
@@ -125,26 +125,26 @@ impl Session<'_> {
     /// it had the first time, however many there have been in the region.
     pub(super) fn glance_in_order(&mut self) -> Glance {
         let (is_in_region, latest) = (teams::is_in_region(), self.recorder.position().0);
-        if let Some((call, more)) = self.outside.clocks.overrun.take().filter(|&(call, _)| call == latest) {
-            self.outside.clocks.overrun = is_in_region.then_some((call, more + 1));
-            return Glance::Replayed;
+        if self.outside.clocks.overrun.take() == Some(latest) {
+            self.outside.clocks.overrun = is_in_region.then_some(latest);
+            return if is_in_region { Glance::Added } else { Glance::Replayed };
         }
         loop {
             match self.take_glance() {
                 None => return Glance::Live,
                 Some(true) if !is_in_region => continue,
                 Some(false) if is_in_region => {
-                    self.outside.clocks.overrun = Some((self.recorder.position().0, 0))
+                    self.outside.clocks.overrun = Some(self.recorder.position().0).filter(|&it| it != latest);
+                    return Glance::Added;
                 }
-                Some(_) => {}
+                Some(_) => return Glance::Replayed,
             }
-            return Glance::Replayed;
         }
     }
 
     /// Says whether a predecessor took it in a parallel region. `None` if it is live.
     pub(super) fn take_glance(&mut self) -> Option<bool> {
-        let recalled = self.recorder.glance();
+        let recalled = self.recorder.glance(teams::shares_number(self.recorder.position().0));
         self.check_readings();
         match recalled {
             Recalled::Live => None,
@@ -162,13 +162,6 @@ impl Session<'_> {
                 self.outside.clocks.count.doubt();
             }
         }
-    }
-
-    /// Whether a reading has to go unrecorded, like another thread's.
-    pub(super) fn is_out_of_glances(&self) -> bool {
-        let latest = self.recorder.position().0;
-        let overrun = self.outside.clocks.overrun.filter(|&(call, _)| call == latest);
-        teams::is_out_of_numbers((latest & GLANCE_BITS) + overrun.map_or(0, |(_, more)| more))
     }
 
     /// Ends a live glance.
@@ -203,13 +196,13 @@ impl Session<'_> {
     ) -> Duration {
         self.outside.clocks.count.source = None;
         let seen = unrecorded::latest_seen(source);
-        let glance = self.glance(place);
-        if !teams::is_in_region() {
+        let (glance, is_in_region) = (self.glance(place), teams::is_in_region());
+        if !is_in_region {
             self.outside.clocks.count.require_source(source);
         }
         let clock = &mut self.outside.clocks.clocks[source as usize];
         let has_slept = clock.note_sleeps(deadlines::sleeps());
-        let has_left_region = clock.note_region(teams::is_in_region());
+        let has_left_region = clock.note_region(is_in_region);
         let live_at = (glance == Glance::Live).then(|| nanoseconds(timeline::now(source)));
         if let Some(now) = live_at {
             let usage = (source == Source::Usage).then(usage);
@@ -232,9 +225,16 @@ impl Session<'_> {
                 (Some(advance), Some(&counters)) => Change::Usage(advance, counters),
             });
         }
-        let mut time = self.outside.clocks.clocks[source as usize].shown().time;
+        let clock = &mut self.outside.clocks.clocks[source as usize];
+        if is_in_region && glance != Glance::Live {
+            let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
+            clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
+        } else {
+            clock.show();
+        }
+        let mut time = clock.shown().time;
         if source.is_elapsed_time() {
-            time += self.outside.clocks.count.time_in_added(glance == Glance::Added);
+            time += self.outside.clocks.count.time_in_added(glance == Glance::Added && !is_in_region);
             deadlines::note_reading(source, time, live_at.map(|now| now.saturating_sub(time)));
             if live_at.is_none() {
                 timeline::reach(source, Duration::from_nanos(time));

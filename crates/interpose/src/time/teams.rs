@@ -1,9 +1,12 @@
 //! Finds out whether the main thread is in a parallel region of OpenMP.
 //!
 //! There timing may decide its share of the work, and so how often it reads a clock. So receipts say which glances were taken
-//! in a region. Replay passes over those that it does not need, and shows the clock unmoved if it needs more.
+//! in a region. Replay passes over those that it does not need, and lets the clock run if it needs more.
+//!
+//! Readings outside regions are always the recorded ones, since they may have left the rank. So in replay the first after a region
+//! can be earlier than the main thread's last in it, as it is earlier than every other thread's.
 
-use regrow_protocol::receipt::GLANCE_BITS;
+use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use std::arch::asm;
 use std::ffi::{c_int, c_void};
 
@@ -30,7 +33,8 @@ pub fn is_in_region() -> bool {
     count_threads.is_none_or(|count| count(std::ptr::null()) > 1) && in_parallel.is_some_and(|ask| ask() != 0)
 }
 
-/// Whether so many glances since another call could overflow into the number of the next.
-pub fn is_out_of_numbers(glances: u64) -> bool {
-    glances >= MOST_INSIDE && is_in_region()
+/// Whether the next glance has the `latest` number again, so that no count of them overflows into that of another call.
+/// Each in a region has a receipt, so their order tells them apart.
+pub fn shares_number(latest: Call) -> bool {
+    latest & GLANCE_BITS >= MOST_INSIDE && is_in_region()
 }

@@ -51,12 +51,8 @@ pub fn take_is_ahead(source: Source) -> bool {
 /// A signal handler's reading does not count, since it may have interrupted a recorded one.
 fn note_reading(source: Source) {
     if threads::is_recorded_thread() && !threads::is_inside() {
-        note_ahead(source);
+        IS_AHEAD[source as usize].store(true, SeqCst);
     }
-}
-
-pub fn note_ahead(source: Source) {
-    IS_AHEAD[source as usize].store(true, SeqCst);
 }
 
 /// `None` if the kernel's will do.

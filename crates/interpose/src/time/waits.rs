@@ -8,7 +8,25 @@ use crate::syscall::{Returned, Syscall};
 use libc::*;
 use regrow_snapshot::{Attempt, running_time};
 use rustix::time::Timespec;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+
+/// A thread that polls for another's work sleeps for less than this, as a rule.
+const LONG_SLEEP: Duration = Duration::from_millis(500);
+/// In milliseconds.
+static END_OF_LONG_SLEEP: AtomicU64 = AtomicU64::new(0);
+
+/// The [`running_time`] at which the main thread's latest long sleep ends.
+pub fn end_of_long_sleep() -> Duration {
+    Duration::from_millis(END_OF_LONG_SLEEP.load(Relaxed))
+}
+
+pub(super) fn note_sleep(call: Syscall, length: Duration) {
+    let is_sleep = matches!(call.number, SYS_nanosleep | SYS_clock_nanosleep);
+    if is_sleep && length >= LONG_SLEEP && crate::threads::is_recorded_thread() {
+        END_OF_LONG_SLEEP.store(running_time().saturating_add(length).as_millis() as u64, Relaxed);
+    }
+}
 
 /// How a call is told how long it may last, and in which argument.
 #[derive(Clone, Copy)]
@@ -71,6 +89,7 @@ pub fn wait_through_checkpoints(call: Syscall) -> Option<Returned> {
     }
     let whole = length_of_wait(call);
     let began = whole.map(|_| running_time());
+    note_sleep(call, whole.unwrap_or_default());
     let mut result = attempt(Attempt::begin(), call);
     while result.is_none() {
         let left = whole.zip(began).map(|(whole, began)| whole.saturating_sub(running_time() - began));

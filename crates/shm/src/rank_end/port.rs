@@ -79,6 +79,12 @@ impl RankEnd {
         if repeats.is_some_and(|it| end < it.load(Relaxed)) { Passage::Repeat } else { Passage::Daemon }
     }
 
+    /// Whether some receiver is known to have more from a predecessor than has been sent again.
+    pub fn owes_sends(&self) -> bool {
+        let mut repeats = (0..self.setup.ranks).zip(self.mapping.repeats());
+        repeats.any(|(to, len)| self.sending.appended_for(to) < len.load(Relaxed))
+    }
+
     /// Wakes the daemon for a hold. If no receipt has done that, it is to time the saving from now.
     #[cold]
     fn hand_over_hold(&mut self) {
