@@ -528,3 +528,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A heterogeneous allocation was refused](bugs/slurm-heterogeneous-job-is-refused.md) | `squeue` gives a line for each component |
 | [No lost node came back after an upgrade](bugs/slurm-node-stays-out-after-an-upgrade.md) | the launcher asked again where it was installed |
 | [Tests that failed by chance](bugs/tests-that-failed-by-chance.md) | ignored signals, and two that did not fail again |
+| [Timers in a dynamic OpenMP loop read zero after a recovery](bugs/openmp-timers-read-zero-after-a-recovery.md) | the clock stood still through readings that replay added; what no clock can mend |
+| [Many timers in a static OpenMP loop halted a replay](bugs/openmp-timers-go-unrecorded.md) | readings in a region had no receipt from the 57,344th on |
+| [A sleep was left out long after a recovery](bugs/sleep-is-skipped-long-after-a-recovery.md) | the note of a replayed miss outlived replay |
+| [A recovered rank left a synchronous send waiting](bugs/recovered-rank-leaves-a-synchronous-send-waiting.md) | a rank that never waits followed its forecasts to their end |
+| [A restarted rank did not get the user's signal](bugs/restarted-rank-does-not-get-the-users-signal.md) | it was withheld for as long as the rank followed its forecasts |
+| [Replay gave up on a sleeping thread](bugs/replay-gives-up-on-a-sleeping-thread.md) | a thread that slept as it had the first time counted as stuck |
+| [A second thread ended a replay too soon](bugs/second-thread-ends-a-replay-too-soon.md) | its new file call went first while sends were still owed |
+| [A second thread that printed through `tee`, or unmapped a file, halted a replay](bugs/tee-halts-if-a-second-thread-prints.md) | those calls had receipts, and took no turn |
