@@ -156,6 +156,8 @@ pub enum Bug {
     HideDivergence,
     /// Ranks leave a crowded machine in a job that was not told to rebalance.
     MoveUnasked,
+    /// A source says that the predecessors of a restarted rank had none of its stream.
+    UnderstateEnd,
 }
 
 impl Bug {
@@ -199,7 +201,9 @@ impl Bug {
             | Bug::CommitEarly
             | Bug::FallBackWithShortTails => Promise::FreedAfterDurable,
             Bug::IgnoreReceipts | Bug::InletStaysOpen => Promise::OneHistory,
-            Bug::VerdictUnasked | Bug::SkipFence | Bug::FenceIgnoresClaims => Promise::NewGroundIsNew,
+            Bug::VerdictUnasked | Bug::UnderstateEnd | Bug::SkipFence | Bug::FenceIgnoresClaims => {
+                Promise::NewGroundIsNew
+            }
             Bug::WithholdNothing => Promise::ComparedFirst,
             Bug::HideDivergence => Promise::SameAnswer,
             Bug::RestartNeighbour | Bug::CommitAfterClose | Bug::MoveUnasked => Promise::SurvivorsGoOn,
@@ -251,6 +255,7 @@ impl Bug {
             (Bug::LogWithoutCarried, Message::Receipts { carrying: Some(it), .. }) => {
                 it.ring_safe = it.ring_end
             }
+            (Bug::UnderstateEnd, Message::End { end, .. }) => *end = 0,
             (Bug::NeverPassOn, Message::Awaited { of, hops: 1.., .. }) => *of = u32::MAX,
             (Bug::WipedReplica, Message::Sealed { receipts, copies, .. }) if matches!(packet.from, Peer::Machine(id) if id.0 % 3 > 0) =>
             {

@@ -35,7 +35,7 @@ macro_rules! caught {
         #[test]
         fn every_bug_is_tried_and_every_promise_has_one() {
             // The last eight take more luck than seeds have, and have stories in carrying.rs, lanes.rs, forecasts.rs, shares.rs and rebalancing.rs.
-            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked], Bug::value_variants());
+            assert_eq!([$(Bug::$bug),*, Bug::CarryMisses, Bug::RepairWithoutSweep, Bug::AskLostLoggers, Bug::FenceIgnoresClaims, Bug::SkipFence, Bug::UnderstateLostShares, Bug::HideDivergence, Bug::MoveUnasked, Bug::UnderstateEnd], Bug::value_variants());
             let broken: BTreeSet<Promise> = Bug::value_variants().iter().map(|bug| bug.breaks()).collect();
             assert!(broken.iter().eq(Promise::value_variants()));
         }

@@ -150,6 +150,32 @@ fn a_verdict_without_a_fence_is_caught() {
     circle_with_a_zombie(Some(Bug::SkipFence));
 }
 
+/// Rank 0 is too slow ever to wait.
+fn restart_the_slowest_rank(bug: Option<Bug>) {
+    let step = |peer, work| {
+        [&[Op::send(peer, 0, 8), Op::Compute(work)][..], &receive(Some(peer)), &[Op::Fold]].concat()
+    };
+    let ranks = [step(1, SECOND / 5).repeat(60), step(0, SECOND / 1000).repeat(60)];
+    let mut scenario = Scenario { bug, ..sensitive(ranks) };
+    scenario.workload.prediction = Prediction::USUAL;
+    // So that the source's log comes a little at a time.
+    (scenario.limits.window, scenario.inbox_size) = (64..64, 64);
+    let mut job = Story::new(scenario);
+    job.run_until(|job| job.steps_of(0) == 20).crash(0).finish().assert_same_as_failure_free();
+    assert!(job.count("lasting verdicts") > 0 && job.count("verdicts") == 0);
+}
+
+#[test]
+fn a_restarted_rank_that_never_waits_is_told_where_new_ground_begins() {
+    restart_the_slowest_rank(None);
+}
+
+#[test]
+#[should_panic(expected = "NewGroundIsNew")]
+fn understating_what_a_predecessor_had_is_caught() {
+    restart_the_slowest_rank(Some(Bug::UnderstateEnd));
+}
+
 #[test]
 fn a_replay_that_diverges_among_forecasts_halts_rather_than_hangs() {
     let pause = [Op::Fold, Op::Compute(SECOND)];

@@ -100,6 +100,7 @@ fn every_promise_holds_whatever_is_forecast() {
         "crashes while replaying",
         "payloads shipped by zombies",
         "verdicts",
+        "lasting verdicts",
         "wait-for probes that came round",
     ] {
         assert!(summary.tally.contains_key(what), "no seed had: {what}");

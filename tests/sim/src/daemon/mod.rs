@@ -242,7 +242,9 @@ impl Daemon {
                 self.here.overheard.extend([ack.received, ack.covered]);
             }
             Message::Seal { .. } if env.has(Bug::SkipSeal) => return self.answer_and_forget(packet, env),
-            Message::Awaited { .. } if env.has(Bug::SkipFence) => return self.answer_and_forget(packet, env),
+            Message::Awaited { .. } | Message::AskEnd { .. } if env.has(Bug::SkipFence) => {
+                return self.answer_and_forget(packet, env);
+            }
             Message::Awaited { first, last, .. } if first.by.rank == last.source && first != last => {
                 env.count("wait-for probes that came round");
             }

@@ -179,7 +179,11 @@ impl RankProcesses for DaemonIo<'_> {
         let process = hosted(self.here, rank);
         let fits = process.link.deliver(source, bytes, end);
         if fits && bytes.is_empty() {
-            self.env.count("verdicts");
+            self.env.count(if end == regrow_protocol::rank::LASTING_VERDICT {
+                "lasting verdicts"
+            } else {
+                "verdicts"
+            });
             process.wake(State::Asleep, self.env);
         } else if fits {
             self.env.observe(Fact::Delivered {
