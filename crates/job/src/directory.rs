@@ -38,7 +38,7 @@ pub struct JobDir {
 impl JobDir {
     /// Writes a job with a fresh key into `path`, which must be new or empty.
     pub fn create(path: &Path, description: Description) -> Result<JobDir, Error> {
-        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
         ownership::make_job_directory(&path)?;
         if regrow_nfs::exists(path.join(KEY)) {
             return Err(Error::InUse(path));
@@ -71,7 +71,7 @@ impl JobDir {
 
     /// Opens the job's latest leg, for a command that runs or writes what is in it. Not even root may do so for another user.
     pub fn open_own(path: &Path) -> Result<JobDir, Error> {
-        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
         if ownership::check_job_directory(&path)? { JobDir::open(&path) } else { Err(Error::NotAJob(path)) }
     }
 
@@ -84,7 +84,7 @@ impl JobDir {
             metrics_port: Option<u16>,
         }
 
-        let path = std::path::absolute(path).map_err(Error::io("find", path))?;
+        let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
         if !ownership::check_for_looking(&path)? {
             return Err(Error::NotAJob(path));
         }

@@ -131,6 +131,7 @@ fn describe_program(
     environment: &BTreeMap<String, String>,
 ) -> Result<Program> {
     let cwd = absolute(own.cwd.as_deref().or(job.cwd.as_deref()).unwrap_or(Path::new(".")))?;
+    let cwd = absolute(&regrow_job::lasting(&cwd).unwrap_or(cwd))?;
     if !cwd.is_dir() {
         return Err(refusal!("{} is not a directory, so the ranks cannot start in it.", cwd.display()));
     }
