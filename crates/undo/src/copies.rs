@@ -223,13 +223,19 @@ impl Undo {
     }
 
     /// Whether the program's files are copies of those that archive `cut` knows, though these records are not a copy.
-    pub fn has_copied_files(&self, cut: u64, files: &[OpenFile], since: Since) -> Result<bool, Error> {
+    pub fn has_copied_files(
+        &self,
+        cut: u64,
+        files: &[OpenFile],
+        since: Since,
+        on_doubt: OnDoubt,
+    ) -> Result<bool, Error> {
         if self.bound(COPIED_AT)?.is_some_and(|copied| cut < copied) {
             return Ok(true);
         } else if !self.is_at_stop(cut, files, since)? {
             return Ok(false);
         }
-        self.are_restored(&self.as_taken_up(cut, files)?[0])
+        self.are_restored(&self.as_taken_up(cut, files)?[0], on_doubt)
     }
 
     /// [`Undo::check`], for records that are no copy. The job may once have been one that lacked files, or a copy may have

@@ -56,6 +56,16 @@ pub enum Error {
          time. Nothing has been touched. Remove the job directory and those files, and restore the backup again."
     )]
     Mixed(u64),
+    #[error(
+        "{copy} seems to be a copy of the job's directory {original}, but lacks some of what that has. Nothing has been \
+         touched. Complete the copy. Or go on in the original: move the other away, or resume with --accept-wrong-files."
+    )]
+    PartialCopy { copy: PathBuf, original: PathBuf },
+    #[error(
+        "the job directory has no room to set aside what is about to be written over in {0}. Make room, and resume again. \
+         If nobody but the job has written to that file since the archive, --accept-wrong-files does without."
+    )]
+    NoRoom(PathBuf),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]
     Forgotten(u64),
     #[error(

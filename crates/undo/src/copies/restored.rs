@@ -3,7 +3,7 @@
 
 use crate::copies::{Fate, OpenFile};
 use crate::inputs::SEARCH;
-use crate::{Error, Undo, as_path};
+use crate::{Error, OnDoubt, Undo, as_path};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -13,22 +13,27 @@ const MOST_COMPARED: usize = 10_000;
 const SAMPLE: (usize, usize) = (64, 4);
 
 impl Undo {
-    /// Whether others have the paths of some of `files`, none is missing, and they pass for copies.
-    pub(crate) fn are_restored(&self, files: &[OpenFile]) -> Result<bool, Error> {
+    /// Whether others have the paths of some of `files`, and pass for copies.
+    pub(crate) fn are_restored(&self, files: &[OpenFile], on_doubt: OnDoubt) -> Result<bool, Error> {
         let (fates, doubts) = self.find_copies(files)?;
-        let replaced = || files.iter().filter(|it| fates.contains_key(&it.id));
+        let replaced = || files.iter().filter(|it| matches!(fates.get(&it.id), Some(Fate::Copied { .. })));
         let path = |file: &OpenFile| self.job.join(as_path(&file.path));
-        if fates.values().any(|it| matches!(it, Fate::Missing)) {
+        if let Some(directory) = replaced().find(|it| it.needed.is_none()) {
+            let (copy, is_it) = (path(directory), |it: &Path| self.is_at(directory, it));
+            if self.job.canonicalize().is_ok_and(|job| job.ancestors().any(is_it)) {
+                return Ok(false);
+            }
+            let has_some = || directory.sample.chunks(1).any(|it| it[0].1 > 0 && has_sample(&copy, it));
+            return match self.search_for(&copy, directory, SEARCH, is_it) {
+                None => Ok(has_sample(&copy, &directory.sample)),
+                Some(original) if has_all_of(&copy, &original, &mut 0) => Ok(true),
+                Some(original) if has_some() && on_doubt == OnDoubt::Refuse => {
+                    Err(Error::PartialCopy { copy, original })
+                }
+                Some(_) => Ok(false),
+            };
+        } else if fates.values().any(|it| matches!(it, Fate::Missing)) {
             return Ok(false);
-        } else if let Some(directory) = replaced().find(|it| it.needed.is_none()) {
-            let is_it = |it: &Path| self.is_at(directory, it);
-            let original = self.search_for(&path(directory), directory, SEARCH, is_it);
-            let has_job = self.job.canonicalize().is_ok_and(|job| job.ancestors().any(is_it));
-            return Ok(!has_job
-                && match original {
-                    Some(it) => has_all_of(&path(directory), &it, &mut 0),
-                    None => has_sample(&path(directory), &directory.sample),
-                });
         }
         // Ranks compare an input's contents themselves. Of another file there is only its length and its time to go by.
         let is_input = |file: &OpenFile| file.needed.is_some_and(|it| it.input.is_some());

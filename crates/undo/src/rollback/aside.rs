@@ -68,20 +68,25 @@ impl Aside {
     }
 
     /// Copies these blocks to the same places in a file that has holes elsewhere. Somebody else may have written in them too.
-    pub fn copy_blocks(&mut self, path: &Path, blocks: Vec<u64>) -> Result<(), Error> {
+    /// Says whether there was room.
+    pub fn copy_blocks(&mut self, path: &Path, blocks: Vec<u64>) -> Result<bool, Error> {
         let mut copy = || {
             let from = regrow_nfs::open(path)?;
             let mut name = path.as_os_str().to_owned();
             name.push(".changed-parts");
-            let to = File::create_new(self.place_for(name.as_ref())?)?;
-            for start in blocks.iter().map(|index| index * BLOCK) {
-                to.write_all_at(&read_at(&from, start, BLOCK)?, start)?;
-            }
-            to.sync_all()
+            let place = self.place_for(name.as_ref())?;
+            let to = File::create_new(&place)?;
+            let copy_block =
+                |index: &u64| to.write_all_at(&read_at(&from, index * BLOCK, BLOCK)?, index * BLOCK);
+            let copied = blocks.iter().try_for_each(copy_block).and_then(|()| to.sync_all());
+            copied.inspect_err(|_| _ = fs::remove_file(&place))
         };
         match if blocks.is_empty() { Ok(()) } else { copy() } {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
-            copied => copied.map_err(Error::io("set aside the changed parts of", path)),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(true),
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                Ok(false)
+            }
+            copied => copied.map(|()| true).map_err(Error::io("set aside the changed parts of", path)),
         }
     }
 

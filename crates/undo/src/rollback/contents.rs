@@ -28,7 +28,10 @@ impl Rolling<'_> {
                 if found.len() <= LARGEST_COPIED_ASIDE {
                     self.aside.copy(path)?;
                 } else {
-                    self.aside.copy_blocks(path, self.changed_blocks(file, path).collect())?;
+                    let had_room = self.aside.copy_blocks(path, self.changed_blocks(file, path).collect())?;
+                    if !had_room && self.on_doubt == super::OnDoubt::Refuse {
+                        return Err(Error::NoRoom(path.into()));
+                    }
                     if found.len() > file.original.len {
                         self.aside.copy_end(path, file.original.len)?;
                     }

@@ -28,6 +28,7 @@ use std::path::{Path, PathBuf};
 struct Rolling<'a> {
     undo: &'a Undo,
     past: &'a past::Past,
+    on_doubt: OnDoubt,
     aside: aside::Aside,
     report: Report,
     /// Directories in which a name has changed.
@@ -73,7 +74,7 @@ impl Undo {
             past.hold(self)?;
             // A link may have been refused where one was expected.
             let doubts = past.check(self, on_doubt)?;
-            report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past)? };
+            report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past, on_doubt)? };
             past.undo_logs[1..].iter().rev().try_for_each(crate::undo_log::UndoLog::remove)?;
             // Those who left them are gone. One that stays costs only a needless copy.
             let _ = std::fs::remove_dir_all(past.undo_logs[0].marks());
@@ -88,10 +89,11 @@ impl Undo {
 }
 
 impl Rolling<'_> {
-    fn run(undo: &Undo, past: &past::Past) -> Result<Report, Error> {
+    fn run(undo: &Undo, past: &past::Past, on_doubt: OnDoubt) -> Result<Report, Error> {
         let mut rolling = Rolling {
             undo,
             past,
+            on_doubt,
             aside: aside::Aside::new(&undo.job),
             report: Report::default(),
             unsynced: BTreeSet::new(),

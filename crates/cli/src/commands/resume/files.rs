@@ -47,7 +47,7 @@ impl Files {
         let undo = undo.going_on_remotely(are_remote(next_hosts));
         let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
         let refused = |cause| refusal!("{cause}");
-        if is_copy || undo.has_copied_files(cut, &open, since).map_err(refused)? {
+        if is_copy || undo.has_copied_files(cut, &open, since, on_doubt).map_err(refused)? {
             let is_taken =
                 |home: &&PathBuf| JobDir::open(home).is_ok_and(|there| there.description().id != *id);
             if let Some(home) = home.as_ref().filter(is_taken).filter(|_| on_doubt == OnDoubt::Refuse)
