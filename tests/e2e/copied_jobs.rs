@@ -387,3 +387,14 @@ fn another_runs_directory_is_not_taken_for_one_that_is_gone() {
     job.resume("");
     assert_eq!(job.stop().read("out/run/mark"), "ended\n");
 }
+
+/// A known issue. Only the directory's times show that it has been away, and a new name in it hides that.
+#[test]
+#[should_panic(expected = "the outdated original passes its check")]
+fn known_issue_an_original_that_returns_after_its_copy_has_run_passes_once_it_has_been_reported_on() {
+    let mut job = resumed_after("mv job original && cp -a original job", &doing("own"));
+    job.wait_for_growth("out/log1").stop_with_archive();
+    shell(&job, "rm -r job && mv original job");
+    job.regrow("report job");
+    assert!(job.command("resume job --check").0 == 2, "the outdated original passes its check");
+}
