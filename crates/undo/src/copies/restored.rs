@@ -1,7 +1,7 @@
 //! A stopped job's files may have been copied or restored, though its directory has not. Or they have been moved, and
 //! those of another run have taken their paths. This tells the two apart.
 
-use crate::copies::{Fate, OpenFile};
+use crate::copies::{AtCut, Fate, OpenFile};
 use crate::inputs::SEARCH;
 use crate::{Error, OnDoubt, Undo, as_path};
 use std::os::unix::fs::MetadataExt;
@@ -18,7 +18,7 @@ impl Undo {
         let (fates, doubts) = self.find_copies(files)?;
         let replaced = || files.iter().filter(|it| matches!(fates.get(&it.id), Some(Fate::Copied { .. })));
         let path = |file: &OpenFile| self.job.join(as_path(&file.path));
-        if let Some(directory) = replaced().find(|it| it.needed.is_none()) {
+        if let Some(directory) = replaced().find(|it| it.at_cut == AtCut::Directory) {
             let (copy, is_it) = (path(directory), |it: &Path| self.is_at(directory, it));
             if self.job.canonicalize().is_ok_and(|job| job.ancestors().any(is_it)) {
                 return Ok(false);
