@@ -8,5 +8,6 @@ An independent run of the tests under load found these.
 and without that receipt the command is rightly run again. It now waits for a line of output, which is held until then. That this was the cause is inferred:
 the old test failed as expected in all of some 220 runs on a busy computer, and in 24 with daemons paused around the kill.
 
-**One test of lateness is said to have failed once,** and no log was kept. All eleven passed 72 times at a load of 50 to 110 on 32 cores. With 56 at once on one core they became slow, but no assertion failed.
-The cause is not known, and the tests are unchanged.
+**`lateness::a_rank_times_its_waits_for_a_choice_and_for_files` timed out** in 2 of 2 runs at a load of over 150 on 32 cores, after 72 passes at a load of 50 to 110.
+It waits for a rank to give up on a message that is 50 ms late. But a rank holds out for a multiple of the time that a receipt takes to save, which was then longer than that: of 172,672 deliveries it gave up on none.
+The delay now grows until it is too long. The assertion is the same.

@@ -15,6 +15,8 @@ enum { LATE = 1, STEPS_PER_LOOK = 256 };
 static const char *cause;
 /* As "hold_out", but now and then the message that is held out for comes far too late. */
 static int gives_up;
+/* It grows, since a rank holds out for longer where receipts are slow to save. */
+static int delay_us = 30000;
 
 static void work(long rounds) {
     static volatile unsigned long state = 1;
@@ -65,7 +67,7 @@ static void step(int rank, int file) {
     } else {
         if (IS("delivery")) work(rand() % 100000);
         if (IS("hold_out") && rank == 0) work(100000);
-        if (gives_up && rank == 0 && rand() % 100 == 0) usleep(50000);
+        if (gives_up && rank == 0 && rand() % 100 == 0) usleep(delay_us += delay_us < 10000000 ? delay_us / 2 : 0);
         MPI_Send(&word, 1, MPI_INT, LATE, 0, WORLD);
         MPI_Recv(&word, 1, MPI_INT, LATE, 0, WORLD, MPI_STATUS_IGNORE);
     }
