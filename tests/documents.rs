@@ -91,9 +91,35 @@ fn tests_in(directory: &Path) -> Vec<(String, String)> {
     found
 }
 
+fn read(path: &str) -> String {
+    fs::read_to_string(repository().join(path)).unwrap()
+}
+
+/// The comments of the README's known issues must have just these words of one kind.
+fn assert_known_issues_name(is_of_the_kind: fn(&str) -> bool, expected: &BTreeSet<&str>) {
+    let readme = read("README.md");
+    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues\n")).unwrap();
+    let comments = section.split("<!--").skip(1).map(|it| it.split_once("-->").unwrap().0);
+    let named = BTreeSet::from_iter(comments.flat_map(str::split_whitespace).filter(|it| is_of_the_kind(it)));
+    assert!(
+        named == *expected,
+        "README.md's known issues lack {:#?}, and should not name {:#?}",
+        expected - &named,
+        &named - expected
+    );
+}
+
+#[test]
+fn the_known_issues_name_just_the_cases_that_are_open() {
+    let (cases, others) = (read("tests/cases/cases.txt"), read("tests/known-issues.txt"));
+    let open = cases.lines().filter_map(|it| it.strip_prefix("open ")?.split_whitespace().nth(1));
+    let others =
+        others.lines().filter(|it| !it.starts_with('#')).filter_map(|it| it.split_whitespace().next());
+    assert_known_issues_name(|word| word.contains('/'), &open.chain(others).collect());
+}
+
 #[test]
 fn the_known_issues_name_each_expected_failure_and_each_has_its_own_words() {
-    let page = fs::read_to_string(repository().join("docs/known-issues.md")).unwrap();
     let of_jobs = tests_in(&repository().join("tests/e2e"));
     for (name, _) in of_jobs.iter().filter(|(_, head)| head.contains("should_panic")) {
         assert!(name.starts_with("known_issue_"), "{name} would be counted as a pass");
@@ -106,8 +132,8 @@ fn the_known_issues_name_each_expected_failure_and_each_has_its_own_words() {
             "any failure satisfies {name}"
         );
     }
-    let named = BTreeSet::from_iter(page.split_whitespace().filter(|word| word.starts_with("known_issue_")));
-    assert_eq!(named, BTreeSet::from_iter(tests.iter().map(|(name, _)| name.as_str())));
+    let names = tests.iter().map(|(name, _)| name.as_str());
+    assert_known_issues_name(|word| !word.contains('/'), &names.collect());
 }
 
 /// Reports are sorted by the alphabet, so a name cannot lean on the one above it.
