@@ -26,6 +26,7 @@ struct Stream {
     to: Destination,
     received: Mark,
     covered: Mark,
+    synced: Vec<u8>,
     unsynced: Vec<u8>,
     sender: Option<(IncarnationId, Peer)>,
 }
@@ -46,9 +47,8 @@ impl Console {
     pub fn carry_over(&mut self, origin: &daemon::Archive, env: &mut Env) {
         for (&rank, (_, checkpoint)) in &origin.parts {
             let record = &checkpoint.program.record;
-            for (to, printed) in
-                [(Destination::Stdout, &record.stdout), (Destination::Stderr, &record.stderr)]
-            {
+            let stderr = origin.stderr.get(&rank).unwrap_or(&record.stderr);
+            for (to, printed) in [(Destination::Stdout, &record.stdout), (Destination::Stderr, stderr)] {
                 let Some(tail) = checkpoint.manifest.tails.iter().find(|tail| tail.stream == to) else {
                     continue;
                 };
@@ -56,6 +56,11 @@ impl Console {
             }
         }
         self.sync(env);
+    }
+
+    pub fn stderr(&self) -> BTreeMap<Rank, Vec<u8>> {
+        let streams = self.streams.iter().filter(|(_, stream)| stream.to == Destination::Stderr);
+        streams.map(|(&(rank, _), stream)| (rank, stream.synced.clone())).collect()
     }
 
     pub fn handle(&mut self, event: Event, env: &mut Env) {
@@ -133,6 +138,7 @@ impl Console {
     fn sync(&mut self, env: &mut Env) {
         self.will_sync = false;
         for (&(rank, to), stream) in self.streams.iter_mut().filter(|(_, s)| !s.unsynced.is_empty()) {
+            stream.synced.extend(&stream.unsynced);
             env.observe(Fact::Printed { rank, to, bytes: &std::mem::take(&mut stream.unsynced) });
             stream.covered = stream.received;
             stream.ack(false, env);
@@ -144,6 +150,7 @@ impl Console {
             to: id.1,
             received: Mark::START,
             covered: Mark::START,
+            synced: Vec::new(),
             unsynced: Vec::new(),
             sender: None,
         };

@@ -58,6 +58,8 @@ pub struct Env {
     pub fails_next_start: bool,
     /// Whether lingering ranks may exit.
     pub may_finish: bool,
+    /// A story is waiting for something, so ranks linger even if the job has been at rest.
+    pub is_held: bool,
     /// In a job that is archived: every checkpoint that has reached a vault.
     pub stored: BTreeMap<CheckpointId, Rc<daemon::Checkpoint>>,
     pub archives: BTreeMap<u64, daemon::Archive>,
@@ -91,6 +93,7 @@ impl Env {
             homes: BTreeMap::new(),
             fails_next_start: false,
             may_finish: false,
+            is_held: false,
             stored: BTreeMap::new(),
             archives: BTreeMap::new(),
             tally: BTreeMap::new(),

@@ -11,7 +11,10 @@ impl Sim {
         let env = &mut self.env;
         let published = Vec::from_iter(env.archives.values().filter(|archive| archive.is_published));
         let last = published.len().checked_sub(1).filter(|_| env.scenario.origin.is_none())?;
-        let origin = published[if is_stopped { last } else { env.rng.between(0, last) }].clone();
+        let mut origin = published[if is_stopped { last } else { env.rng.between(0, last) }].clone();
+        if env.scenario.workload.contains(|&op| op == crate::workload::Op::Diverge) {
+            origin.stderr = self.console.stderr();
+        }
         let scenario = Scenario {
             seed: env.rng.any(),
             machines: env.scenario.machines + env.rng.below(3),

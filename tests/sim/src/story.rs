@@ -100,12 +100,14 @@ impl Story {
     #[track_caller]
     pub fn run_until(&mut self, has_happened: impl Fn(&Story) -> bool) -> &mut Story {
         let deadline = self.now() + PATIENCE;
+        self.0.env.is_held = true;
         while !has_happened(self) {
             let goes_on = self.0.step();
             assert_eq!(self.0.env.checkers.violation, None);
             assert!(goes_on, "the job ended first: {:?}", self.0.end());
             assert!(self.now() < deadline, "it never happened");
         }
+        self.0.env.is_held = false;
         self
     }
 

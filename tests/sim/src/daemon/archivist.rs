@@ -17,6 +17,8 @@ use std::time::Duration;
 pub struct Archive {
     pub parts: BTreeMap<Rank, (CheckpointId, Rc<Checkpoint>)>,
     pub is_published: bool,
+    /// What the console has shown of a program that diverges. That includes lines which only predecessors printed.
+    pub stderr: BTreeMap<Rank, Vec<u8>>,
 }
 
 #[derive(Debug)]

@@ -253,7 +253,7 @@ impl Process {
                     self.next_turn(State::Busy, time, env);
                 }
                 Step::Effect => self.stop(State::AwaitingLease, RankEvent::Effect),
-                Step::Linger if env.may_finish => {
+                Step::Linger if env.may_finish && !env.is_held => {
                     self.program.stop_lingering();
                     continue;
                 }
