@@ -123,6 +123,14 @@ impl Ledger {
         self.append_sets();
     }
 
+    fn outside_largest_rack(&self, gone: &BTreeSet<MachineId>) -> usize {
+        let mut sizes = std::collections::BTreeMap::<&str, usize>::new();
+        for (_, machine) in self.live().filter(|(id, _)| !gone.contains(id)) {
+            *sizes.entry(&machine.rack).or_default() += 1;
+        }
+        sizes.values().sum::<usize>() - sizes.values().max().unwrap_or(&0)
+    }
+
     /// Why the job cannot spare `drained`, if it could then lose fewer machines than it can with them.
     fn shortage(
         &self,
@@ -150,6 +158,14 @@ impl Ledger {
             return Some(format!(
                 "without {names} the job would have fewer than {ENOUGH_RACKS} racks, and no longer survive the loss \
                  of a whole one. Let a spare in another rack join first, or accept that with --force"
+            ));
+        }
+        let (before, after) =
+            (self.outside_largest_rack(failing), self.outside_largest_rack(&(failing | drained)));
+        if !may_give_up_racks && spans_racks(drained) && before >= k && after < k {
+            return Some(format!(
+                "without {names} the loss of the largest rack would leave {after} of the {k} machines that the job \
+                 needs. Let a spare in another rack join first, or accept that with --force"
             ));
         }
         self.roster.ranks.runs().find_map(|(ranks, placement)| {

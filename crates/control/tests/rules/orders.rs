@@ -74,6 +74,14 @@ fn the_third_rack_goes_only_by_force() {
 }
 
 #[test]
+fn a_drain_that_leaves_too_few_outside_the_largest_rack_needs_force() {
+    let mut job = Job::in_racks(3, &[3, 3, 3]);
+    assert!(job.drain([4, 5, 7, 8]).unwrap().contains("the loss of the largest rack would leave 2 of the 3"));
+    assert_eq!(job.order(Task::Drain { machines: ids([4, 5, 7, 8]), is_forced: true }), None);
+    assert_eq!(Job::in_racks(3, &[3, 3, 3]).drain([5, 7, 8]), None);
+}
+
+#[test]
 fn nothing_is_placed_on_a_machine_that_is_being_drained() {
     let mut job = Job::on(7);
     job.join(7, machine(7, 0)).join(8, machine(8, 0)).drain([0, 7]);
