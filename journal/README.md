@@ -541,3 +541,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume filled its disk with what it set aside](bugs/resume-needs-room-for-a-third-copy.md) | and no option let it do without |
 | [An incomplete copy of the working directory was passed over](bugs/copy-that-lacks-a-log-writes-into-the-original.md) | the job went on in the original, in silence |
 | [A restored backup of format 4 never resumes](bugs/old-releases-backup-never-resumes.md) | the job keeps the code with the bug; open |
+| [A drain gave up surviving a rack's loss, and said nothing](bugs/drain-gives-up-a-racks-loss-unasked.md) | it counted racks, and not their machines |
+| [Three passing faults ended a rank that was getting further](bugs/three-passing-faults-end-a-rank-that-gets-further.md) | only messages counted as progress |

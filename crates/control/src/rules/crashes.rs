@@ -2,7 +2,7 @@
 //!
 //! Linux does not say who sent a signal that was fatal, so each death is judged by its circumstances. The stronger
 //! the evidence that the rank brought it on itself, the fewer such deaths end the job. All are forgotten once the
-//! rank has got further than it ever had.
+//! rank has got further than it ever had. In a rank that sends nothing, only its checkpoints show that.
 
 use super::Ledger;
 use super::safety::NOTHING_WRONG;
@@ -18,6 +18,8 @@ const FAULTS: [(i32, &str); 5] =
 const SIGKILL: i32 = 9;
 /// So many of those at one point end the job.
 pub const MOST_FAULTS: u32 = 3;
+/// More than a replay is likely to take before it comes to where its predecessor died.
+const SEVERAL_CHECKPOINTS: u64 = 3;
 
 /// A rank's deaths since it last got further.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub(super) struct Crashes {
     /// When the first of them was.
     since_ms: u64,
     counts: BTreeMap<Cause, u32>,
+    /// The checkpoint that it was last restored from.
+    checkpoint: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,10 +45,22 @@ enum Cause {
 }
 
 impl Crashes {
+    /// Earlier faults were at another point, if its last life got several checkpoints further. They still count as deaths
+    /// of unknown cause, since a slow replay may take as many on its way to the same point.
+    pub(super) fn note_restore(&mut self, checkpoint: u64) {
+        if checkpoint
+            >= std::mem::replace(&mut self.checkpoint, checkpoint).saturating_add(SEVERAL_CHECKPOINTS)
+            && let Some(faults) = self.counts.get_mut(&Cause::Fault)
+        {
+            let earlier = std::mem::replace(faults, 1) - 1;
+            *self.counts.entry(Cause::Unknown).or_default() += earlier;
+        }
+    }
+
     /// Gives the cause, if the job is to end for it.
     fn add(&mut self, signal: i32, progress: u64, circumstance: Circumstance, unix_ms: u64) -> Option<Cause> {
         if progress > self.furthest || self.counts.is_empty() {
-            *self = Crashes { furthest: progress, since_ms: unix_ms, counts: BTreeMap::new() };
+            *self = Crashes { furthest: progress, since_ms: unix_ms, counts: BTreeMap::new(), ..*self };
         }
         let is_fault = FAULTS.iter().any(|&(fault, _)| fault == signal);
         let is_same_point = circumstance == Circumstance::Running && progress == self.furthest;
@@ -57,7 +73,12 @@ impl Crashes {
         };
         let count = self.counts.entry(cause).or_default();
         *count += 1;
-        (*count >= cause.limit()).then_some(cause)
+        if *count >= cause.limit() {
+            return Some(cause);
+        }
+        let unexplained: u32 =
+            [Cause::Fault, Cause::Unknown].iter().filter_map(|it| self.counts.get(it)).sum();
+        (unexplained >= Cause::Unknown.limit()).then_some(Cause::Unknown)
     }
 }
 

@@ -135,7 +135,9 @@ impl Ledger {
             }
             Proposal::Unfit { incarnation_id, ref reason } => self.unfit(incarnation_id.rank, reason),
             Proposal::Restored { incarnation_id: IncarnationId { rank, incarnation }, checkpoint } => {
-                self.notes.entry(rank).or_default().restored = Some(incarnation);
+                let notes = self.notes.entry(rank).or_default();
+                notes.restored = Some(incarnation);
+                notes.crashes.note_restore(checkpoint);
                 self.record(What::RankRestored { rank, incarnation, checkpoint });
             }
             Proposal::CaughtUp { incarnation_id } => {

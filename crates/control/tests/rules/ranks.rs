@@ -47,6 +47,21 @@ fn deaths_are_forgotten_when_the_rank_gets_further() {
 }
 
 #[test]
+fn faults_with_several_checkpoints_between_them_are_not_at_the_same_point() {
+    for (checkpoints_between, deaths) in [(2, 3), (5, 50)] {
+        let mut job = Job::on(5);
+        for death in 1..=deaths {
+            assert_eq!(job.0.roster().end, None);
+            let checkpoint = death * checkpoints_between;
+            job.repair()
+                .crash(3, 7, 0)
+                .propose(3, |incarnation_id| Proposal::Restored { incarnation_id, checkpoint });
+        }
+        assert_eq!(job.end().code, 128 + 7);
+    }
+}
+
+#[test]
 fn a_replaced_incarnation_decides_nothing() {
     let mut job = Job::on(5);
     let (incarnation_id, set) =
