@@ -24,6 +24,8 @@ Digests of streams, of writes, of reads and of the questions that a rank asks of
 The first message to each rank waits for the loggers. A message has 4 more bytes, and so has the receipt of a call on a file.
 In a loop on one core, a CRC-64 took 39 ns for 28 bytes against the CRC-32's 13, and both took 1.7 us for 64 KiB.
 A restarted rank's new messages wait until every rank that it had sent to has answered, which one that failed with it does only once it has been restored.
+What a predecessor had sent, and a busy receiver had yet to take, counts as new. An independent test saw such a receiver wait 17 s, the whole replay, where it had waited 0.3 to 0.7 s.
+Streams are compared only where their receivers' copies end, so nothing shows sooner that those bytes are right.
 
 ## Still open
 

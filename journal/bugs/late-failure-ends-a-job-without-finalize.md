@@ -12,6 +12,10 @@ The others get 10 s to follow a rank that exits without `MPI_Finalize`, and that
 
 It begins anew when the last rank has caught up. Consensus ends no job for it while a machine is suspected or a rank is recovering, and the daemon asks again later.
 
+## Still open
+
+A rank has caught up with its last receipt or send. If it then has over 10 s of quiet work to repeat, the job still ends with 1. `record/quiet-replay-ends-a-job-without-finalize` is expected to fail.
+
 ## Test
 
 `record/late-failure-ends-a-job-without-finalize`.

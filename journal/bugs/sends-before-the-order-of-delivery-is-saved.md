@@ -14,7 +14,19 @@ But they say in which order messages were received, and nothing may leave that d
 
 The engine no longer lets a caller say that its outcome may be carried. Only a glance at a clock is (`protocol/src/rank/engine/readings.rs`). A poll that found nothing holds the next send too.
 
-A send that follows a poll, or a choice that was not forecast, now waits for a round trip to the loggers. [Performance](../../docs/performance.md) has the figures.
+## Cost
+
+A send that follows a poll, or a choice that was not forecast, now waits for a round trip to the loggers.
+The two builds ran by turns on 32 cores (AMD EPYC), with `bench/same-cores build ROW --seconds 3 --turns 1`, and 12 seconds for `losses`. No run had a checkpoint.
+The later build also has the [64-bit digests](diverged-replay-reaches-a-survivor.md#cost) and other fixes, which were not timed by themselves.
+
+| Row | Time over | 917f4ba3 | a35ddeb5 |
+|---|---|--:|--:|
+| `testall` | `--protection off` | 1.20, 1.15, 1.06 | 1.52, 1.51, 1.48 |
+| `waitany` | Open MPI's | 0.98, 1.01, 1.00 | 1.11, 1.07, 0.97 |
+| `coast` | Open MPI's | 1.13, 1.14, 1.11 | 1.17, 1.23, 1.16 |
+| `losses` | Open MPI's | 1.38, 1.35, 1.34 | 1.42, 1.37, 1.41 |
+| `named` | Open MPI's | 0.97, 0.84, 0.96 | 1.00, 1.01, 1.05 |
 
 ## Still open
 
