@@ -158,9 +158,10 @@ impl Session<'_> {
     /// Whether an NFS server that answers for the file's directory no longer has the file. That will not pass, as an outage does.
     pub(super) fn is_deleted_on_server(&self, fd: RawFd) -> bool {
         let directory = super::parent(&self.outside.files.table[fd].found.at.path);
-        self.is_uncached(fd)
-            && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
+        // A stale file cannot be asked for its kind of file system, so that is learnt from the directory.
+        refresh_at(borrow(fd), b"") == Err(Errno::STALE)
             && matches!(refresh_at(CWD, directory), Ok(()) | Err(Errno::NOENT))
+            && self.is_uncached(fd)
             && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
     }
 
