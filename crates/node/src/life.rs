@@ -119,14 +119,15 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
 }
 
 /// Tells the job that what this computer's ranks have sent to an NFS server has arrived, if it ever will. With that goes
-/// what they send `within` this time.
+/// what they send `within` this time, in a rehearsal, which counts as a reboot.
 pub fn disown_calls(state: &DaemonState, within: Duration) -> Pending<()> {
     let (job, time) = (state.job.clone(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + within);
     state.workers.run("heard", move |blocking| {
         if !job.description().protection {
             return Ok(());
         }
-        let heard = regrow_nfs::Heard { host: crate::rank_process::this_host(), time };
+        let host = if within.is_zero() { crate::rank_process::this_host() } else { 0 };
+        let heard = regrow_nfs::Heard { host, time };
         outlast(|| {
             job.directory(blocking).require_own()?;
             Ok(heard.write(job.path().as_os_str().as_encoded_bytes())?)
