@@ -36,4 +36,27 @@ On Linux 6.1, in `tests/emulated`:
 - Asking about each directory only once between two messages would be cheaper. It was not tried, since a rank can also learn of a name through a lock, a file or a child.
 - One run of `lost-lock` had ended with a needless doubt. [A claim that ended before its write was stored](bugs/own-write-is-taken-for-an-outsiders.md) gives that symptom, but that run was never reproduced.
 
-[Performance](../docs/performance.md) has the cost.
+## Cost
+
+Requests to an NFS 4.2 server, by `tests/emulated/run build costs`, once each. Each file has 4 MiB.
+
+| One rank | 917f4ba3 | With the rule |
+|---|--:|--:|
+| `fprintf` | 24 | 531 |
+| `fgets`, from a writable file | 22 | 540 |
+| Fortran, unformatted | 28 | 76 |
+| classic netCDF | 33 | 2,180 |
+| netCDF-4 | 32 | 101 |
+| Python imports 100 modules, three directories deep | 394 | 2,521 |
+
+In an independent test in the emulator, 2,000 flushed records of 80 bytes took 72 s in place of 1.3 s.
+
+On a local disk each part of a path is still looked at, to learn whether it is on NFS. These are the seconds of one rank on an idle AMD EPYC, in three alternating runs. The later commit has other fixes too.
+
+| | 917f4ba3 | 0b0f7f35 |
+|---|--:|--:|
+| 256 MB by `fprintf` | 0.88 to 1.42 | 0.88 to 1.10 |
+| the same by `fgets` | 0.70 to 1.26 | 0.75 to 0.77 |
+| 3,000 flushed appends | 0.27 to 0.28 | 0.26 to 0.28 |
+| 100,000 times `stat`, six deep | 0.57 to 0.59 | 1.66 to 1.86 |
+| ten Python children that import four packages | 6.2 to 6.7 | 7.2 to 7.7 |
