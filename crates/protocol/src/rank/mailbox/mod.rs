@@ -150,6 +150,8 @@ impl<B: Buffer> Mailbox<B> {
         self.queue(pattern).push_back(request);
         if self.live && !self.by_arrival.is_empty() && self.find(pattern).is_some() {
             self.deferred.push_back(request);
+        } else if let (false, Some(source)) = (self.live, pattern.source) {
+            self.redirect_arriving(source);
         }
         request
     }

@@ -5,7 +5,7 @@
 //! for, or by a later match that MPI's rules of order would otherwise forbid. Since a
 //! forecast may never have come true, every match is checked against those rules.
 
-use super::{Mailbox, OVERHEAD, Unexpected, accepts, peer};
+use super::{Cursor, Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::Rank;
 use crate::rank::envelope::Envelope;
 use crate::rank::requests::State;
@@ -163,9 +163,10 @@ impl<B: Buffer> Mailbox<B> {
         let is_alike =
             |it: &Unexpected| (it.envelope.context, it.envelope.tag) == (envelope.context, envelope.tag);
         let mut alike = peer.unexpected.iter().filter(|message| is_alike(message));
-        for (number, request, pattern) in self.accepting(peer.posted.iter(), envelope) {
-            let takes_other = |it: &Unexpected| !is_alike(it) && accepts(pattern, it.envelope);
-            if pattern.tag.is_none() && peer.unexpected.iter().any(takes_other) {
+        for (earlier, (number, request, pattern)) in self.accepting(peer.posted.iter(), envelope).enumerate()
+        {
+            // Each earlier receive takes one that is alike. One for any tag might take whatever else is here.
+            if pattern.tag.is_none() && peer.unexpected.len() > earlier {
                 break;
             } else if alike.next().is_none() {
                 let wildcard = self.accepting(self.wildcards.iter(), envelope).next();
@@ -173,6 +174,22 @@ impl<B: Buffer> Mailbox<B> {
             }
         }
         None
+    }
+
+    /// Survivors send far ahead, so a message may have begun to arrive before its receive is posted again.
+    pub(super) fn redirect_arriving(&mut self, source: Rank) {
+        let sender = peer(&mut self.peers, source);
+        let is_arriving = matches!(sender.cursor, Cursor::Payload { receive: None, .. });
+        let Some(mut message) = sender.unexpected.pop_back_if(|it| is_arriving && it.destined.is_none())
+        else {
+            return;
+        };
+        message.destined = self.destined_receive(source, message.envelope);
+        if let Some(State::Posted { buffer, .. }) = message.destined.map(|it| self.requests.get_mut(it)) {
+            self.unexpected_bytes -= message.payload.len();
+            buffer.write(0, &std::mem::take(&mut message.payload));
+        }
+        peer(&mut self.peers, source).unexpected.push_back(message);
     }
 
     /// Matches a receive with this message, if that is the first of its source that it accepts.
