@@ -10,8 +10,9 @@ These calls make receipts, but took no turn. So replay did not keep them in thei
 
 ## Fix
 
-They take turns like other file calls. So does `fchdir`, which had the same mistake.
+They take turns like other file calls. So do `fchdir` and `memfd_create`, which had the same mistake.
 
 ## Test
 
 The cases `files/tee-halts-if-a-second-thread-prints` and `files/second-thread-that-unmaps-a-file-halts`.
+The other two calls are in `threads::a_replay_that_is_early_waits_for_a_thread_that_naps_before_its_file_calls`.

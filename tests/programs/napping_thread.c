@@ -1,10 +1,11 @@
-/* In rank 0 a second thread naps for 3 s in all, and then makes a file and changes to its directory. The main thread meanwhile
+/* In rank 0 a second thread naps for 3 s in all, and then makes files and changes to their directory. The main thread meanwhile
  * passes its readings of a clock round. Only rank 1 has work, so a replay of rank 0 is far quicker than its first run.
  *
  * It goes on until there is a file called `stop`. */
 #include "testing.h"
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 
 static void *beat(void *unused) {
     for (int nap = 0; nap < 300; nap++) usleep(10000);
@@ -12,6 +13,7 @@ static void *beat(void *unused) {
     int directory = open(".", O_RDONLY);
     usleep(50000);
     REQUIRE(fchdir(directory) == 0, "the directory is gone");
+    usleep(50000), close(syscall(SYS_memfd_create, "scratch", 0));
     close(open("done", O_WRONLY | O_CREAT, 0644));
     return unused;
 }

@@ -340,7 +340,9 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call).or_else(|| connect(call)),
         Kind::Ipc(what) => use_only_once(call, what),
-        Kind::MemoryFile => threads::enter(Patience::Endless, |session| session.create_in_memory(call)),
+        Kind::MemoryFile => {
+            turns::enter(turns::Ask::Descriptor(AT_FDCWD), |session| session.create_in_memory(call))
+        }
         Kind::Refused(name) => {
             match (call.number == SYS_openat2).then(|| files::without_openat2(call)).flatten() {
                 Some(plain) => answer(plain, self::kind(plain.number)?),
