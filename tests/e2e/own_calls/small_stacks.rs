@@ -13,3 +13,11 @@ fn a_file_can_be_written_from_a_stack_that_has_eight_kib_left() {
 fn a_reduction_in_fortran_can_pass_an_internal_procedure() {
     assert_eq!(Job::run("-n 2", &Program::new("internal_op.f90", "")).finish().stdout, "sum 2.0\nsum 2.0\n");
 }
+
+#[test]
+fn a_program_can_use_the_stack_whose_limit_it_has_raised_itself() {
+    if rustix::process::getrlimit(rustix::process::Resource::Stack).maximum.is_some() {
+        return eprintln!("skipped: this user may not have an unlimited stack");
+    }
+    assert_eq!(Job::run("-n 1", &Program::new("raises_stack.c", "")).finish().stdout, "sum 26214400\n");
+}
