@@ -203,3 +203,11 @@ fn a_file_that_was_mapped_before_mpi_init_may_be_touched() {
     job.kill_rank(0);
     assert!(job.stop().stdout.ends_with("heard one given nothing\n"));
 }
+
+#[test]
+fn a_scratch_unit_that_was_opened_before_mpi_init_survives_a_failure() {
+    let mut job = Job::init(ALONE, &Program::new("early_scratch.f90", "").through("starting.sh"));
+    std::fs::write(job.path("script"), r#"exec "$@""#).unwrap();
+    job.start_nodes(1).attach().wait_for_line("waiting").kill_rank(0).tell("go");
+    assert!(job.finish().stdout.ends_with("total 45\n"));
+}

@@ -68,6 +68,15 @@ fn a_restored_mapping_follows_a_file_that_was_moved_aside_and_not_the_copy_at_it
 }
 
 #[test]
+fn a_restore_finds_a_mapped_file_that_has_been_renamed() {
+    for (how, restore) in ["stored", "shared"].into_iter().zip(RESTORES) {
+        let mut job = mapping(how, LARGE);
+        restore(&mut job, |job| fs::rename(job.path("input"), job.path("aside")).unwrap());
+        assert_sees(job, "1 1", how);
+    }
+}
+
+#[test]
 fn a_restored_mapping_follows_a_file_that_has_only_another_name_left() {
     for case @ (how, len, seen) in [("shared", LARGE, "2 2"), ("stored", LARGE, "1 2")] {
         let mut job = mapping(how, len);

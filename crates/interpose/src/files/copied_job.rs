@@ -23,7 +23,9 @@ impl Outside {
         let of_script = self.script.needed_files().filter(|it| Name::in_path(&it.at.path).is_none());
         let (mut seen, locked) = (BTreeSet::new(), table.select(|file| !file.locks.locks.is_empty()));
         let attached = table.select(|file| file.state == State::Attached && file.captured_version.is_some());
-        let attached = BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id));
+        let mapped = mappings.values().filter(|it| !it.is_replayed).map(|it| it.file.at.id);
+        let attached =
+            BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id).chain(mapped));
         // Of those that have one file, the first knows best where it is.
         (open.map(|it| &it.found).chain(mappings.values().filter_map(|it| it.needed_file())).chain(of_script))
             .filter(|it| matches!(it.kind, Kind::Regular | Kind::Input | Kind::Directory))

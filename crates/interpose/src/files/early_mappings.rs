@@ -1,11 +1,13 @@
-//! Files that a program behind a script has mapped before `MPI_Init`, and so before recording began.
+//! Files that a program behind a script has mapped or deleted before `MPI_Init`, and so before recording began.
 //!
 //! A restore maps files again, and replay reads what they hold by then. So it halts if one has changed since the checkpoint.
 
 use super::location::open_path;
 use super::show;
-use super::table::{Found, Version, version};
+use super::table::{Found, Kind, State, Version, version};
 use crate::Session;
+use crate::session::Question;
+use crate::syscall::borrow;
 use rustix::fs::CWD;
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, AsRawFd};
@@ -35,9 +37,26 @@ pub(super) fn version_at(path: &[u8]) -> Option<Version> {
 }
 
 impl Session<'_> {
-    /// Call once the inherited files are listed.
+    /// Call once the inherited files are listed. One that has no name, and that only the rank has, is a scratch file.
     pub(crate) fn adopt_early_files(&mut self) {
         self.outside.files.early_mappings.files = mapped().into_iter().map(|path| (path, None)).collect();
+        let is_nameless = |fd| {
+            rustix::fs::fstat(borrow(fd)).is_ok_and(|it| crate::script::is_deleted(&it, &super::path_of(fd)))
+        };
+        let table = &self.outside.files.table;
+        let written = table
+            .select(|it| it.found.kind == Kind::Regular && it.found.flags & libc::O_ACCMODE == libc::O_RDWR);
+        for fd in written {
+            let is_own = self.remember(Question::about(libc::SYS_unlink, fd as usize), |session| {
+                is_nameless(fd) && !super::scratch::is_open_elsewhere(session.outside.files.table[fd].inode)
+            });
+            // A rank that has started again has made it again.
+            if is_own && is_nameless(fd) {
+                let shown = self.outside.files.table[fd].found.shown;
+                let all = self.outside.files.table.files().filter(|it| it.found.shown == shown);
+                all.for_each(|it| it.state = State::Scratch);
+            }
+        }
     }
 
     pub(crate) fn note_early_mappings(&mut self) {

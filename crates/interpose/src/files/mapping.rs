@@ -935,7 +935,8 @@ impl Session<'_> {
             if !(is_first && mapping.is_watched) || shared_file_at(mapping.addresses().start).is_none() {
                 continue;
             }
-            let file = self.find_or_copy(&mapping.file, Duration::ZERO);
+            let patience = if mapping.file.at.is_on_another_host() { Duration::ZERO } else { THOROUGH };
+            let file = self.find_or_copy(&mapping.file, patience);
             let now = file.as_ref().and_then(|file| version(file.as_fd()));
             if let Some(file) = file
                 && (now == mapping.seen

@@ -80,6 +80,7 @@ pub fn save(
                 end: area.end,
                 protection: area.protection,
                 settings,
+                inode: area.inode,
                 backing: if is_stack || has(b"gd") { Backing::Stack } else { backing },
             })
         };

@@ -111,6 +111,8 @@ pub struct Mapping<'a> {
     pub end: u64,
     pub protection: u8,
     pub settings: Settings,
+    /// Of its file. It only helps to find one that has been moved.
+    pub inode: u64,
     #[serde(borrow)]
     pub backing: Backing<'a>,
 }

@@ -24,6 +24,7 @@ pub fn manifest() -> Vec<u8> {
             start,
             end: start + 4 * PAGE,
             protection: 3,
+            inode: 0,
             settings: Default::default(),
             backing: Backing::Stack,
         }),

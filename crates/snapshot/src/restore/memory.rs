@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::collections::HashSet;
-use std::collections::hash_map::Entry;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::time::{Duration, Instant};
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
@@ -22,6 +22,8 @@ use crate::sys::USER_TOP;
 const PIECE: u64 = 2 << 20;
 /// The kernel refuses one request for more than the machine has, but joins any number of smaller ones.
 const MOST_AT_ONCE: u64 = 1 << 30;
+/// As long as a rank searches for a file that it had open.
+const SEARCH: Duration = Duration::from_secs(10);
 const PUNCH_HOLE: u64 = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE) as u64;
 
 pub struct AddressSpace<'a> {
@@ -54,16 +56,18 @@ impl<'a> AddressSpace<'a> {
                 }
                 _ => continue,
             };
-            let file = match files.entry((path, may_store)) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let path = locate(path).map_err(RestoreError::Missing)?;
-                    entry.insert(numbers.move_aside(open_mapped(&path, may_store)?)?)
-                }
-            };
-            if !(is_resumed && is_watched) && checked.insert(path) {
-                check_mapped(file, &locate(path).map_err(RestoreError::Missing)?, identity)?;
+            let (is_checked, is_open) = (!(is_resumed && is_watched), files.contains_key(&(path, may_store)));
+            if !(is_checked && checked.insert((path, may_store))) && is_open {
+                continue;
             }
+            let open = |path: &[u8]| {
+                let file = open_mapped(path, may_store)?;
+                is_checked.then(|| check_mapped(&file, path, identity)).transpose().map(|_| file)
+            };
+            let last = locate(path).map_err(RestoreError::Missing)?;
+            let file =
+                open(&last).or_else(|error| find_moved(&last, region.mapping.inode, open).ok_or(error))?;
+            files.insert((path, may_store), numbers.move_aside(file)?);
         }
         let (mut stand_in_offsets, mut len, mut of_machine) = (HashMap::new(), 0, HashMap::new());
         for Region { mapping, .. } in &image.regions {
@@ -137,7 +141,7 @@ impl<'a> AddressSpace<'a> {
 
     /// What has been read of the image is freed, from `freed` on, so that the process is never in memory twice.
     fn map(&self, script: &mut Script, region: &Region, image: RawFd, image_offset: u64, freed: &mut u64) {
-        let Mapping { start, end, protection, settings, backing } = region.mapping;
+        let Mapping { start, end, protection, settings, backing, .. } = region.mapping;
         let (flags, fd, offset, name) = match backing {
             Backing::Anonymous => (MAP_PRIVATE | MAP_ANONYMOUS, -1, 0, &b"memory"[..]),
             Backing::OfMachine { path, offset, shared, .. } if let Some(same) = &self.of_machine[path] => {
@@ -245,6 +249,21 @@ fn open_mapped(path: &[u8], may_store: bool) -> Result<OwnedFd, RestoreError> {
         Some(opened) => opened,
     }
     .map_err(file_error("open the mapped file", path))
+}
+
+/// The file that was `last` there, if it has another path now. The restored process makes sure that it is the same.
+fn find_moved(
+    last: &[u8],
+    inode: u64,
+    open: impl Fn(&[u8]) -> Result<OwnedFd, RestoreError>,
+) -> Option<OwnedFd> {
+    rustix::fs::stat(last)
+        .map_or_else(|errno| errno == Errno::NOENT, |it| it.st_ino != inode)
+        .then_some(())?;
+    let began = Instant::now();
+    let near = regrow_undo::search::outwards(as_path(last).parent().map(Into::into), []);
+    let entries = near.take_while(|_| began.elapsed() < SEARCH).flatten();
+    entries.filter(|it| it.inode == inode).find_map(|it| open(it.path.as_os_str().as_encoded_bytes()).ok())
 }
 
 fn check_mapped(file: &OwnedFd, path: &[u8], expected: FileIdentity) -> Result<(), RestoreError> {
