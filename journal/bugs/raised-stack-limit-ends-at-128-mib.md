@@ -10,7 +10,7 @@ Without randomization, the kernel puts the first mapping 128 MiB below the stack
 
 ## Fix
 
-Ranks run with the layout in which mappings go upwards, and the sender logs are mapped out of its way.
+Ranks run with the layout in which mappings go upwards, and the sender logs are mapped out of its way. Commands inherit that layout, which the thread sanitizer of GCC 12 refuses.
 
 ## Test
 
