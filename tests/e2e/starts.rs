@@ -187,7 +187,8 @@ fn a_program_that_starts_another_before_mpi_init_is_fenced_until_then() {
 #[test]
 fn a_copy_of_the_program_that_calls_mpi_init_runs_and_cannot_be_restored() {
     let mut job = plain("forking");
-    job.tell("go");
+    // The copy must be seen while it lives, or it cannot be known for a child of the first process.
+    job.tell("go").wait_for_line("joined").status();
     job.stop();
 
     let mut job = plain("forking");
