@@ -163,6 +163,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [An emulated computer](emulated-computer.md) | Debian's kernel and real NFS in every test run; what NFS does to locks and handles |
 | [MPICH's test suite](mpich-suite.md) | a listed test must show its reason; where the standard is silent, do as MPICH does |
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
+| [Open bugs with no expected failure](open-bugs.md) | which ones no test can show, and for which there was no time |
 | [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
 | [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, and the checks that were replaced |
 

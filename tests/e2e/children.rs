@@ -276,3 +276,11 @@ fn what_children_print_comes_out_whole_and_in_order() {
     assert_eq!(numbers.len(), 200_000);
     assert_eq!(outcome.read("saved"), "a\nb\nc\n".repeat(2));
 }
+
+#[test]
+#[should_panic(expected = "holds what no checkpoint can bring back: a child process")]
+fn known_issue_a_job_whose_rank_always_has_a_child_can_be_archived() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("children.c", "linger"));
+    let (code, stderr) = job.wait_for_line("under way").command("archive job");
+    assert_eq!(code, 0, "{stderr}");
+}

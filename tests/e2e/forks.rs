@@ -88,3 +88,9 @@ fn one_thread_may_call_vfork_while_another_calls_popen() {
     job.wait_for_file("ready");
     job.stop();
 }
+
+#[test]
+#[should_panic(expected = "has replayed a `vfork` of the program's own")]
+fn known_issue_a_replay_of_the_programs_own_vfork_leaves_no_doubt() {
+    replayed(&loose_end("launch")).stop_or_report();
+}

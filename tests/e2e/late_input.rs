@@ -212,3 +212,13 @@ fn give_up_stdin(job: &Job, reason: &str) {
     std::fs::write(job.path("mark"), reason).unwrap();
     std::fs::rename(job.path("mark"), job.path("job/stdin.regrow-end")).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "it reads its stdin, which is lost")]
+fn known_issue_stdin_that_had_not_come_at_a_stop_may_come_after_the_resume() {
+    let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "itself"));
+    job.wait_for_line("started").stop_with_archive();
+    drop(pipe);
+    job.resume("--machines 3");
+    job.stop_or_report();
+}

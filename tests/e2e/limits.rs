@@ -141,8 +141,7 @@ fn a_socket_is_reported_before_any_checkpoint() {
     job.stop();
 }
 
-#[test]
-fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
+fn killed_after_its_protected_input_was_replaced() -> Job {
     let mut job = Job::init(FIVE, &Program::new("limits.c", "read"));
     let provide = |job: &Job, byte: u8| {
         fs::write(job.path("draft"), vec![byte; 4 << 20]).unwrap();
@@ -153,7 +152,12 @@ fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
     job.start_nodes(5).attach().wait_for_line("under way").kill_rank(1).wait_for_recovery();
     provide(&job, 2);
     job.kill_rank(1);
-    job.assert_halts(&["/input is not what it was"]);
+    job
+}
+
+#[test]
+fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
+    killed_after_its_protected_input_was_replaced().assert_halts(&["/input is not what it was"]);
 }
 
 #[test]
@@ -174,4 +178,10 @@ fn a_mapping_of_a_scratch_file_shows_its_changes_after_replay_and_after_a_restor
         job.wait_for_checkpoints(2 * checkpoints);
         assert_eq!(job.stop().stdout, "under way\n");
     }
+}
+
+#[test]
+#[should_panic(expected = "/input is not what it was")]
+fn known_issue_a_rank_survives_a_failure_after_a_protected_input_has_been_replaced() {
+    killed_after_its_protected_input_was_replaced().stop_or_report();
 }

@@ -85,3 +85,14 @@ fn ranks_that_write_beside_each_others_locked_ranges_are_resumed_with_no_doubt()
     wait_for_each(&mut job);
     job.stop().assert_passed();
 }
+
+#[test]
+#[should_panic(expected = "the outsider's update is lost")]
+fn known_issue_a_script_does_not_overwrite_an_outsiders_update_that_has_an_old_time() {
+    let mut job = guarded("");
+    job.stop_with_archive();
+    update_from_outside(&mut job);
+    fs::File::open(job.path("count")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    job.resume("");
+    assert!(job.stop().read("count").contains('o'), "the outsider's update is lost");
+}

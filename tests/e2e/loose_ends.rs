@@ -693,3 +693,12 @@ fn a_child_changes_no_file_without_a_lease() {
 fn a_thread_that_runs_one_command_after_another_does_not_keep_the_others_from_files() {
     Job::run(ONE, &program("crowded")).finish();
 }
+
+#[test]
+#[should_panic(expected = "is no longer waited for")]
+fn known_issue_an_idle_helper_is_waited_for_until_it_has_finished_its_file() {
+    let mut job = packing("-n 1 --wait-for-machines 5s", "");
+    job.tell("stop").comes_within(300, Job::has_ended);
+    job.tell("more");
+    assert_eq!(job.finish_or_report().read("packed"), "first\nsecond\n");
+}

@@ -51,6 +51,7 @@ mod models;
 mod monitors;
 mod mpi;
 mod old_releases;
+mod open_bugs;
 mod other_ways;
 mod output;
 mod own_calls;

@@ -70,3 +70,12 @@ fn a_failure_beside_a_monitor_that_is_not_trusted_halts_the_job() {
         }]);
     }
 }
+
+#[test]
+#[should_panic(expected = "was resumed without `monitor")]
+fn known_issue_a_job_with_a_monitor_is_resumed_with_no_doubt() {
+    let mut job = monitored("", WAYS[0]);
+    job.stop_with_archive();
+    job.resume("").wait_for_recovery();
+    assert_script_has_ended_once(&job.stop_or_report(), WAYS[0]);
+}

@@ -224,3 +224,11 @@ fn a_file_that_is_known_only_by_its_number_is_doubted_once_another_rank_has_remo
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "rank 0 has changed that too")]
+fn known_issue_a_job_survives_the_loss_of_a_machine_whose_write_races_with_another_ranks() {
+    let mut job = sharing("flag", "1h");
+    job.wait_for_line("waiting").kill_machines(&["m1"]).tell("go");
+    job.stop_or_report();
+}

@@ -403,3 +403,11 @@ fn a_rank_does_not_read_what_an_outsider_has_changed_under_its_lock_on_a_file_wi
     job.tell("stop");
     job.assert_halts(&["was about to use", "/count", "a process that is no rank has changed that since"]);
 }
+
+#[test]
+#[should_panic(expected = "a signal from another process")]
+fn known_issue_a_rank_survives_a_failure_after_it_has_handled_a_signal_that_was_sent_straight_to_it() {
+    let mut job = signalled("-n 1 --checkpoint-every 1h");
+    job.kill_rank(0);
+    assert_eq!(job.stop_or_report().stdout, "1\n");
+}

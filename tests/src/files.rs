@@ -58,6 +58,11 @@ impl Job {
         self.finish()
     }
 
+    pub fn stop_or_report(mut self) -> Outcome {
+        self.tell("stop");
+        self.finish_or_report()
+    }
+
     pub fn stop_with_doubt(mut self, words: &str) -> Outcome {
         self.tell("stop");
         self.finish_with_doubt(words)

@@ -397,3 +397,13 @@ fn a_rank_that_has_more_lanes_than_it_may_have_descriptors_sleeps_while_it_waits
     cluster.tell("go");
     cluster.finish().assert_passed();
 }
+
+#[test]
+#[should_panic(expected = "packets could be read")]
+fn known_issue_by_default_no_payload_is_sent_in_the_clear() {
+    let eavesdrop = Program::new("eavesdrop.c", "").path;
+    let mut cluster = start(PAIRS, "mesh 1000");
+    cluster.wait_for_lanes(0, 2, NONE);
+    let seen = cluster.shell(&format!("{} a-payload-in-the-clear 50000000", eavesdrop.display()));
+    assert!(seen == "0", "{seen} packets could be read");
+}

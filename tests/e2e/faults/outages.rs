@@ -381,3 +381,13 @@ fn the_note_that_the_job_has_ended_waits_for_the_job_directory() {
     cluster.attach();
     cluster.finish_with(0);
 }
+
+#[test]
+#[should_panic(expected = "may have been lost or made in part")]
+fn known_issue_a_commands_mkdir_outlasts_one_error_of_the_file_server() {
+    for mut cluster in in_a_child_and_a_script(r#""$0" change mkdir"#) {
+        cluster.wait("the job to end", |job| job.has_ended().then_some(()));
+        assert!(!cluster.stderr().contains("halted"), "{}", cluster.stderr());
+        cluster.finish();
+    }
+}

@@ -1,0 +1,34 @@
+# Open bugs with no expected failure
+
+Most lines of the [known issues](../README.md#known-issues) name a test that is expected to fail. Where a line has several forms of one cause, its test may show only one. These lines have none.
+
+## No test on one computer can show them reliably
+
+| Bug | Why |
+|---|---|
+| The all-to-all on 256 machines, the slow repair there, and the healthy machines that 512 daemons lost | They need that size |
+| "Text file busy" | It is a race, and needs thousands of ranks |
+| The goals of speed and size | They are measured by `bench/`, and a test must not rest on timing |
+| What was seen once | No cause is known, so there is nothing to repeat |
+| The advisory for `protobuf` | `make advisories` shows it, and needs the network |
+
+## Tried, and not kept
+
+**A passing fault that reaches Fortran's handler.** A Fortran rank made one wild store after `renice`, just as it was told to end. It was restarted, and the job ended rightly, in the one run that was made.
+So the halt that [the manual](../docs/halts.md) describes needs more than that, perhaps that the receipts of the backtrace's reads have been saved.
+
+## There was no time
+
+- A job with no hosts that is resumed on another computer.
+- A wrapper that goes on after one of its commands was killed.
+- Appends and mapped pages from several machines on NFS, a lost machine's lock on NFS 3, and the wait of 90 s on NFS 4. These need the emulated computer.
+- Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
+- A static program in a short outage.
+- Packets that are played back, and metrics that anyone can read.
+- The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
+- Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.
+- A stack with only a few KiB left, and a command that is built with the thread sanitizer.
+- Receipts that are only in memory. `faults::halting` demands the halt that follows.
+- A synchronous send to oneself that tests as incomplete after a recovery. It has shown only by chance.
+- What `regrow drain` says of the batch host, and the failures under Slurm that end a job.
+- The loss of a rack that is not named, or is too large.

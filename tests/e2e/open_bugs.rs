@@ -1,0 +1,123 @@
+//! Expected failures that share no set-up with the tests of another module.
+
+use crate::undoing::give_errand;
+use regrow_tests::{Job, Program};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixListener;
+
+const ONE: &str = "-n 1 --checkpoint-every 1h";
+
+fn after_errand(options: &str, errand: &str) -> Job {
+    let mut job = Job::run(options, &Program::new("errands.c", ""));
+    give_errand(&job, 0, errand);
+    job.wait_for_line("done 0");
+    job
+}
+
+/// Its archive was made between the two errands.
+fn crashed_after(archived: &str, later: &str, meanwhile: impl FnOnce(&Job)) -> Job {
+    let mut job = after_errand(ONE, archived);
+    job.stop_with_archive();
+    meanwhile(&job);
+    give_errand(&job, 1, later);
+    job.resume("").wait_for_line("done 1").cut_all_power();
+    job
+}
+
+fn resume_past_its_errands(job: &mut Job) {
+    give_errand(job, 2, "true");
+    job.resume("").wait_for_line("done 2");
+}
+
+#[test]
+#[should_panic(expected = "the server was asked again")]
+fn known_issue_a_resume_does_not_ask_a_server_again() {
+    let ask = r#"perl -MIO::Socket::UNIX -e 'IO::Socket::UNIX->new("server") or die'"#;
+    let mut server = None;
+    let mut job = crashed_after("true", ask, |job| server = UnixListener::bind(job.path("server")).ok());
+    resume_past_its_errands(&mut job);
+    job.stop();
+    let server = server.unwrap();
+    server.set_nonblocking(true).unwrap();
+    assert!(server.incoming().map_while(Result::ok).count() < 2, "the server was asked again");
+}
+
+#[test]
+#[should_panic(expected = "the job has gone on with another seed")]
+fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_stderr() {
+    let mut job = Job::run(ONE, &Program::new("drawn_seed.c", ""));
+    let seed = job.wait("the seed", |job| {
+        let stderr = job.stderr();
+        stderr
+            .split_inclusive('\n')
+            .find(|it| it.starts_with("seed ") && it.ends_with('\n'))
+            .map(String::from)
+    });
+    job.kill_rank(0);
+    assert_eq!(job.stop().stdout, seed, "the job has gone on with another seed");
+}
+
+#[test]
+#[should_panic(expected = "output is missing here")]
+fn known_issue_output_outlives_the_loss_of_one_file() {
+    let mut job = after_errand("-n 1 --machines 5", "true");
+    job.stop_with_archive();
+    fs::remove_file(job.path("job/output.journal")).unwrap();
+    job.resume("").status();
+    assert_eq!(job.stop_or_report().with_whole_output().stdout, "done 0\n");
+}
+
+#[test]
+#[should_panic(expected = "anyone may swap the job's directory")]
+fn known_issue_a_job_directory_that_others_may_rename_is_refused() {
+    let job = Job::init("-n 1", &Program::new("errands.c", ""));
+    fs::create_dir(job.path("open")).unwrap();
+    fs::set_permissions(job.path("open"), fs::Permissions::from_mode(0o777)).unwrap();
+    let (code, _) = job.command("init open/job -n 1 --machines 1 -- true");
+    assert_ne!(code, 0, "anyone may swap the job's directory");
+}
+
+#[test]
+#[should_panic(expected = "the job waits for the stopped rank")]
+fn known_issue_a_rank_that_stays_stopped_for_several_failure_timeouts_is_restarted() {
+    let mut job = after_errand(ONE, "true");
+    job.pause_rank(0).give_cores_back();
+    let is_restarted = job.comes_within(10, |job| job.status().ranks[0].incarnation > 0);
+    assert!(is_restarted, "the job waits for the stopped rank");
+}
+
+#[test]
+#[should_panic(expected = "the job ran ./sbatch, whose changes to files cannot be seen")]
+fn known_issue_a_job_that_has_submitted_another_since_its_archive_can_be_resumed() {
+    let (code, stderr) =
+        crashed_after("cp /bin/true sbatch", "./sbatch", |_| ()).command("resume job --check");
+    assert_eq!(code, 0, "{stderr}");
+}
+
+#[test]
+#[should_panic(expected = "the resumed job has no TMPDIR")]
+fn known_issue_a_resumed_job_has_a_tmpdir_though_its_first_cannot_be_made() {
+    let node = tempfile::tempdir().unwrap();
+    let allocation = node.path().join("allocation");
+    fs::create_dir_all(allocation.join("tmp")).unwrap();
+    let mut job =
+        after_errand(&format!("{ONE} --env TMPDIR={}/tmp", allocation.display()), "test -d $TMPDIR");
+    job.stop_with_archive();
+    fs::remove_dir_all(&allocation).unwrap();
+    fs::write(&allocation, "").unwrap();
+    give_errand(&job, 1, "test -d $TMPDIR || touch missing");
+    resume_past_its_errands(&mut job);
+    assert!(!job.stop().file("missing").exists(), "the resumed job has no TMPDIR");
+}
+
+#[test]
+#[should_panic(expected = "the job has run two builds")]
+fn known_issue_a_command_that_is_rebuilt_during_a_stop_stays_the_build_that_the_job_began_with() {
+    let mut job = after_errand(ONE, "cp /bin/true tool; ./tool; echo $? >>codes");
+    job.stop_with_archive();
+    Program { path: "/bin/false".into(), args: String::new() }.copy_to(&job.path("tool"));
+    give_errand(&job, 1, "./tool; echo $? >>codes");
+    resume_past_its_errands(&mut job);
+    assert_eq!(job.stop().read("codes"), "0\n0\n", "the job has run two builds");
+}
