@@ -15,7 +15,7 @@ The daemon makes a receipt for each stream's first bytes, so that a successor kn
 The model check leaves that receipt out of its scenarios of forecasts and of carrying. Their ranks send once, so it hid two deliberate bugs.
 
 [An earlier attempt](diverged-rank-writes.md) feared that this would hang sound jobs. It cannot where the receiver has survived: a predecessor got as far as replay must while that rank lacked the bytes.
-So a stream is let go if its receiver is recovering, or asks for it from within a replay. All are let go if they alone fill the log, which may be smaller than the predecessor's.
+So a stream is let go if its receiver is recovering, or if a recovering rank waits for that receiver. At first any rank that still followed forecasts could ask for it, and an independent test got wrong bytes to one. All are let go if they alone fill the log, which may be smaller than the predecessor's.
 
 Digests of streams, of writes, of reads and of the questions that a rank asks of the system now have 64 bits in place of 32.
 

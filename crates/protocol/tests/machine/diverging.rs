@@ -102,6 +102,19 @@ fn new_bytes_are_withheld_until_replay_has_repeated_every_stream() {
 }
 
 #[test]
+fn withheld_bytes_are_let_go_for_a_recovering_rank_and_not_for_one_that_has_caught_up() {
+    let by = regrow_protocol::IncarnationId { rank: 2, incarnation: 0 };
+    let last = regrow_protocol::message::Wait { by, source: 0, taken: ORIGIN };
+    for recovering in [false, true] {
+        let (mut lone, mut first) = (withholding(), last);
+        (first.by.rank, first.by.incarnation) = (1, 1);
+        lone.decide(|roster| roster.ranks.update(1, |it| it.recovering = recovering));
+        let acts = lone.hear(C, Message::Awaited { first, last, of: 1, hops: 1 }, &[]);
+        assert_eq!(acts.contains(&shipment(C, TWO, 50)), recovering);
+    }
+}
+
+#[test]
 fn withheld_bytes_are_let_go_if_they_fill_the_log() {
     let full = RankEvent::Pressure(regrow_protocol::message::Pressure::Full);
     assert!(withholding().rank(0, full).contains(&shipment(C, TWO, 50)));

@@ -298,7 +298,7 @@ impl HostedRank {
                 } else if self.log.fence(last.by, cx) <= last.taken {
                     self.wait_for_probe.answer(first, hops, self.is_in_replay(), cx);
                 } else {
-                    self.log.let_go(Destination::Rank(last.by.rank));
+                    self.let_go_for(first.by, last.by.rank, cx);
                 }
             }
             (&Message::AskEnd { by, source, of }, _)

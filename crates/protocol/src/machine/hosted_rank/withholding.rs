@@ -10,7 +10,7 @@
 use super::HostedRank;
 use crate::machine::{Context, World};
 use crate::receipt::Receipt;
-use crate::{Destination, ORIGIN};
+use crate::{Destination, IncarnationId, ORIGIN, Rank};
 
 impl HostedRank {
     /// Call before bytes that begin at `start` are held. A successor that skips them must know whom to ask.
@@ -28,6 +28,14 @@ impl HostedRank {
             self.log.stop_withholding();
         } else {
             self.log.let_go_if_full(cx);
+        }
+    }
+
+    /// `waiter` cannot go on until `receiver` has more. One that has caught up may still follow forecasts, but no replay needs it to.
+    pub(super) fn let_go_for(&mut self, waiter: IncarnationId, receiver: Rank, cx: &Context<impl World>) {
+        let is_resumed = waiter.incarnation <= cx.roster.first_incarnation();
+        if is_resumed || cx.roster.placement(waiter.rank).is_some_and(|it| it.recovering) {
+            self.log.let_go(Destination::Rank(receiver));
         }
     }
 
