@@ -12,15 +12,9 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 | What was seen once | No cause is known, so there is nothing to repeat |
 | The advisory for `protobuf` | `make advisories` shows it, and needs the network |
 
-## Tried, and not kept
-
-**A passing fault that reaches Fortran's handler.** A Fortran rank made one wild store after `renice`, just as it was told to end. It was restarted, and the job ended rightly, in the one run that was made.
-So the halt that [the manual](../docs/halts.md) describes needs more than that, perhaps that the receipts of the backtrace's reads have been saved.
-
 ## There was no time
 
 - A job with no hosts that is resumed on another computer.
-- A wrapper that goes on after one of its commands was killed.
 - Appends and mapped pages from several machines on NFS, a lost machine's lock on NFS 3, and the wait of 90 s on NFS 4. These need the emulated computer.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - A static program in a short outage.
