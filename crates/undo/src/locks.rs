@@ -33,6 +33,16 @@ impl HeldLock {
     }
 }
 
+/// That keeps a lost machine's locks for good. Only the ranks can tell those, and go on under them.
+fn is_on_nfs_3(path: &std::path::Path) -> bool {
+    let Ok(status) = rustix::fs::stat(path) else { return false };
+    let device = format!("{}:{}", rustix::fs::major(status.st_dev), rustix::fs::minor(status.st_dev));
+    let mounts = regrow_nfs::read("/proc/self/mountinfo").unwrap_or_default();
+    String::from_utf8_lossy(&mounts)
+        .lines()
+        .any(|it| it.split(' ').nth(2) == Some(&device) && it.contains(" - nfs "))
+}
+
 impl Undo {
     /// The first of `files` on which another process has a lock that is in a rank's way.
     pub fn first_locked(&self, files: &[OpenFile], sees_own_disks: bool) -> Option<PathBuf> {
@@ -40,6 +50,8 @@ impl Undo {
             files.iter().filter(|it| !it.locks.is_empty()).map(|it| (it, self.job.join(as_path(&it.path))));
         let mut visible =
             all.filter(|(it, path)| !it.is_on_own_disk || sees_own_disks || self.is_at(it, path));
-        visible.find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path))).map(|it| it.1)
+        visible
+            .find(|(file, path)| file.locks.iter().any(|lock| lock.is_refused(path)) && !is_on_nfs_3(path))
+            .map(|it| it.1)
     }
 }
