@@ -100,7 +100,7 @@ fn a_script_goes_on_as_under_mpich_when_its_program_dies_before_mpi_init() {
 
 #[test]
 fn a_rank_starts_afresh_if_its_program_or_a_command_is_killed_before_mpi_init() {
-    let kills = ["early", "unloaded", "command", "preparing"].map(|how| (how, Signal::KILL));
+    let kills = ["early", "early-limited", "unloaded", "command", "preparing"].map(|how| (how, Signal::KILL));
     for (how, signal) in kills.into_iter().chain([("early", Signal::TERM)]) {
         let mut calm = run("-n 1", how);
         calm.tell("go");
@@ -113,6 +113,14 @@ fn a_rank_starts_afresh_if_its_program_or_a_command_is_killed_before_mpi_init() 
             results(&calm.file("."), &calm.stdout),
             "{how}"
         );
+    }
+}
+
+#[test]
+fn a_command_that_dies_of_its_own_limit_or_signal_before_mpi_init_is_left_to_the_script() {
+    for (how, line) in [("limited", "ended with 137"), ("raising", "ended with 143")] {
+        let stdout = run("-n 1", how).finish().stdout;
+        assert!(stdout.contains(line), "{how}: {stdout}");
     }
 }
 

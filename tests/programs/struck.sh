@@ -51,6 +51,9 @@ preparing) $PYTHON -c "$STEP" go victim; echo "ended with $?"; "$1" plain ;;
 finishing) "$1" plain; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
 finishing-later) "$1" held; $PYTHON -c "$STEP" go victim; echo "ended with $?" >>log ;;
 command) sh -c 'echo under way; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; echo whole >made' victim; "$1" plain ;;
+limited) date +%N; (ulimit -t 1; exec awk 'BEGIN { while (1); }'); echo "ended with $?"; "$1" plain ;;
+raising) date +%N; $PYTHON -c 'import signal; signal.raise_signal(15)'; echo "ended with $?"; "$1" plain ;;
+early-limited) ulimit -t 3600; "$1" early victim; echo "ended with $?" >>log ;;
 helpers) kill_helpers; "$1" plain; kill_helpers; echo done >>log ;;
 neighbours)
     if mkdir first 2>/dev/null; then

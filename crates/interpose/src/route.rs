@@ -225,6 +225,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(result) = code::route(call).or_else(|| identity::answer(call)) {
         return Routed::Answered(result);
     }
+    if call.number == SYS_prlimit64 && script::is_watched() {
+        script::note_limit(call);
+    }
     if call.number == SYS_prlimit64
         && (threads::is_rank() || script::is_watched() || undoing::others::is_child())
         && let Some(result) = crate::limits::answer(call)

@@ -87,6 +87,7 @@ struct Layout {
     /// Each of these two is a length, and then so many bytes.
     first_ids: [u8; LONGEST_ENCODED],
     home: [u8; LONGEST_ENCODED],
+    cpu_limit: u32,
 }
 
 macro_rules! at {
@@ -275,6 +276,15 @@ impl<F: AsFd> Board<F> {
 
     pub fn set_wants_core(&self, does: bool) {
         self.set_word(at!(wants_core), does.into());
+    }
+
+    /// The least hard limit of processor time that the script has set, in seconds.
+    pub fn cpu_limit(&self) -> Option<u32> {
+        self.word(at!(cpu_limit)).checked_sub(1)
+    }
+
+    pub fn note_cpu_limit(&self, seconds: u32) {
+        self.set_word(at!(cpu_limit), seconds.min(self.cpu_limit().unwrap_or(seconds)).saturating_add(1));
     }
 
     /// The signal of which such a rank has died. Behind a script, only its parent would know.

@@ -68,6 +68,10 @@ pub fn before_call(call: Syscall, place: Option<Place>) {
     // A fresh start may choose another seed, say. Its stdout is compared with what has been shown, and its stderr is not.
     if fence == Fence::Start && matches!(call.number, SYS_write | SYS_writev) && is_stderr(call.int(0)) {
         before_change("printed to stderr");
+    } else if fence == Fence::Start && call.number == SYS_tgkill && [SIGKILL, SIGTERM].contains(&call.int(2))
+    {
+        // Otherwise a `raise` would pass for a failure.
+        before_change("sent a signal");
     } else if let Some(what) = patiently(|_| trail::judge(call)).unwrap_or(Some("used a file".into())) {
         before_change(&what);
     }

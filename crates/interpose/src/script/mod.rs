@@ -110,6 +110,17 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
     }
 }
 
+/// Comes before `prlimit`. A command that dies of the script's own limit has not failed.
+pub fn note_limit(call: Syscall) {
+    if call.int(1) == RLIMIT_CPU as i32
+        && call.args[2] != 0
+        && let Some(Ok(seconds)) = call.input(2).map(|limit: rlimit| limit.rlim_max.try_into())
+    {
+        let _lifted = crate::lift_limits();
+        board().note_cpu_limit(seconds);
+    }
+}
+
 /// Comes last as a process exits or calls `exec`.
 pub fn note_leaving() {
     if board().rank_process() == Some(crate::threads::real_pid() as u32) {

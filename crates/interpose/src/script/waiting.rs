@@ -201,6 +201,8 @@ fn action_of(signal: i32) -> [usize; 4] {
 
 pub fn wait(call: Syscall) -> Returned {
     let mut status = 0;
+    let mut usage = [0u64; size_of::<rusage>() / 8];
+    let call = if call.args[3] == 0 { call.with(3, &raw mut usage as usize) } else { call };
     let (call_for_us, mut nap) = (call.with(1, &raw mut status as usize), NAPS.0);
     IS_HEEDLESS.store(is_untrapped_bash(call), Relaxed);
     let result = loop {
@@ -224,9 +226,10 @@ pub fn wait(call: Syscall) -> Returned {
         heed_interrupt(WTERMSIG(status));
     }
     // It may have been the program. The script has not killed it, since to send a signal is a change. One that dies so
-    // each time, as under `ulimit -t`, is left to the script in the end.
+    // each time is left to the script in the end.
     let is_killed = WIFSIGNALED(status) && [SIGKILL, SIGTERM].contains(&WTERMSIG(status));
-    if is_killed && super::fences::can_start_afresh() && !board().wants_core() {
+    if is_killed && super::fences::can_start_afresh() && !board().wants_core() && !has_met_limit(call, status)
+    {
         end_incarnation(&board());
     }
     let is_rank = board().rank_process() == Some(result as u32);
@@ -243,6 +246,13 @@ pub fn wait(call: Syscall) -> Returned {
     }
     call.output(1, status);
     result
+}
+
+/// Whether the child may have died of the script's `ulimit -t`. The kernel judges that by ticks, which are rough under load.
+fn has_met_limit(wait: Syscall, status: i32) -> bool {
+    let seconds = |time: timeval| time.tv_sec as f64 + time.tv_usec as f64 / 1e6;
+    let used = wait.input(3).map_or(0.0, |[user, system]: [timeval; 2]| seconds(user) + seconds(system));
+    WTERMSIG(status) == SIGKILL && board().cpu_limit().is_some_and(|limit| used >= f64::from(limit) / 2.0)
 }
 
 /// `sigsuspend`, which is how `timeout` and the shell's `wait` wait.
