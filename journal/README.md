@@ -483,6 +483,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [One failed deposit halted a rank that went on to compute](bugs/one-failed-deposit-halts-a-computing-rank.md) | a clock ran on with nothing to deposit |
 | [The launcher never exited while a store hung](bugs/run-never-ends-with-a-hung-store.md) | its last wait had no limit |
 | [A program that was killed before MPI_Init behind a wrapper was not restarted](bugs/kill-before-init-behind-a-wrapper-is-not-restarted.md) | its script went on without it |
+| [A wrapper's command under `ulimit -t` halted a job with no failure](bugs/command-under-ulimit-halts-a-job-with-no-failure.md) | its death was taken for the rank's |
 | [The launcher's lines were taken for a rank's append](bugs/append-lost-to-the-launchers-own-line.md) | an append was left out, or the job halted |
 | [Regrow's look at a file dropped the program's lock](bugs/recovered-rank-drops-its-own-lock.md) | closing any descriptor drops a process's `fcntl` locks |
 | [An append or a deletion missed an outsider's change under a lost lock](bugs/append-under-a-lock-misses-the-intruder.md) | only reads and overwrites were checked |
@@ -533,6 +534,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [No lost node came back after an upgrade](bugs/slurm-node-stays-out-after-an-upgrade.md) | the launcher asked again where it was installed |
 | [Tests that failed by chance](bugs/tests-that-failed-by-chance.md) | ignored signals, an unsaved receipt, and a delay that was too short |
 | [Timers in a dynamic OpenMP loop read zero after a recovery](bugs/openmp-timers-read-zero-after-a-recovery.md) | the clock stood still through readings that replay added; what no clock can mend |
+| [The main thread's clock went back after a parallel region](bugs/clock-goes-back-after-a-parallel-region.md) | readings that replay added ran ahead without bound |
 | [Many timers in a static OpenMP loop halted a replay](bugs/openmp-timers-go-unrecorded.md) | readings in a region had no receipt from the 57,344th on |
 | [A sleep was left out long after a recovery](bugs/sleep-is-skipped-long-after-a-recovery.md) | the note of a replayed miss outlived replay |
 | [A recovered rank left a synchronous send waiting](bugs/recovered-rank-leaves-a-synchronous-send-waiting.md) | a rank that never waits followed its forecasts to their end |

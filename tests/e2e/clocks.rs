@@ -187,7 +187,24 @@ fn replay_block_timers(how: &str) -> Job {
 
 #[test]
 fn clocks_run_through_the_readings_that_replay_adds_in_a_parallel_region() {
-    replay_block_timers("growing").finish().assert_passed();
+    replay_block_timers("inside").finish().assert_passed();
+}
+
+#[test]
+fn readings_that_replay_adds_in_a_region_stop_at_the_next_and_leave_a_doubt() {
+    replay_block_timers("followed").finish_with_doubt("more work in a parallel region").assert_passed();
+}
+
+#[test]
+fn readings_that_replay_adds_in_a_region_leave_a_doubt_if_they_pass_a_later_one() {
+    replay_block_timers("late").finish_with_doubt("more work in a parallel region").assert_passed();
+}
+
+/// A known issue. The blocks do not fit before the reading that follows them.
+#[test]
+#[should_panic(expected = "more work in a parallel region")]
+fn known_issue_blocks_that_replay_adds_in_a_region_are_timed_with_no_doubt() {
+    replay_block_timers("growing").finish_or_report().assert_passed();
 }
 
 /// A known issue. That reading has been sent, and the blocks do not fit before it.

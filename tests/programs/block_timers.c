@@ -2,7 +2,10 @@
  *
  *   growing  the main thread times one block in each region until there is a file `more`, and then four. It looks for that file
  *            unrecorded, so replay takes more readings. Each block must measure its length, by three clocks, and begin after the reading before it
- *   compared likewise, and the reading after a region must not be earlier than the last in it
+ *   inside   likewise, with no reading outside regions. Otherwise one follows every third
+ *   compared blocks may measure anything, but the reading after a region must not be earlier than the last in it
+ *   followed likewise, and one follows every region
+ *   late     as `growing`, but the reading after a region comes only after a message
  *   sent     it takes 70,000 readings in each region, and sends a digest of them and of the reading that follows */
 #include "testing.h"
 #include <omp.h>
@@ -32,20 +35,21 @@ static double reading(int clock) {
     return ((usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1000000 + usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
-static void time_block(double ended[3]) {
+static void time_block(double ended[3], int is_compared) {
     double began[3];
     for (int clock = 0; clock < 3; clock++) began[clock] = reading(clock);
     for (double end = worked() + 0.001; worked() < end;) {}
     for (int clock = 0; clock < 3; clock++) {
         REQUIRE(began[clock] >= ended[clock], "clock %d has run backwards", clock);
         ended[clock] = reading(clock);
-        REQUIRE(ended[clock] - began[clock] > 0.0009, "by clock %d a block took %f s", clock, ended[clock] - began[clock]);
+        REQUIRE(is_compared || ended[clock] - began[clock] > 0.0009, "by clock %d a block took %f s", clock, ended[clock] - began[clock]);
     }
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "growing|compared|sent");
-    int is_sent = !strcmp(argv[1], "sent");
+    start(&argc, &argv, 1, "growing|inside|compared|followed|late|sent");
+    int is_sent = !strcmp(argv[1], "sent"), is_late = !strcmp(argv[1], "late");
+    int is_followed = !strcmp(argv[1], "followed"), is_compared = is_followed || !strcmp(argv[1], "compared");
     uint64_t digest = 0;
     double ended[3] = {0};
     for (int step = 0; step % 5 || !is_told("stop"); step++) {
@@ -55,10 +59,11 @@ int main(int argc, char **argv) {
         if (rank == 0 && is_sent) {
             for (int count = 0; count < 70000; count++) digest = mix(digest, bits_of(omp_get_wtime()));
         } else if (rank == 0) {
-            for (int count = unseen(SYS_access, (long)"more", F_OK) ? 1 : 4; count > 0; count--) time_block(ended);
-            if (!strcmp(argv[1], "compared")) last = omp_get_wtime();
+            for (int count = unseen(SYS_access, (long)"more", F_OK) ? 1 : 4; count > 0; count--) time_block(ended, is_compared);
+            if (is_compared) last = omp_get_wtime();
         }
-        if (step % 3 == 0) {
+        if (is_late) digest = pass_round(digest);
+        if (is_followed || (step % 3 == 0 && strcmp(argv[1], "inside"))) {
             double after = omp_get_wtime();
             REQUIRE(after >= last, "the reading after a region is earlier than one in it");
             digest = mix(digest, bits_of(after)), ended[0] = after;

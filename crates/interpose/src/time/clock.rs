@@ -56,6 +56,8 @@ pub struct Clock {
     /// The latest reading. Only in a parallel region can it differ from `latest`.
     shown: Advance,
     in_region: Option<InRegion>,
+    /// `latest` is the reading that follows the region.
+    is_overrun: bool,
 
     // These matter only to a live rank.
     /// The processor time, in the program and in the kernel, that earlier incarnations used.
@@ -81,28 +83,37 @@ impl Clock {
         }
     }
 
+    pub fn note_overrun(&mut self) {
+        self.is_overrun = true;
+    }
+
     pub fn shown(&self) -> Advance {
         self.shown
     }
 
     /// Ends a reading that is live, or outside parallel regions.
     pub fn show(&mut self) {
-        (self.shown, self.in_region) = (self.latest, None);
+        (self.shown, self.in_region, self.is_overrun) = (self.latest, None, false);
     }
 
     /// Ends any other. The clock runs through readings that replay adds, and keeps that lead until the next call at least.
-    pub(super) fn show_in_region(&mut self, glance: Glance, call: Call, [time, system]: [u64; 2]) {
+    /// It stops at the reading that follows the region, if that is known. Returns the time that it has lost so.
+    pub(super) fn show_in_region(&mut self, glance: Glance, call: Call, [time, system]: [u64; 2]) -> u64 {
         let (measured, recorded) = (Advance { time, system }.parts(), self.latest.parts());
         let (shown, before) = (self.shown.parts(), self.in_region);
         let before = before.unwrap_or(InRegion { call, measured, lead: [0; 2] });
-        let parts @ [user, system] = [0, 1].map(|it| match glance {
+        let wanted = [0, 1].map(|it| match glance {
             Glance::Added => shown[it] + measured[it].saturating_sub(before.measured[it]),
             _ if before.call == call => shown[it].max(recorded[it] + before.lead[it]),
             _ => shown[it].max(recorded[it]),
         });
+        self.is_overrun &= glance == Glance::Added;
+        let most = if self.is_overrun { recorded } else { wanted };
+        let parts @ [user, system] = [0, 1].map(|it| wanted[it].min(most[it]).max(shown[it]));
         let lead = [0, 1].map(|it| parts[it].saturating_sub(recorded[it]));
         self.shown = Advance { time: user + system, system };
         self.in_region = Some(InRegion { call, measured, lead });
+        wanted[0] + wanted[1] - self.shown.time
     }
 
     /// Whether a live reading advances the clock.
@@ -166,6 +177,17 @@ mod tests {
         assert_eq!(read(Glance::Replayed, 2, 120, 9060), 150);
         assert_eq!(read(Glance::Replayed, 2, 127, 9070), 157);
         assert_eq!(read(Glance::Replayed, 3, 200, 9080), 200);
+    }
+
+    #[test]
+    fn added_readings_stop_at_the_one_after_the_region() {
+        let mut clock = Clock::default();
+        clock.apply(Advance { time: 100, system: 0 });
+        clock.show_in_region(Glance::Replayed, 1, [9000, 0]);
+        clock.apply(Advance { time: 130, system: 0 });
+        clock.note_overrun();
+        let mut add = |now| (clock.show_in_region(Glance::Added, 1, [now, 0]), clock.shown().time);
+        assert_eq!([add(9020), add(9050), add(9060)], [(0, 120), (20, 130), (10, 130)]);
     }
 
     #[test]

@@ -135,6 +135,9 @@ impl Session<'_> {
                 Some(true) if !is_in_region => continue,
                 Some(false) if is_in_region => {
                     self.outside.clocks.overrun = Some(self.recorder.position().0).filter(|&it| it != latest);
+                    if let Some(source) = self.outside.clocks.count.source {
+                        self.outside.clocks.clocks[source as usize].note_overrun();
+                    }
                     return Glance::Added;
                 }
                 Some(_) => return Glance::Replayed,
@@ -228,9 +231,14 @@ impl Session<'_> {
         let clock = &mut self.outside.clocks.clocks[source as usize];
         if is_in_region && glance != Glance::Live {
             let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
-            clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
+            let lost = clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
+            self.outside.clocks.count.note_lost(source, lost, has_slept);
         } else {
+            let before = clock.shown().time;
             clock.show();
+            if glance != Glance::Live && clock.shown().time < before {
+                self.outside.clocks.count.doubt_region();
+            }
         }
         let mut time = clock.shown().time;
         if source.is_elapsed_time() {

@@ -3,8 +3,8 @@
 //! There timing may decide its share of the work, and so how often it reads a clock. So receipts say which glances were taken
 //! in a region. Replay passes over those that it does not need, and lets the clock run if it needs more.
 //!
-//! Readings outside regions are always the recorded ones, since they may have left the rank. So in replay the first after a region
-//! can be earlier than the main thread's last in it, as it is earlier than every other thread's.
+//! Readings outside regions are always the recorded ones, since they may have left the rank. So the clock stops at the one that
+//! directly follows the region. If it thereby misses work, or has run past a later one, that leaves a doubt.
 
 use regrow_protocol::receipt::{Call, GLANCE_BITS};
 use std::arch::asm;
