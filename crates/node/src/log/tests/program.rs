@@ -2,7 +2,7 @@
 //!
 //! That includes itself, so its replay cannot go on while its sends are held.
 
-use regrow_protocol::rank::{Arrival, Capture, Port, Report};
+use regrow_protocol::rank::{Arrival, Capture, LASTING_VERDICT, Port, Report};
 use regrow_protocol::{Mark, ORIGIN, Rank};
 use regrow_shm::RankEnd;
 
@@ -69,7 +69,12 @@ impl Program {
     }
 
     fn take(&mut self, me: Rank) -> bool {
+        let is_restarted = self.end.setup().incarnation > 0;
         let check = |Arrival { source, bytes, end, .. }: Arrival| {
+            // That is no piece of the stream, and matters only to a rank that follows forecasts.
+            if is_restarted && bytes.is_empty() && end == LASTING_VERDICT {
+                return;
+            }
             let taken = &mut self.state.2[source as usize];
             assert_eq!(taken.after(bytes), end);
             let is_right = (taken.position..).zip(bytes).all(|(at, &it)| it == byte(source, me, at));
