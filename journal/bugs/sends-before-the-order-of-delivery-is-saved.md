@@ -35,3 +35,19 @@ Readings of clocks are still carried, unless the job has `--receipts loggers`. `
 ## Test
 
 `record/sends-before-the-order-of-delivery-is-saved`. The simulator's checker `saved` lets only readings be carried, and catches the deliberate bugs `CarryChoices` and `CarryMisses`.
+
+## The record under faults
+
+An independent test ran `tests/cases/record/check` twice after the fix.
+
+| Options | Result |
+|---|---|
+| `--seed 50117`, on 873389a5 | 25 scenarios held, and `withheld` failed: a file grew by 26 bytes while only two loggers answered |
+| `--seed 96001 --seconds 20 --slack 20` | All 26 held, with 1,887,365 messages and 81 machines lost |
+
+The second run has another seed and other limits, so it does not clear the first. `withheld` had also failed on 917f4ba3, with seed 91001, where an empty file appeared.
+
+**The cause is not proved.** The scenario compares files 0.6 s and 1.2 s after it pauses the loggers. It cannot tell whether a change in between depends on an unsaved receipt, or is only late.
+The code allows a late one. A restarted rank's first write waits up to 2.5 s for its predecessor's lease, after its receipts are saved. `permit_effect` then lets it go if the loggers have answered within the last second.
+The events of seed 91001 fit that: rank 0 ended such a wait, of 818 ms, 0.45 s before the flag was raised, and so between the two looks.
+The events of seed 50117 were not examined. The scenario is unchanged, and may fail so again.
