@@ -10,7 +10,7 @@ A directory was either a complete copy or a stranger's.
 
 ## Fix
 
-If it has any of the newest files that the stop saw, but not all of the original, the resume refuses and names both.
+If it has some of the original's files, but is not equal to it, the resume refuses and names both. [Only equal contents prove a copy](sibling-run-passes-for-a-copy.md).
 
 ## Test
 

@@ -10,7 +10,7 @@ An independent test of the fixes for archives found it, before any release had i
 
 ## Fix
 
-If the original is found, the other directory must have all its names and lengths. If not, it must have some of the newest files that the stop saw there.
+Comparing names and lengths was not enough. [Only equal contents prove a copy](sibling-run-passes-for-a-copy.md).
 
 ## Test
 

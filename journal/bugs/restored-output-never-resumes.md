@@ -10,7 +10,7 @@ Ranks looked for the old ids.
 
 ## Fix
 
-A stopped job takes them for copies if each that has been replaced has its length and its time of modification, or is an input with the same contents (`undo/src/copies/restored.rs`).
+A stopped job takes them for copies if they have their times and their contents. Lengths and times alone let other bytes pass. [Only equal contents prove a copy](sibling-run-passes-for-a-copy.md).
 
 ## Test
 

@@ -10,7 +10,7 @@ An independent test of the fixes for archives found it. A job had written over 1
 
 ## Fix
 
-A copy that does not fit is removed. The resume refuses, since those blocks may hold somebody's edit, and `--accept-wrong-files` goes on without them. 917f4ba3 needed neither the room nor the flag. The case first asked for a plain resume, and now accepts this refusal.
+A copy that does not fit is removed. The resume refuses, since those blocks may hold somebody's edit, and `--accept-wrong-files` goes on without them. 917f4ba3 needed neither the room nor the flag. So the bug stays open: the case as it was found, which asks for a plain resume, is the expected failure `operator/plain-resume-needs-room-for-a-third-copy`.
 
 ## Test
 

@@ -383,6 +383,8 @@ fn another_runs_directory_is_not_taken_for_one_that_is_gone() {
     job.stop_with_archive();
     shell(&job, "rm -r out/run && mkdir out/run && echo second >out/run/name");
     job.assert_refuses("resume job --check", "out/run, which is gone");
+    shell(&job, "echo other >out/run/name");
+    job.assert_refuses("resume job", "out/run, which is gone");
     shell(&job, "echo first >out/run/name");
     job.resume("");
     assert_eq!(job.stop().read("out/run/mark"), "ended\n");

@@ -43,8 +43,8 @@ pub struct OpenFile {
     at_cut: AtCut,
     /// The seconds of its time of modification at a stop.
     modified: Option<i64>,
-    /// Of a directory at a stop: some of its newest files, with their lengths.
-    sample: Vec<(Vec<u8>, u64)>,
+    /// Of all that it held at a stop, if that was little.
+    digest: Option<u128>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ impl OpenFile {
             locks: Vec::new(),
             found_in: None,
             modified: None,
-            sample: Vec::new(),
+            digest: None,
             at_cut: AtCut::Unknown,
         }
     }
@@ -155,12 +155,15 @@ impl Undo {
             }
             let status = status(file)?;
             let at_cut = status.as_ref().map_or(AtCut::Elsewhere, AtCut::of);
-            let sample =
-                if at_cut == AtCut::Directory { restored::sample(as_path(&file.path)) } else { Vec::new() };
+            // An input has a digest already, and the job directory goes on changing.
+            let is_read = status.is_some()
+                && file.needed.is_none_or(|it| it.input.is_none())
+                && !job.starts_with(as_path(&file.path));
+            let digest = is_read.then(|| restored::digest_if_small(as_path(&file.path))).flatten();
             Ok(OpenFile {
                 path,
                 at_cut,
-                sample,
+                digest,
                 modified: status.map(|it| it.stx_mtime.tv_sec),
                 ..file.clone()
             })

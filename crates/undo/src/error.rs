@@ -57,10 +57,15 @@ pub enum Error {
     )]
     Mixed(u64),
     #[error(
-        "{copy} seems to be a copy of the job's directory {original}, but lacks some of what that has. Nothing has been \
-         touched. Complete the copy. Or go on in the original: move the other away, or resume with --accept-wrong-files."
+        "{copy} seems to be a copy of the job's directory {original}, but is not equal to it. Nothing has been \
+         touched. Make them equal. Or go on in the original: move the other away, or resume with --accept-wrong-files."
     )]
     PartialCopy { copy: PathBuf, original: PathBuf },
+    #[error(
+        "the job needs {0}, which is gone. What has its path now is not known to hold the same. Nothing has been touched. \
+         Put the original back, or complete the copy. If you are sure that it is as at the stop, resume with --accept-wrong-files."
+    )]
+    Unproven(PathBuf),
     #[error(
         "the job directory has no room to set aside what is about to be written over in {0}. Make room, and resume again. \
          If nobody but the job has written to that file since the archive, --accept-wrong-files does without."

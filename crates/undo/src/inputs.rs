@@ -57,7 +57,7 @@ impl Needed {
     }
 }
 
-fn hash(file: BorrowedFd, piece: u64, size: u64) -> Result<u128> {
+pub(crate) fn hash(file: BorrowedFd, piece: u64, size: u64) -> Result<u128> {
     let (mut at, end) = (piece * PIECE, size.min((piece + 1) * PIECE));
     let (mut hasher, mut buffer) = (Xxh3Default::new(), vec![0; (end - at).min(SMALL) as usize]);
     while at < end {
@@ -162,7 +162,7 @@ impl Input {
     }
 }
 
-fn open_fresh(path: &Path, flags: OFlags) -> Option<std::os::fd::OwnedFd> {
+pub(crate) fn open_fresh(path: &Path, flags: OFlags) -> Option<std::os::fd::OwnedFd> {
     regrow_nfs::refresh(path);
     let file = fs::open(path, flags | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
     regrow_nfs::bypass_cache(file.as_fd()).ok().map(|_| file)

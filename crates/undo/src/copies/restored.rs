@@ -1,49 +1,73 @@
 //! A stopped job's files may have been copied or restored, though its directory has not. Or they have been moved, and
-//! those of another run have taken their paths. This tells the two apart.
+//! those of another run have taken their paths. Only equal contents prove a copy: names, lengths and times do not.
 
 use crate::copies::{AtCut, Fate, OpenFile};
-use crate::inputs::SEARCH;
-use crate::{Error, OnDoubt, Undo, as_path};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use crate::inputs::{PIECE, SEARCH, SMALL, hash, open_fresh};
+use crate::{Error, OnDoubt, Undo, as_path, record};
+use rustix::fs::OFlags;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 
-/// So many entries of a directory are compared with its copy.
-const MOST_COMPARED: usize = 10_000;
-/// So many are looked at for each rank at a stop, and so many of those are noted.
-const SAMPLE: (usize, usize) = (64, 4);
+/// A stop reads a directory only if its tree has at most so many entries, and [`SMALL`] bytes.
+const FEW: usize = 64;
+
+#[derive(PartialEq, Serialize)]
+enum Entry {
+    File(u64),
+    Link(OsString),
+    Directory,
+    Special,
+}
 
 impl Undo {
-    /// Whether others have the paths of some of `files`, and pass for copies.
+    /// Whether others have the paths of some of `files`, and are copies. If not, ranks look for the originals.
     pub(crate) fn are_restored(&self, files: &[OpenFile], on_doubt: OnDoubt) -> Result<bool, Error> {
         let (fates, doubts) = self.find_copies(files)?;
         let replaced = || files.iter().filter(|it| matches!(fates.get(&it.id), Some(Fate::Copied { .. })));
         let path = |file: &OpenFile| self.job.join(as_path(&file.path));
-        if let Some(directory) = replaced().find(|it| it.at_cut == AtCut::Directory) {
-            let (copy, is_it) = (path(directory), |it: &Path| self.is_at(directory, it));
+        let input = |file: &OpenFile| file.needed.and_then(|it| it.input);
+        let is_as_at_stop = |file: &OpenFile| match input(file) {
+            Some(input) => self.has_contents(&path(file), input),
+            None => file.digest.is_some() && file.digest == digest_if_small(&path(file)),
+        };
+        let seems_same = |file: &OpenFile| match fates[&file.id] {
+            Fate::Copied { version, .. } if input(file).is_none() => Some(version.1) == file.modified,
+            _ => is_as_at_stop(file),
+        };
+        let directories = BTreeMap::from_iter(
+            replaced().filter(|it| it.at_cut == AtCut::Directory).map(|it| (path(it), it)),
+        );
+        if directories.is_empty() {
+            let is_whole = doubts.is_empty() && !fates.values().any(|it| matches!(it, Fate::Missing));
+            // Ranks compare an input's contents themselves.
+            if !is_whole || replaced().all(|it| input(it).is_some()) || !replaced().all(seems_same) {
+                return Ok(false);
+            }
+        }
+        let refuses = on_doubt == OnDoubt::Refuse;
+        for (copy, directory) in &directories {
+            let is_it = |it: &Path| self.is_at(directory, it);
             if self.job.canonicalize().is_ok_and(|job| job.ancestors().any(is_it)) {
                 return Ok(false);
             }
-            let has_some = || directory.sample.chunks(1).any(|it| it[0].1 > 0 && has_sample(&copy, it));
-            return match self.search_for(&copy, directory, SEARCH, is_it) {
-                None => Ok(has_sample(&copy, &directory.sample)),
-                Some(original) if has_all_of(&copy, &original, &mut 0) => Ok(true),
-                Some(original) if has_some() && on_doubt == OnDoubt::Refuse => {
-                    Err(Error::PartialCopy { copy, original })
-                }
-                Some(_) => Ok(false),
-            };
-        } else if fates.values().any(|it| matches!(it, Fate::Missing)) {
-            return Ok(false);
-        }
-        // Ranks compare an input's contents themselves. Of another file there is only its length and its time to go by.
-        let is_input = |file: &OpenFile| file.needed.is_some_and(|it| it.input.is_some());
-        let is_same = |file: &OpenFile| match file.needed.and_then(|it| it.input) {
-            Some(input) => self.has_contents(&path(file), input),
-            None => {
-                matches!(fates[&file.id], Fate::Copied { version: (_, seconds, _), .. } if Some(seconds) == file.modified)
+            match self.search_for(copy, directory, SEARCH, is_it) {
+                Some(original) => match compare(copy, &original) {
+                    Some(true) => {}
+                    None if refuses => return Err(Error::PartialCopy { copy: copy.clone(), original }),
+                    _ => return Ok(false),
+                },
+                None if refuses && !is_as_at_stop(directory) => return Err(Error::Unproven(copy.clone())),
+                None => {}
             }
-        };
-        Ok(doubts.is_empty() && !replaced().all(is_input) && replaced().all(is_same))
+        }
+        let mut others = replaced().filter(|it| !path(it).ancestors().any(|it| directories.contains_key(it)));
+        match others.find(|it| refuses && !is_as_at_stop(it)) {
+            Some(file) => Err(Error::Unproven(path(file))),
+            None => Ok(true),
+        }
     }
 
     /// Whether another directory has the path of one of `files`.
@@ -55,33 +79,62 @@ impl Undo {
     }
 }
 
-/// Whether `copy` has each name of `original`, and each file at its length.
-fn has_all_of(copy: &Path, original: &Path, compared: &mut usize) -> bool {
-    *compared += 1;
-    match [copy, original].map(regrow_nfs::symlink_metadata) {
-        _ if *compared > MOST_COMPARED => true,
-        [Ok(_), Ok(it)] if it.is_dir() => regrow_nfs::read_dir(original).is_ok_and(|all| {
-            all.flatten().all(|it| has_all_of(&copy.join(it.file_name()), &it.path(), compared))
-        }),
-        [Ok(copy), Ok(original)] => copy.size() == original.size(),
-        _ => false,
+/// All that is under `top`, by relative paths. `None` if that is more than `most` entries, or cannot be read.
+fn tree(top: &Path, most: usize) -> Option<BTreeMap<OsString, Entry>> {
+    let (mut all, mut left) = (BTreeMap::new(), vec![PathBuf::new()]);
+    while let Some(directory) = left.pop() {
+        for found in regrow_nfs::read_dir(top.join(&directory)).ok()? {
+            let found = found.ok().filter(|_| all.len() < most)?;
+            let name = directory.join(found.file_name());
+            let entry = match regrow_nfs::symlink_metadata(found.path()).ok()? {
+                it if it.is_file() => Entry::File(it.len()),
+                it if it.is_symlink() => Entry::Link(regrow_nfs::read_link(found.path()).ok()?.into()),
+                it if it.is_dir() => Entry::Directory,
+                _ => Entry::Special,
+            };
+            left.extend((entry == Entry::Directory).then(|| name.clone()));
+            all.insert(name.into(), entry);
+        }
+    }
+    Some(all)
+}
+
+/// The files that are not empty, with their lengths.
+fn filled(tree: &BTreeMap<OsString, Entry>) -> impl Iterator<Item = (&OsString, u64)> {
+    tree.iter().filter_map(|(name, entry)| match *entry {
+        Entry::File(len @ 1..) => Some((name, len)),
+        _ => None,
+    })
+}
+
+fn contents(path: &Path, len: u64) -> Option<Vec<u128>> {
+    let file = open_fresh(path, OFlags::RDONLY)?;
+    (0..len.div_ceil(PIECE)).map(|piece| hash(file.as_fd(), piece, len).ok()).collect()
+}
+
+/// Whether two directories are equal throughout, or have no file in common. `None` for anything else.
+fn compare(copy: &Path, original: &Path) -> Option<bool> {
+    let (copies, originals) = (tree(copy, usize::MAX)?, tree(original, usize::MAX)?);
+    let mut are_equal = filled(&originals).map(|(name, len)| {
+        copies.get(name) == Some(&Entry::File(len))
+            && contents(&copy.join(name), len)
+                .is_some_and(|it| Some(it) == contents(&original.join(name), len))
+    });
+    match are_equal.next() {
+        None => Some(copies == originals),
+        Some(true) => (copies == originals && are_equal.all(|it| it)).then_some(true),
+        Some(false) => are_equal.all(|it| !it).then_some(false),
     }
 }
 
-pub(super) fn sample(directory: &Path) -> Vec<(Vec<u8>, u64)> {
-    let entries = regrow_nfs::read_dir(directory).into_iter().flatten().flatten().take(SAMPLE.0);
-    let mut files = Vec::from_iter(
-        entries.filter_map(|it| Some((it.file_name(), it.metadata().ok().filter(|it| it.is_file())?))),
-    );
-    files.sort_by_key(|(_, it)| (it.mtime(), it.mtime_nsec()));
-    files.into_iter().rev().take(SAMPLE.1).map(|(name, it)| (name.into_encoded_bytes(), it.size())).collect()
-}
-
-/// A batch job's log grows after the stop, so it is enough if half are no longer than they were.
-fn has_sample(directory: &Path, sample: &[(Vec<u8>, u64)]) -> bool {
-    let growth = |(name, len): &(Vec<u8>, u64)| {
-        regrow_nfs::metadata(directory.join(as_path(name))).ok()?.size().checked_sub(*len)
-    };
-    let grown = sample.iter().map(growth).collect::<Option<Vec<_>>>();
-    grown.is_some_and(|grown| 2 * grown.iter().filter(|&&it| it == 0).count() >= grown.len())
+/// Of a file, or of every name and byte under a directory.
+pub(super) fn digest_if_small(path: &Path) -> Option<u128> {
+    let status = regrow_nfs::metadata(path).ok()?;
+    if status.is_file() {
+        let len = Some(status.len()).filter(|&it| it <= SMALL)?;
+        return Some(record::digest(&contents(path, len)?));
+    }
+    let tree = tree(path, FEW).filter(|tree| filled(tree).map(|it| it.1).sum::<u64>() <= SMALL)?;
+    let all = filled(&tree).map(|(name, len)| contents(&path.join(name), len)).collect::<Option<Vec<_>>>()?;
+    Some(record::digest(&(tree, all)))
 }
