@@ -521,6 +521,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume left write-protected inputs writable](bugs/resume-races-for-write-protected-inputs.md) | one rank took another's lifted mode for the true one |
 | [A backup that was unpacked over its job lost records](bugs/backup-unpacked-over-the-job-loses-records.md) | the later archive stayed beside the older files |
 | [Restored output never resumed](bugs/restored-output-never-resumes.md) | only a copy of the job directory made files count as copies |
+| [Another run passed for a copy](bugs/sibling-run-passes-for-a-copy.md) | names and lengths were taken as proof |
+| [A partial copy with subdirectories was passed over](bugs/partial-copy-with-subdirectories-writes-into-the-original.md) | only the top of the directory was looked at |
+| [A restore that had lacked a log never resumed](bugs/restore-that-lacked-a-log-never-resumes.md) | the first resume began a leg where it should have refused |
 | [The backup of a job with a monitor was refused](bugs/backup-of-a-job-with-a-monitor-is-refused.md) | its records passed for a sign that the job had run on |
 | [`SIGTERM` to a rank spoiled every archive](bugs/sigterm-to-a-rank-spoils-every-archive.md) | it was archived while it wrapped up |
 | [Failed archives filled the job directory](bugs/failed-archives-fill-the-job-directory.md) | each attempt kept another copy of the restart file |
