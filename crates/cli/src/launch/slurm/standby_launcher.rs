@@ -7,6 +7,7 @@
 use super::Allocation;
 use super::commands::{Standing, ask, field};
 use super::no_kill::script;
+use super::task::daemons_step_name;
 use crate::contact::survey::Survey;
 use crate::launch::installation::Installation;
 use crate::words::{self, Result, say};
@@ -191,11 +192,12 @@ impl Orders {
 
     /// The script may have started other jobs beside this one, which would end with the allocation.
     fn await_other_work(&self) {
+        // This job's own steps never end if a node has crashed under them.
+        let own = daemons_step_name(&self.job);
+        let idle = ["batch", "extern", "interactive", "regrow", STEP_NAME, &own];
         let is_alone = || {
             let steps = ask("squeue", &["--noheader", "--steps", "--jobs", &self.allocation, "--format=%j"]);
-            steps.is_ok_and(|names| {
-                names.lines().all(|it| ["batch", "extern", "interactive", STEP_NAME].contains(&it.trim()))
-            })
+            steps.is_ok_and(|names| names.lines().all(|it| idle.contains(&it.trim())))
         };
         let is_too_late = || {
             Standing::of(&self.allocation).is_ok_and(|it| it.time_left.is_some_and(|left| left < LAST_MOMENT))

@@ -34,6 +34,11 @@ pub fn leave_srun() {
     }
 }
 
+/// It tells the steps of one job from those of others in its allocation.
+pub(super) fn daemons_step_name(job: &Path) -> String {
+    format!("regrow-{:08x}", crc32fast::hash(job.as_os_str().as_encoded_bytes()))
+}
+
 impl Allocation {
     /// An srun whose tasks [leave it](leave_srun). It passes SIGINT on to them, and kills them at SIGTERM.
     pub(super) fn lasting_srun(&self, step_name: &str, nodes: &[&str]) -> Command {
@@ -49,8 +54,10 @@ impl Allocation {
 
     /// The step that runs a daemon of `job` on each of `machines`.
     pub fn daemons(&self, regrow: &Path, job: &Path, machines: &[Founder], are_new: bool) -> Command {
-        let mut srun =
-            self.lasting_srun("regrow", &machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>());
+        let mut srun = self.lasting_srun(
+            &daemons_step_name(job),
+            &machines.iter().map(|machine| &*machine.name).collect::<Vec<_>>(),
+        );
         srun.arg(regrow).args(["__slurm", "daemon"]).arg(job);
         if are_new {
             srun.args(machines.iter().map(|it| format!("{},{},{}", it.name, it.address, it.rack)));
