@@ -552,3 +552,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A restored backup of format 4 never resumes](bugs/old-releases-backup-never-resumes.md) | the job keeps the code with the bug; open |
 | [A drain gave up surviving a rack's loss, and said nothing](bugs/drain-gives-up-a-racks-loss-unasked.md) | it counted racks, and not their machines |
 | [Three passing faults ended a rank that was getting further](bugs/three-passing-faults-end-a-rank-that-gets-further.md) | only messages counted as progress |
+| [Archives that were given up spoilt the last good one](bugs/failed-archives-spoil-the-last-good-one.md) | a resume missed the bytes of a later file |

@@ -30,6 +30,8 @@ pub struct File {
     pub names: BTreeSet<Vec<u8>>,
     /// Its names now, as far as they are known. While records are read, those that it may have.
     pub places: BTreeSet<Vec<u8>>,
+    /// It has lost bytes that no record has. That is no harm to a file which was made after the cut.
+    is_cut_short: bool,
 }
 
 pub struct Past {
@@ -130,6 +132,8 @@ impl Past {
         }
         // Under a name that was new, it is a later file.
         files.retain(|_, file| !file.names.is_empty() || !file.original.is_path_true);
+        let cut_short = files.values().filter(|file| file.is_cut_short);
+        past.unseen.extend(cut_short.map(|file| crate::recording::cut_short(&file.original.path)));
         past.search(undo, &mut files)?;
         let carried_off = past.carried_off(undo)?;
         past.unseen.extend(carried_off.iter().map(|path| super::doubts::moved_or_deleted(path)));
@@ -182,10 +186,9 @@ impl Past {
                         blocks,
                         names,
                         places,
+                        is_cut_short: false,
                     });
-                    if !file.can_grow_from(len) {
-                        self.unseen.insert(crate::recording::cut_short(&file.original.path));
-                    }
+                    file.is_cut_short |= !file.can_grow_from(len);
                 }
                 // The power may have failed before the file's own record lasted. Then it was not changed either.
                 Record::Block(id, block) => {
