@@ -118,6 +118,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Output in every step](output-in-every-step.md) | pipes rest after a read, and claims keep their files open. Two round trips for each run of writes remain |
 | [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
 | [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
+| [What the fixes after 0.2.0 cost](cost-of-fixes.md) | checkpoints, files and clocks, timed against the release |
 | [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, since nothing can fence them |
 
 ## Scripts, commands and signals

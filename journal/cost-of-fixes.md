@@ -1,0 +1,19 @@
+# What the fixes after 0.2.0 cost
+
+[Holding sends for polls](bugs/sends-before-the-order-of-delivery-is-saved.md#cost) and [the rule for NFS](nfs-one-rule.md#cost) have their own figures.
+The fixes to checkpoints, appends, archives and clocks were timed only together, on a local disk, by turns on an idle computer with 32 cores (AMD EPYC). Each cell has the three runs.
+
+| | 917f4ba3 | f63dfe4e |
+|---|--:|--:|
+| `LENGTH=18 bench/checkpoints build /tmp model`: ms lost at the first checkpoint | 3,792, 1,087, 1,240 | 1,617, 1,367, 995 |
+| at the second | 2,052, 1,238, 1,100 | 2,031, 941, 1,048 |
+| `bench/files build --turns 1`, in ms: `append-line` | 147, 148, 175 | 154, 182, 170 |
+| `unformatted-small` | 170, 201, 228 | 182, 219, 162 |
+| `new-files-small` | 307, 316, 344 | 346, 336, 333 |
+| `replace-small` | 639, 595, 642 | 611, 676, 639 |
+| `input-small` | 361, 383, 396 | 369, 419, 374 |
+| `bench/readings build --turns 1`, in ns: Fortran's `system_clock` | 235, 232, 232 | 247, 446, 246 |
+| Python's `time.time` | 361, 351, 355 | 650, 750, 429 |
+
+Checkpoints and files are within the spread of the runs. A reading of a clock costs about 15 ns more from Fortran and 75 ns more from Python in the best runs, and up to twice as much in the worst.
+What syncing adds to the end of a job, and what the caches of name services add to an image's time, were not measured.
