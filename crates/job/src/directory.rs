@@ -69,13 +69,7 @@ impl JobDir {
         JobDir { leg_path, path, leg, description: Arc::new(description), key, identity }
     }
 
-    /// Opens the job's latest leg, for a command that runs or writes what is in it. Not even root may do so for another user.
-    pub fn open_own(path: &Path) -> Result<JobDir, Error> {
-        let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
-        if ownership::check_job_directory(&path)? { JobDir::open(&path) } else { Err(Error::NotAJob(path)) }
-    }
-
-    /// Opens the job's latest leg.
+    /// Opens the job's latest leg. Not even root may open another user's, unless it has taken that user's rights.
     pub fn open(path: &Path) -> Result<JobDir, Error> {
         #[derive(Deserialize)]
         struct Envelope {
@@ -85,7 +79,7 @@ impl JobDir {
         }
 
         let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
-        if !ownership::check_for_looking(&path)? {
+        if !ownership::check_job_directory(&path)? {
             return Err(Error::NotAJob(path));
         }
         let leg = legs::latest(&path).map_err(Error::io("read", &path))?;

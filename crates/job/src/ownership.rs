@@ -15,16 +15,7 @@ const OTHERS_MAY_WRITE: u32 = 0o022;
 /// Says whether there is a directory at `path`, and fails if that is not this user's alone. Call before anything in it is
 /// run or written.
 pub fn check_job_directory(path: &Path) -> Result<bool, Error> {
-    check_job_directory_of(path, |owner| owner == user())
-}
-
-/// Root may look at any user's job.
-pub(crate) fn check_for_looking(path: &Path) -> Result<bool, Error> {
-    check_job_directory_of(path, |owner| owner == user() || user() == ROOT)
-}
-
-fn check_job_directory_of(path: &Path, is_trusted: impl Fn(u32) -> bool) -> Result<bool, Error> {
-    match mode_of("job directory", path, is_trusted)? {
+    match mode_of("job directory", path, |owner| owner == user())? {
         Some(mode) if mode & OTHERS_MAY_WRITE != 0 => Err(Error::Exposed("job directory", path.into())),
         mode => Ok(mode.is_some()),
     }

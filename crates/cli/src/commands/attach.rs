@@ -10,7 +10,7 @@ use std::time::Duration;
 
 pub fn attach(job: &Path, tag_output: bool) -> Result<i32> {
     // Ctrl-C keeps its default action. The journal is sound however its writer dies.
-    let job = JobDir::open_own(job)?;
+    let job = JobDir::open(job)?;
     mismatch::rule_out(&job, !job.has_started())?;
     let mut console = Console::from_the_start(&job, tag_output)?;
     let mut told_of_wait = false;

@@ -15,7 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Returns when the job has ended, so that the allocation does too.
 pub fn join(path: &Path) -> Result<i32> {
-    let job = JobDir::open_own(path)?;
+    let job = JobDir::open(path)?;
     let survey = Survey::take_patiently(&job)?;
     survey.require_unended(&job)?;
     let allocation = Allocation::find()?.ok_or_else(|| {

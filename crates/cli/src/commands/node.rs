@@ -47,7 +47,7 @@ fn serve(args: &NodeArgs, on_start: fn(), restart: &mut Restart, has_run: &mut b
     }
     // A directory that is not mounted yet names no build, so the build is looked for second. Another may read a format
     // that this one cannot. But if the job directory cannot be read at all, that is the error to report.
-    let (job, is_own_build) = (JobDir::open_own(&args.job), build::become_regrow_of(&args.job));
+    let (job, is_own_build) = (JobDir::open(&args.job), build::become_regrow_of(&args.job));
     let job = job.inspect_err(|error| *has_run = error.is_outage())?;
     if restart.has_served_another(&job) {
         say("another job has taken the directory of this daemon's, so the daemon leaves");

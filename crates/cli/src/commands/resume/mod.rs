@@ -50,12 +50,12 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
         return check(&options.job, options.archive, on_doubt);
     }
     let path = options.job.display();
-    let lock = JobDir::open_own(&options.job)?.lock_for_resuming()?;
+    let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
     let lock = lock.ok_or_else(|| {
         refusal!("another `regrow resume` is starting the job. Watch it with: regrow attach {path}")
     })?;
     // Another may have begun a leg before the lock was had.
-    let last = JobDir::open_own(&options.job)?;
+    let last = JobDir::open(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
     let surveyed = Instant::now();
     let mut choice = judge(&last, &survey, options.archive)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
@@ -98,7 +98,7 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
 }
 
 fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
-    let job = match JobDir::open_own(path) {
+    let job = match JobDir::open(path) {
         Err(regrow_job::Error::NotAJob(path)) if JobDir::is_unused(&path)? => {
             say(format_args!("no job has been started in {} yet", path.display()));
             return Ok(NO_ARCHIVE);
