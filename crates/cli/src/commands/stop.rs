@@ -65,7 +65,7 @@ pub fn stop(path: &Path) -> Result<i32> {
             client.receive(|_, _, _, _| {});
             client.mesh.drain_failures().for_each(drop);
         }
-        survey = Survey::take(&job)?;
+        survey = Survey::take_within(&job, SILENCE)?;
     }
     await_exit_records(&job, &survey.view)?;
     console::await_collector(&job);

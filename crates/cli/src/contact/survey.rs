@@ -55,7 +55,10 @@ impl Survey {
 
     /// For a command that needs the job to run. It gives slow machines as long as the job would.
     pub fn take_patiently(job: &JobDir) -> Result<Survey> {
-        let patience_for_view = job.description().failure_timeout + PATIENCE * FOR_FIRST_VIEW;
+        Survey::take_within(job, job.description().failure_timeout + PATIENCE * FOR_FIRST_VIEW)
+    }
+
+    pub fn take_within(job: &JobDir, patience_for_view: Duration) -> Result<Survey> {
         Survey { patience_for_view, ..Survey::default() }.fill(job)
     }
 
