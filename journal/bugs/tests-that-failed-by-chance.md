@@ -13,3 +13,5 @@ It waits for a rank to give up on a message that is 50 ms late. But a rank holds
 The delay now grows until it is too long. The assertion is the same.
 
 **`starts::a_copy_of_the_program_that_calls_mpi_init_runs_and_cannot_be_restored` failed once** at that load. The harness first saw the copy's id after it had exited, and so took it for a restart. The test now looks before it lets the job end.
+
+**A resume just after `cut_all_power` once found `resume.lock` taken.** By reading, the killed launcher had lost its memory, and so left the harness's list, but had yet to close its files. The harness now reaps it.

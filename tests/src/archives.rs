@@ -64,6 +64,8 @@ impl Job {
         while std::mem::take(&mut self.paused).into_iter().filter(|it| it.signal(Signal::KILL)).count() > 0 {
             self.paused = self.workspace.processes();
         }
+        // A process that is dying is no longer listed, but may still have its locks.
+        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
         let _ = std::fs::remove_dir_all(self.path("store"));
         self
     }
