@@ -554,3 +554,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A drain gave up surviving a rack's loss, and said nothing](bugs/drain-gives-up-a-racks-loss-unasked.md) | it counted racks, and not their machines |
 | [Three passing faults ended a rank that was getting further](bugs/three-passing-faults-end-a-rank-that-gets-further.md) | only messages counted as progress |
 | [Archives that were given up spoilt the last good one](bugs/failed-archives-spoil-the-last-good-one.md) | a resume missed the bytes of a later file |
+| [A late append lands at the new end of its file](bugs/late-append-lands-at-the-new-end.md) | only the old end is watched; open |

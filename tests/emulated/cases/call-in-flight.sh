@@ -1,7 +1,8 @@
 # A link is cut while three ranks have a write in flight, and heals while the job runs. One write has been written over by
 # then, one has later records beside it, and one is an append.
+# The client must still know the file's length as it appends. If it has to ask, that is the case nfs/late-append-lands-at-the-new-end.
 
-versions=(3) computer=(-m 4)
+versions=(3) computer=(-m 4 -o acregmin=600,acregmax=600)
 
 prepare() { compile ../cases/nfs/{steps,holder} && cp "$repository/tests/cases/nfs/in-flight.sh" "$built"; }
 
@@ -22,5 +23,6 @@ check() {
     until [ "$(dd if=/export/file1 iflag=noatime status=none)" = abc ]; do sleep 1; done
     on login 'touch signs/go'
     finish
+    paste /export/file{1,2,3}
     [ "$(paste /export/file{1,2,3})" = $'aXc\tabc.\tabc' ]
 }
