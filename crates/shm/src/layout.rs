@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 const HEADER: usize = 4 << 10;
 const EMPTY_PAGES: usize = 4 << 10;
 /// Loom has to try every way of filling it.
-pub const INBOX: usize = if cfg!(loom) { 64 } else { 1 << 20 };
+pub const INBOX: usize = if cfg!(loom) { 128 } else { 1 << 20 };
 const OUTBOX: usize = 1 << 20;
 pub const OUTBOX_START: usize = HEADER + EMPTY_PAGES + INBOX;
 pub const RECEIPT_RING: usize = 256 << 10;

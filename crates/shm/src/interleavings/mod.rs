@@ -112,7 +112,7 @@ fn a_sleeping_daemon_hears_of_each_urgent_record_whatever_came_before_it() {
 #[test]
 fn a_sleeping_daemon_hears_that_a_full_inbox_has_room() {
     // Two of these fill the inbox.
-    const PIECES: [&[u8]; 3] = [b"11111111", b"22222222", b"33333333"];
+    const PIECES: [&[u8]; 3] = [&[1; 36], &[2; 36], &[3; 36]];
     check(
         Some(3),
         |daemon| PIECES.iter().for_each(|piece| deliver(daemon, piece)),
@@ -122,8 +122,8 @@ fn a_sleeping_daemon_hears_that_a_full_inbox_has_room() {
 
 #[test]
 fn records_stay_whole_across_the_wrap() {
-    // They take 24, 32, 24 and 32 bytes of 64, so the third leaves a marker and overwrites the first.
-    const PIECES: [&[u8]; 4] = [b"", b"22222", b"", b"44444444"];
+    // They take 48, 64, 48 and 64 bytes of 128, so the third leaves a marker and overwrites the first.
+    const PIECES: [&[u8]; 4] = [&[1; 20], &[2; 33], &[3; 20], &[4; 36]];
     check(
         Some(2),
         |daemon| PIECES.iter().for_each(|piece| deliver(daemon, piece)),
