@@ -12,7 +12,6 @@ Each stream was held and compared by itself. A stream that was behind held up no
 
 A restarted rank withholds new messages, new stdout, its exit and, on new ground, its leases. It lets them go when it has replayed its receipts, and has matched what every receiver has (`protocol/src/machine/hosted_rank/withholding.rs`).
 The daemon makes a receipt for each stream's first bytes, so that a successor knows whom to ask.
-The model check leaves that receipt out of its scenarios of forecasts and of carrying. Their ranks send once, so it hid two deliberate bugs.
 
 [An earlier attempt](diverged-rank-writes.md) feared that this would hang sound jobs. It cannot where the receiver has survived: a predecessor got as far as replay must while that rank lacked the bytes.
 So a stream is let go if its receiver is recovering, or if a recovering rank waits for that receiver. At first any rank that still followed forecasts could ask for it, and an independent test got wrong bytes to one. All are let go if they alone fill the log, which may be smaller than the predecessor's.
@@ -40,3 +39,11 @@ The job halts in each of these cases too, but a wrong message or file may come f
 
 `divergence::`, and `new_bytes_are_withheld_until_replay_has_repeated_every_stream`. The simulator's checker `compared` also judges programs that diverge, and catches the deliberate bug `WithholdNothing`.
 `suspected/diverged-replay-reaches-a-survivor` passes with `V=early-message`, and is expected to fail as it stands, where it skips a line.
+
+### What the model check leaves out
+
+A real job always makes the receipt of a stream's first bytes, and so does the simulator. The model check turns it off (`Limits::notes_receivers`) where ranks run the real engine, as they do to forecast, or carry receipts.
+There one message stands for any. The receipt holds that message until all before it is saved, so nothing was carried or rested on an unsaved forecast, and two deliberate bugs went unnoticed.
+
+Its other scenarios have the receipt. `FORECAST_LOST`, `FORECAST_ZOMBIE`, `FORECAST_CYCLE` and `CARRIED` run both with and without it.
+The remaining scenarios of forecasts and of carrying, and the deliberate bugs of both, run only without.

@@ -86,8 +86,8 @@ impl Node {
         let mut limits = Limits { batch: 6, receipts_per_checkpoint: 0, least_coded: 0, ..Limits::default() };
         limits.between_rounds = never;
         // That receipt holds a first message for all before it, so nothing would be carried, or rest on a forecast.
-        limits.notes_receivers =
-            scenario.mode == Mode::Daemon && !scenario.programs[0].ends_with(&[crate::Step::Finish]);
+        limits.notes_receivers = scenario.notes_receivers
+            || scenario.mode == Mode::Daemon && !scenario.programs[0].ends_with(&[crate::Step::Finish]);
         limits.between_sweeps = if scenario.sweeps { Duration::ZERO } else { never };
         if scenario.in_rounds {
             (limits.between_rounds, limits.short_tails, limits.busy_receiver) = (Duration::ZERO, 0, 0);

@@ -93,6 +93,8 @@ pub struct Scenario {
     pub logger: Option<usize>,
     /// Whether each sweep follows the last at once while anything is held. Otherwise there are only those of a repair.
     pub sweeps: bool,
+    /// Whether a stream's first bytes get their receipt, as in a real job, even if ranks forecast or carry. In other scenarios they always do.
+    pub notes_receivers: bool,
     /// Whether machines that have no rank hear of rosters, and so retire their replicas.
     pub bystanders_learn: bool,
     /// Whether checkpoints are taken in rounds. Otherwise each rank takes its own alone.
@@ -125,6 +127,7 @@ impl Scenario {
             copies: Copies::Whole,
             logger: None,
             sweeps: false,
+            notes_receivers: false,
             bystanders_learn: false,
             in_rounds: false,
             has_heavy_tails: false,
@@ -163,6 +166,10 @@ impl Scenario {
 
     pub const fn asking(self, logger: usize) -> Scenario {
         Scenario { logger: Some(logger), ..self.carrying() }
+    }
+
+    pub const fn noting_receivers(self) -> Scenario {
+        Scenario { notes_receivers: true, ..self }
     }
 
     pub const fn sweeping(self) -> Scenario {

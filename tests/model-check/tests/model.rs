@@ -71,6 +71,10 @@ holds! {
     a_sweep_frees_no_reading_that_is_unsaved: CARRIED_SWEPT;
     a_holder_that_crashes_leaves_its_ring_to_its_daemon: CARRIED_ON;
     a_zombies_ask_is_gathered_or_unanswered: ASKED;
+    a_forecast_may_be_lost_with_the_receipt_of_a_first_message: FORECAST_LOST.noting_receivers();
+    a_zombie_may_forecast_while_its_first_message_is_held: FORECAST_ZOMBIE.noting_receivers();
+    ranks_that_know_their_receivers_never_wait_for_each_other_for_ever: FORECAST_CYCLE.noting_receivers();
+    a_reading_before_a_first_message_outlives_its_machine: CARRIED.noting_receivers();
 }
 
 caught! {
