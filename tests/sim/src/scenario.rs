@@ -105,6 +105,9 @@ pub struct Focus {
     /// Make every run a short one whose ranks read clocks and poll, on lanes, while loggers hear little and holders fail
     #[arg(long, conflicts_with_all = ["marathon", "forecasts", "no_lanes"])]
     pub readings: bool,
+    /// Let every rank that reads clocks poll and choose too, rather than one in three
+    #[arg(long, requires = "readings")]
+    pub polls: bool,
     /// Order machines drained before some of the faults, and aim those at the drain
     #[arg(long, conflicts_with = "forecasts")]
     pub drains: bool,
@@ -349,7 +352,7 @@ impl Scenario {
             stale_rosters: rng.pick(&[0, 0, 10, 50]),
             weather: if rng.one_in(2) { Weather::default() } else { draw_weather(rng) },
             faults: faults::among_holders(rng),
-            ..Scenario::calm(Workload::draw_timed(rng, ranks as u32), replicas)
+            ..Scenario::calm(Workload::draw_timed(rng, ranks as u32, focus.polls), replicas)
         };
         scenario.limits.batch = rng.scale(16, 4096) as u64;
         if rng.one_in(8) {

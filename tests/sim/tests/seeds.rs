@@ -121,8 +121,22 @@ fn every_promise_holds_when_ranks_are_struck_on_their_lanes() {
 
 #[test]
 fn every_promise_holds_when_the_holders_of_carried_receipts_are_struck() {
-    let focus =
-        |seed| Focus { readings: true, drains: seed % 4 == 0, archives: seed % 5 == 0, ..Focus::default() };
+    strike_holders(false);
+}
+
+#[test]
+fn every_promise_holds_when_holders_are_struck_and_most_ranks_poll() {
+    strike_holders(true);
+}
+
+fn strike_holders(polls: bool) {
+    let focus = |seed| Focus {
+        readings: true,
+        polls,
+        drains: seed % 4 == 0,
+        archives: seed % 5 == 0,
+        ..Focus::default()
+    };
     let summary = run(0..600, |seed| Scenario::draw_with(seed, focus(seed)));
     for what in [
         "unsafe receipts passed on",
@@ -164,6 +178,7 @@ fn every_promise_holds_when_shares_are_lost_damaged_stale_or_slow() {
         ..Focus::default()
     };
     let summary = run(0..2000, |seed| Scenario::draw_with(seed, focus(seed)));
+    run(0..2000_u64.div_ceil(7), |nth| Scenario::draw_with(7 * nth, Focus { polls: true, ..focus(7 * nth) }));
     for what in [
         "restores from shares",
         "archives from shares",

@@ -7,12 +7,12 @@ use regrow_protocol::rank::{HowMany, Pattern};
 use regrow_protocol::{Destination, Rank};
 
 impl Workload {
-    /// Every payload and line holds a hash of each outcome before it.
-    pub(crate) fn draw_timed(rng: &mut Rng, ranks: u32) -> Workload {
+    /// Every payload and line holds a hash of each outcome before it. With `polls`, any rank that observes may poll or choose.
+    pub(crate) fn draw_timed(rng: &mut Rng, ranks: u32, polls: bool) -> Workload {
         let pace = rng.scale(2, 100);
         let mut author = Author { has_effects: rng.one_in(3), ..Author::new(rng, ranks, pace, 64) };
         for _ in 0..author.rng.between(1, 2) {
-            author.timed_steps();
+            author.timed_steps(polls);
             (0..author.rng.below(2)).for_each(|_| author.phase());
         }
         let workload = author.finish();
@@ -26,7 +26,7 @@ impl Workload {
 }
 
 impl Author<'_> {
-    fn timed_steps(&mut self) {
+    fn timed_steps(&mut self, polls: bool) {
         self.context += 1;
         let mut letters = Vec::new();
         let (ranks, is_mutual) = (self.active.len() as Rank, self.rng.one_in(2));
@@ -42,7 +42,7 @@ impl Author<'_> {
         for rank in 0..ranks {
             // A rank that observes nothing only passes on what others did.
             let is_observant = !self.rng.one_in(3);
-            let chooses = is_observant && self.rng.one_in(3);
+            let chooses = is_observant && (polls || self.rng.one_in(3));
             let how_many = if chooses {
                 self.rng.pick(&[HowMany::One, HowMany::Several, HowMany::All])
             } else {
