@@ -7,6 +7,8 @@
  *   spin    The same, but now and then a rank reads the clock more often than can be carried.
  *   files   As `halo`, but before each swap a rank reads from a log that its neighbour is writing, and adds to its own.
  *   relay   A message goes from rank 3 through ranks 0, 1 and 2, until `rest`. One more does at `go`. Then as `halo`.
+ *
+ * Ranks poll and choose among their requests in one round of EVERY.
  */
 #include "history.h"
 #include <fcntl.h>
@@ -144,7 +146,7 @@ static void relay(void) {
 }
 
 int main(int argc, char **argv) {
-    start(&argc, &argv, 1, "halo|spin|files|relay");
+    start(&argc, &argv, 2, "halo|spin|files|relay EVERY");
     remember(rank);
     if (!strcmp(argv[1], "relay")) relay();
     int has_logs = !strcmp(argv[1], "files");
@@ -155,7 +157,7 @@ int main(int argc, char **argv) {
                 for (int left = LONG_SPIN >> (history >> 16 & 7); left > 0; left--) remember(bits_of(MPI_Wtime()));
             read_other_clocks();
             if (has_logs) use_logs();
-            swap(round % 4 == 0);
+            swap(round % atoi(argv[2]) == 0);
             usleep(PAUSE_US);
         }
         if (round % size == rank) print_history(history);

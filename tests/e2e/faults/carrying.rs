@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 const PAIRS: &str = "-n 10 --machines 5 --spares 2";
 
-fn program(shape: &str) -> Program {
-    Program::new("observations.c", shape)
+fn program(shape: &str, every: u32) -> Program {
+    Program::new("observations.c", &format!("{shape} {every}"))
 }
 
 fn wait_for_all_lanes(job: &mut Job, count: usize) {
@@ -16,8 +16,8 @@ fn wait_for_all_lanes(job: &mut Job, count: usize) {
     }
 }
 
-fn start(options: &str, shape: &str) -> Cluster {
-    let mut cluster = Cluster::run(&format!("{options} --checkpoint-every 1s"), &program(shape));
+fn start(options: &str, shape: &str, every: u32) -> Cluster {
+    let mut cluster = Cluster::run(&format!("{options} --checkpoint-every 1s"), &program(shape, every));
     cluster.wait_for_checkpoints(1);
     settle(&mut cluster);
     cluster
@@ -33,8 +33,8 @@ fn crash(cluster: &mut Cluster, names: &[&str]) {
     settle(cluster.expect_to_lose(names).crash(names));
 }
 
-fn ranks_crash_alone(options: &str) {
-    let mut cluster = start(options, "halo");
+fn ranks_crash_alone(options: &str, every: u32) {
+    let mut cluster = start(options, "halo", every);
     for rank in [1, 1, 2] {
         cluster.kill_rank(rank);
         settle(&mut cluster);
@@ -42,76 +42,67 @@ fn ranks_crash_alone(options: &str) {
     cluster.end_orphans();
 }
 
-#[test]
-fn a_rank_that_crashes_alone_observes_again_what_it_has_sent() {
-    ranks_crash_alone(PAIRS);
+fn a_rank_that_crashes_alone_observes_again_what_it_has_sent(every: u32) {
+    ranks_crash_alone(PAIRS, every);
 }
 
-#[test]
-fn with_k_of_1_a_rank_that_crashes_observes_again_what_it_has_sent() {
-    ranks_crash_alone("-n 5 --machines 1");
+fn with_k_of_1_a_rank_that_crashes_observes_again_what_it_has_sent(every: u32) {
+    ranks_crash_alone("-n 5 --machines 1", every);
 }
 
-#[test]
-fn observations_outlast_a_machine_and_then_two_that_send_to_each_other() {
-    let mut cluster = start("-n 10 --machines 5 --spares 3", "halo");
+fn observations_outlast_a_machine_and_then_two_that_send_to_each_other(every: u32) {
+    let mut cluster = start("-n 10 --machines 5 --spares 3", "halo", every);
     crash(&mut cluster, &["m4"]);
     crash(&mut cluster, &["m1", "m2"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn what_ranks_have_found_in_files_and_written_outlasts_a_rank_and_then_two_machines() {
-    let mut cluster = start(PAIRS, "files");
+fn what_ranks_have_found_in_files_and_written_outlasts_a_rank_and_then_two_machines(every: u32) {
+    let mut cluster = start(PAIRS, "files", every);
     cluster.kill_rank(1);
     settle(&mut cluster);
     crash(&mut cluster, &["m1", "m2"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_a_machine_when_fewer_than_k_have_ranks() {
-    let mut cluster = start("-n 8 --machines 2 --spares 4", "halo");
+fn observations_outlast_a_machine_when_fewer_than_k_have_ranks(every: u32) {
+    let mut cluster = start("-n 8 --machines 2 --spares 4", "halo", every);
     crash(&mut cluster, &["m1"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines() {
-    let mut cluster = Cluster::run(&format!("{PAIRS} --encrypt --checkpoint-every 1s"), &program("halo"));
+fn observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines(every: u32) {
+    let mut cluster =
+        Cluster::run(&format!("{PAIRS} --encrypt --checkpoint-every 1s"), &program("halo", every));
     cluster.wait_for_repair();
     wait_for_all_lanes(&mut cluster, 2);
     cluster.expect_to_lose(&["m1", "m2"]).crash(&["m1", "m2"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_a_rack_of_more_than_k_machines() {
-    let mut cluster = start("-n 12 --machines 12 --racks 3", "halo");
+fn observations_outlast_a_rack_of_more_than_k_machines(every: u32) {
+    let mut cluster = start("-n 12 --machines 12 --racks 3", "halo", every);
     cluster.lose(&["m4", "m5", "m6", "m7"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_a_rack_when_so_many_are_carried_that_ranks_share_safe_marks() {
-    let mut cluster = Cluster::run("-n 48 --machines 6 --racks 3", &program("halo"));
+fn observations_outlast_a_rack_when_so_many_are_carried_that_ranks_share_safe_marks(every: u32) {
+    let mut cluster = Cluster::run("-n 48 --machines 6 --racks 3", &program("halo", every));
     cluster.wait_for_shared_marks(12).wait_for_shared_marks(20).wait_for_shared_marks(36);
     cluster.lose(&["m2", "m3"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn what_ranks_observe_together_while_they_are_cut_off_reaches_nobody() {
-    let mut cluster = start(PAIRS, "halo");
+fn what_ranks_observe_together_while_they_are_cut_off_reaches_nobody(every: u32) {
+    let mut cluster = start(PAIRS, "halo", every);
     cluster.expect_to_lose(&["m1", "m2"]).cut_between(&["m1", "m2"], &["m0", "m3", "m4", "m5", "m6"]);
     cluster.wait_for_recovery();
     settle(cluster.heal_all());
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_the_machine_that_has_gathered_them_for_a_recovery() {
-    let mut cluster = start("-n 12 --machines 6 --spares 1", "halo");
+fn observations_outlast_the_machine_that_has_gathered_them_for_a_recovery(every: u32) {
+    let mut cluster = start("-n 12 --machines 6 --spares 1", "halo", every);
     let names = cluster.names();
     names.iter().for_each(|name| _ = cluster.hang_disk(name, &[DiskCall::Read]));
     cluster.lose(&["m2"]).wait_to_see("the spare to take over", |status| status.ranks_on("m6") == [4, 5]);
@@ -120,26 +111,24 @@ fn observations_outlast_the_machine_that_has_gathered_them_for_a_recovery() {
     cluster.end_orphans();
 }
 
-#[test]
-fn more_readings_than_can_be_carried_hold_a_send_and_outlast_two_machines() {
-    let mut cluster = start(PAIRS, "spin");
+fn more_readings_than_can_be_carried_hold_a_send_and_outlast_two_machines(every: u32) {
+    let mut cluster = start(PAIRS, "spin", every);
     let held = cluster.status().ranks[3].lateness.held_sends["clock"];
     cluster.wait_until("a spin to hold a send", |now| now.ranks[3].lateness.held_sends["clock"] > held);
     crash(&mut cluster, &["m1", "m2"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn observations_outlast_a_drain_and_two_machines_straight_after_it() {
-    let mut cluster = start("-n 10 --machines 5 --spares 3", "halo");
+fn observations_outlast_a_drain_and_two_machines_straight_after_it(every: u32) {
+    let mut cluster = start("-n 10 --machines 5 --spares 3", "halo", every);
     cluster.expect_restart_of(&[2, 3]).order("drain job m1").ends_with(0);
     cluster.expect_to_lose(&["m0", "m2"]).crash(&["m0", "m2"]);
     cluster.end_orphans();
 }
 
-#[test]
-fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost() {
-    let mut job = Job::run(&format!("{PAIRS} --checkpoint-every 1s --archive-every 500ms"), &program("halo"));
+fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost(every: u32) {
+    let mut job =
+        Job::run(&format!("{PAIRS} --checkpoint-every 1s --archive-every 500ms"), &program("halo", every));
     wait_for_all_lanes(&mut job, 2);
     job.wait_for_archive();
     job.stop_with_archive();
@@ -151,10 +140,9 @@ fn a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost
 
 /// The daemons of ranks 0 and 1 are stopped, so what those ranks read is never saved. Yet it is printed, after rank 2 has
 /// made it safe, and both are then lost.
-#[test]
-fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver() {
+fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver(every: u32) {
     let options = "-n 4 --machines 4 --spares 3 --checkpoint-every 1h --failure-timeout 120s";
-    let mut cluster = Cluster::run(options, &program("relay"));
+    let mut cluster = Cluster::run(options, &program("relay", every));
     cluster.wait_for_repair();
     wait_for_all_lanes(&mut cluster, 1);
     cluster.tell("rest");
@@ -164,4 +152,38 @@ fn a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver() {
     cluster.tell("go").wait_for_line("relayed");
     cluster.crash(&["m0", "m1"]).boot("m0").boot("m1");
     cluster.end_orphans();
+}
+
+/// Polls in every round mix held sends with carried readings. Rarer ones leave readings carried for long.
+macro_rules! with_both_mixes {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[test]
+            fn polling_always() {
+                super::$test(1);
+            }
+
+            #[test]
+            fn polling_at_times() {
+                super::$test(4);
+            }
+        }
+    )*};
+}
+
+with_both_mixes! {
+    a_rank_that_crashes_alone_observes_again_what_it_has_sent,
+    with_k_of_1_a_rank_that_crashes_observes_again_what_it_has_sent,
+    observations_outlast_a_machine_and_then_two_that_send_to_each_other,
+    what_ranks_have_found_in_files_and_written_outlasts_a_rank_and_then_two_machines,
+    observations_outlast_a_machine_when_fewer_than_k_have_ranks,
+    observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines,
+    observations_outlast_a_rack_of_more_than_k_machines,
+    observations_outlast_a_rack_when_so_many_are_carried_that_ranks_share_safe_marks,
+    what_ranks_observe_together_while_they_are_cut_off_reaches_nobody,
+    observations_outlast_the_machine_that_has_gathered_them_for_a_recovery,
+    more_readings_than_can_be_carried_hold_a_send_and_outlast_two_machines,
+    observations_outlast_a_drain_and_two_machines_straight_after_it,
+    a_job_that_is_resumed_from_an_archive_depends_on_no_observation_that_was_lost,
+    a_reading_that_was_never_saved_outlasts_its_sender_and_its_first_receiver,
 }
