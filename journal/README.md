@@ -13,7 +13,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [When receipts are written](forecasts.md) | ahead, as forecasts, which a restarted rank follows until it is proved that they failed |
 | [Streams](streams.md) | the sender log is a byte stream for each destination |
 | [Lanes](lanes.md) | ranks ship their busy streams by themselves, and the daemon sleeps; how long to spin |
-| [Carrying](carrying.md) | the receipts of clock readings, polls and choices ride on lanes until k machines have them |
+| [Carrying](carrying.md) | the receipts of clock readings ride on lanes until k machines have them; polls and choices once did too |
 | [Transparent checkpoints](transparent-checkpoints.md) | the library stops and copies its own process |
 | [Log tails](log-tails.md) | checkpoints are taken in rounds, leave out what receivers have captured, and are committed together |
 | [Replica sets](replica-sets.md) | any k of 2k-1 partners, across racks |
@@ -166,6 +166,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Third-party programs](third-party-programs.md) | they run without privilege; what they found |
 | [Open bugs with no expected failure](open-bugs.md) | which ones no test can show, and for which there was no time |
 | [Checks of the frozen promises](promise-checks.md) | each verdict of the check from outside, with its commit, seed and counts |
+| [Independent tests of the fixes](tests-of-the-fixes.md) | what they found in 0.2.0 and after it, and what nobody else has tried |
 | [Runs of the audit](audit-runs.md) | its verdicts on ten and twenty real machines with GlusterFS, and the checks that were replaced |
 
 ## Measurements
