@@ -227,7 +227,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A mapping of the system's file halted after a restore](bugs/mapped-system-file-halts-after-a-restore.md) | an unchanged file came back as a stand-in |
 | [A callback that passed an internal procedure crashed](bugs/callback-with-an-internal-procedure-crashes.md) | the library's stack was never executable |
 | [A touched input halted a rank that had mapped it before `MPI_Init`](bugs/touched-input-halts-if-mapped-before-init.md) | it was known only by its size and time |
-| [A stack whose limit the program had raised ended at 128 MiB](bugs/raised-stack-limit-ends-at-128-mib.md) | the first mapping lay just below it |
+| [A stack whose limit the program had raised ended at 128 MiB](bugs/raised-stack-limit-ends-at-128-mib.md) | the first mapping lies just below it; open |
 | [A scratch unit from before `MPI_Init` halted the job](bugs/scratch-unit-before-init-halts-behind-a-wrapper.md) | it never became a scratch file |
 | [A confirmed stop never resumed after a mapped file had been moved or replaced](bugs/stop-misses-a-mapped-file-that-is-replaced.md) | only open files were looked for |
 | [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |

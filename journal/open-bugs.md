@@ -22,7 +22,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Packets that are played back, and metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.
-- A stack with only a few KiB left, and a command that is built with the thread sanitizer.
+- A stack with only a few KiB left.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
 - A synchronous send to oneself that tests as incomplete after a recovery. It has shown only by chance.
 - What `regrow drain` says of the batch host, and the failures under Slurm that end a job.

@@ -19,7 +19,6 @@ Three quarters of the later finds came from the fixes themselves. The worst came
 ## Not yet tried by anyone else
 
 - The fixes for the last row's finds.
-- The layout of a rank's address space, which changed for [a raised limit on the stack](bugs/raised-stack-limit-ends-at-128-mib.md).
 - The fixes for Slurm, MPI-IO on NFS and consoles that are cut off, which were at most read.
 
 ## Tests that were judged weaker

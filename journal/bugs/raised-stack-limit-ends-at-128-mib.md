@@ -8,10 +8,11 @@ Found by an independent test of programs. The program crashed with no failure, w
 
 Without randomization, the kernel puts the first mapping 128 MiB below the stack.
 
-## Fix
+## A fix that was undone
 
-Ranks run with the layout in which mappings go upwards, and the sender logs are mapped out of its way. Commands inherit that layout, which the thread sanitizer of GCC 12 refuses.
+`ADDR_COMPAT_LAYOUT`, in which mappings go upwards, mended it. But behind a library with gigabytes of data there was then no free memory near the C library, so nothing was recorded, and a failure halted the job.
+Commands inherit that layout too, and GCC's thread sanitizer refuses it. **So the bug is open.** Starting the rank under its hard limit, and lowering that again once it is loaded, has not been tried.
 
 ## Test
 
-`own_calls::small_stacks` in `tests/e2e`.
+`known_issue_a_program_can_use_the_stack_whose_limit_it_has_raised_itself` is expected to fail.

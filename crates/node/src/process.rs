@@ -169,9 +169,8 @@ impl Launcher {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
             // Replay must find the program's memory at the same addresses, since some programs hash them.
-            // Mappings would then begin 128 MiB below the stack, where the program may yet raise its limit. So they go upwards.
             // SAFETY: this only sets a flag. Where a sandbox refuses, addresses stay random.
-            unsafe { libc::personality((libc::ADDR_NO_RANDOMIZE | libc::ADDR_COMPAT_LAYOUT) as u64) };
+            unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as u64) };
             // What the daemon's own parent leaked would count as the rank's, and could not be restored.
             // SAFETY: this only marks descriptors. A kernel too old for it does nothing.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };

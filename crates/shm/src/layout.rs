@@ -46,7 +46,7 @@ pub const LOG_START: usize = (REPEATS_START + REPEATS).next_multiple_of(HUGE_PAG
 pub const MAPPED_AHEAD: usize = 64 << 20;
 
 /// Away from the program's own mappings, which must land in the same places in every incarnation.
-const ASIDE: usize = 0x4000 << 32;
+const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
