@@ -19,6 +19,7 @@ Three quarters of the later finds came from the fixes themselves. The worst came
 ## Not yet tried by anyone else
 
 - The fixes for the last row's finds.
+- The change to `a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_file`. It now deletes the original, since a rank follows one that has only been renamed.
 - The fixes for Slurm, MPI-IO on NFS and consoles that are cut off, which were at most read.
 
 ## Tests that were judged weaker

@@ -491,7 +491,7 @@ fn a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_f
     for is_replaced in [false, true] {
         let mut job = stopped("-n 1", "input");
         if is_replaced {
-            fs::rename(job.path("data"), job.path("saved")).unwrap();
+            fs::remove_file(job.path("data")).unwrap();
         }
         fs::write(job.path("data"), vec![1; 16 << 20]).unwrap();
         job.resume("");
