@@ -83,6 +83,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Moving ranks and copies back](rebalancing.md) | displaced neighbours go together to an idle machine; a slow one is known by its processors, and not by waits |
 | [Ranks that keep dying, or stand still](crashes-and-stopped-ranks.md) | each death is judged by its circumstances; a stopped rank is reported, and never restarted |
 | [Authentication](authentication.md) | every connection is authenticated, and encryption is a switch |
+| [Encrypted lanes](encrypted-lanes.md) | encryption is the default, and ranks encrypt their own lanes |
 | [Relays](relays.md) | `status` and the console reach a large job through a tree of daemons, and fetch one view |
 
 ## Archives
@@ -556,3 +557,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Three passing faults ended a rank that was getting further](bugs/three-passing-faults-end-a-rank-that-gets-further.md) | only messages counted as progress |
 | [Archives that were given up spoilt the last good one](bugs/failed-archives-spoil-the-last-good-one.md) | a resume missed the bytes of a later file |
 | [A late append lands at the new end of its file](bugs/late-append-lands-at-the-new-end.md) | only the old end is watched; open |
+| [By default, a job's traffic could be read and altered](bugs/nothing-encrypted-by-default.md) | encryption was an option |

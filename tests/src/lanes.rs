@@ -103,6 +103,18 @@ impl Job {
         self
     }
 
+    /// Leaves the daemons that have ranks no descriptors to spare, so that there are lanes only within machines. They can then start no rank.
+    pub fn rule_out_lanes_between_machines(&mut self) -> &mut Job {
+        self.wait_until("all ranks to start", |now| now.ranks.iter().all(|rank| rank.pid.is_some()));
+        let status = self.status();
+        for pid in
+            status.machines.iter().filter(|it| !status.ranks_on(&it.name).is_empty()).filter_map(|it| it.pid)
+        {
+            succeed(Command::new("prlimit").args([&format!("--pid={pid}"), "--nofile=229:"]));
+        }
+        self
+    }
+
     fn signal_in_lane(&mut self, rank: usize, moment: InLane, signal: Signal) -> &mut Job {
         let args = [format!("{moment:?}").to_lowercase(), signal.as_raw().to_string()];
         let mut tracer = self.lane_fault(rank).args(args).spawn().unwrap();

@@ -33,6 +33,11 @@ impl Connection {
         self.session.channel
     }
 
+    /// For the ranks that get an encrypted [`Channel::Lane`]: the secrets of what they write, and of what they read. These open nothing else.
+    pub fn lane_secrets(&self) -> Option<[[u8; 32]; 2]> {
+        self.session.lane_secrets
+    }
+
     /// Limits each [`send`](Self::send) and [`recv`](Self::recv). At first only a dead link does.
     pub fn set_timeout(&mut self, timeout: Option<Duration>) {
         self.timeout = timeout;

@@ -12,7 +12,7 @@ pub const MAX_FRAME: usize = (1 << 20) + (4 << 10);
 
 /// A job's secret. Whoever holds it is part of the job.
 #[derive(Clone)]
-pub struct Key([u8; 32]);
+pub struct Key(pub(crate) [u8; 32]);
 
 impl Key {
     pub fn generate() -> Key {

@@ -12,7 +12,7 @@
 
 use crate::frame::{Inbox, Outbox, Protection};
 use crate::socket::moved;
-use crate::{Channel, Credentials, Error};
+use crate::{Channel, Credentials, Error, Key};
 use regrow_protocol::MachineId;
 use ring::hmac;
 use snow::HandshakeState;
@@ -39,6 +39,7 @@ pub(crate) struct Session {
     pub channel: Channel,
     pub inbox: Inbox,
     pub outbox: Outbox,
+    pub lane_secrets: Option<[[u8; 32]; 2]>,
 }
 
 /// A dialler that has made its greeting.
@@ -216,7 +217,15 @@ fn session(
     let encrypt = encrypt || channel == Channel::Client;
     let [ours, theirs] = secrets.map(|secret| Protection::new(encrypt, &secret));
     let limit = channel.max_frame();
-    Session { peer, channel, inbox: Inbox::new(theirs, limit), outbox: Outbox::new(ours, limit, preface) }
+    let lane_secrets =
+        (encrypt && channel == Channel::Lane).then(|| secrets.map(|it| Key(it).derive("lane")));
+    Session {
+        peer,
+        channel,
+        lane_secrets,
+        inbox: Inbox::new(theirs, limit),
+        outbox: Outbox::new(ours, limit, preface),
+    }
 }
 
 fn id(bytes: &[u8]) -> MachineId {
@@ -226,7 +235,6 @@ fn id(bytes: &[u8]) -> MachineId {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Key;
     use proptest::prelude::*;
     use proptest::sample::Index;
 

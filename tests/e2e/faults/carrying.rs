@@ -71,10 +71,12 @@ fn observations_outlast_a_machine_when_fewer_than_k_have_ranks(every: u32) {
     cluster.end_orphans();
 }
 
-fn observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines(every: u32) {
-    let mut cluster =
-        Cluster::run(&format!("{PAIRS} --encrypt --checkpoint-every 1s"), &program("halo", every));
+fn observations_outlast_a_machine_when_there_are_lanes_only_within_machines(every: u32) {
+    let mut cluster = Cluster::run(&format!("{PAIRS} --checkpoint-every 1s"), &program("halo", every));
     cluster.wait_for_repair();
+    cluster.rule_out_lanes_between_machines();
+    let daemons = Vec::from_iter(cluster.names().iter().filter_map(|name| cluster.daemon(name)));
+    cluster.wait("those lanes to go", |_| daemons.iter().all(|it| it.lanes().len() <= 2).then_some(()));
     wait_for_all_lanes(&mut cluster, 2);
     cluster.expect_to_lose(&["m1", "m2"]).crash(&["m1", "m2"]);
     cluster.end_orphans();
@@ -177,7 +179,7 @@ with_both_mixes! {
     observations_outlast_a_machine_and_then_two_that_send_to_each_other,
     what_ranks_have_found_in_files_and_written_outlasts_a_rank_and_then_two_machines,
     observations_outlast_a_machine_when_fewer_than_k_have_ranks,
-    observations_outlast_a_machine_when_encryption_leaves_lanes_only_within_machines,
+    observations_outlast_a_machine_when_there_are_lanes_only_within_machines,
     observations_outlast_a_rack_of_more_than_k_machines,
     observations_outlast_a_rack_when_so_many_are_carried_that_ranks_share_safe_marks,
     what_ranks_observe_together_while_they_are_cut_off_reaches_nobody,

@@ -187,13 +187,32 @@ fn descriptors_and_memory_stay_bounded_when_all_talk_to_all() {
 }
 
 #[test]
-fn with_encryption_no_payload_is_sent_in_the_clear() {
+fn no_payload_is_sent_in_the_clear_unless_encryption_is_turned_off() {
     let eavesdrop = Program::new("eavesdrop.c", "").path;
-    for (option, is_readable) in [("", true), ("--encrypt", false)] {
+    for (option, is_readable) in [("--no-encrypt", true), ("", false), ("--encrypt", false)] {
         let mut cluster = start(&format!("{PAIRS} {option}"), "mesh 1000");
-        cluster.wait_for_lanes(0, 2, NONE);
+        cluster.wait_for_lanes(0, 8, NONE);
         let seen = cluster.shell(&format!("{} a-payload-in-the-clear 50000000", eavesdrop.display()));
         assert_eq!(seen != "0", is_readable, "{seen} packets could be read");
+        cluster.stop().assert_passed();
+    }
+}
+
+/// Nothing else shows if a lane misreads what comes, since the daemons then repair its streams.
+#[test]
+fn one_lane_between_machines_carries_many_long_messages_with_or_without_encryption() {
+    for option in ["", "--no-encrypt"] {
+        let options = format!("-n 2 --machines 3 --slots 1 -k 2 --log-memory 128MiB {option}");
+        let mut cluster = start(&options, "mesh 50000");
+        let (rank, mut lanes, mut since) = (cluster.process_of(0), Vec::new(), 0);
+        cluster.wait("500 messages on the same lanes", |job| {
+            let deliveries = job.status().ranks.first()?.deliveries;
+            let present = Vec::from_iter(rank.lanes().into_keys());
+            if present.len() < 2 || present != lanes {
+                (lanes, since) = (present, deliveries);
+            }
+            (deliveries > since + 2 * 500).then_some(())
+        });
         cluster.stop().assert_passed();
     }
 }
@@ -396,14 +415,4 @@ fn a_rank_that_has_more_lanes_than_it_may_have_descriptors_sleeps_while_it_waits
     cluster.wait_for_lanes(0, 1, NONE);
     cluster.tell("go");
     cluster.finish().assert_passed();
-}
-
-#[test]
-#[should_panic(expected = "packets could be read")]
-fn known_issue_by_default_no_payload_is_sent_in_the_clear() {
-    let eavesdrop = Program::new("eavesdrop.c", "").path;
-    let mut cluster = start(PAIRS, "mesh 1000");
-    cluster.wait_for_lanes(0, 2, NONE);
-    let seen = cluster.shell(&format!("{} a-payload-in-the-clear 50000000", eavesdrop.display()));
-    assert!(seen == "0", "{seen} packets could be read");
 }

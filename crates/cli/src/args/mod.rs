@@ -335,14 +335,14 @@ pub struct JobOptions {
           value_parser = PossibleValuesParser::new(["whole", "whole-at-home", "coded"])
               .try_map(|word| serde_json::from_value::<Copies>(word.into())))]
     pub copies: Option<Copies>,
-    // Keeps someone who can read or alter the network's traffic from reading or altering the job (a gain that has no
-    // figure). Off, since the handshake alone stops other users and other jobs, and encryption adds 0.44 us to a frame,
-    // or 0.14 of a core on each machine at the target rate (calculated), and rules out lanes between machines. Its
-    // effect on a whole job's time was not measured. Turn it on if the network is not trusted. See
-    // journal/authentication.md and journal/lanes.md.
-    /// Encrypt connections. They are always authenticated
+    /// Encrypt all that goes between machines. This is the default
     #[arg(long)]
     pub encrypt: bool,
+    // Saves a copy and a pass of AES-GCM over each byte between machines. Off, since whoever is on the network's path can
+    // then run code as the job's user. Turn it on only for a network that is trusted. See journal/encrypted-lanes.md.
+    /// Trust the network. Whoever is on its path can read the job's data, and run code as you
+    #[arg(long, conflicts_with = "encrypt")]
+    pub no_encrypt: bool,
     // Off by default, since the port is read without the job's key.
     /// Have each machine serve Prometheus metrics on this port, to anyone who can reach it
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]

@@ -24,7 +24,7 @@ pub fn explain(error: &Error) -> Option<String> {
                 .into(),
         ),
         Error::EncryptionDiffers => {
-            Some("differs about --encrypt. Use the job's own directory, or a fresh copy.".into())
+            Some("differs about encryption. Use the job's own directory, or a fresh copy.".into())
         }
         Error::Version { ours, theirs } => Some(format!(
             "is another version of Regrow (protocol {theirs}, where this one has {ours}). \

@@ -112,7 +112,7 @@ pub fn describe(options: &JobOptions, wanted: &[ProgramOptions], id: u64, job: &
         protection: options.protection,
         receipts: options.receipts.unwrap_or_default(),
         copies: options.copies.unwrap_or_default(),
-        encrypt: options.encrypt,
+        encrypt: !options.no_encrypt,
         trusted: trusted(&options.trusted)?,
         resumed: None,
         metrics_port: options.metrics_port,

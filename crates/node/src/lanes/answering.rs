@@ -53,7 +53,11 @@ impl Answering {
         let kept = KeptAsks::new(memory);
         reply(&mut socket, &from)?;
         for process in processes.values_mut().filter(|it| by.contains(&it.incarnation_id)) {
-            let grant = Grant { role: Role::Logger, doorbells: Vec::new() };
+            let grant = Grant {
+                role: Role::Logger,
+                doorbells: Vec::new(),
+                secrets: Vec::from_iter(socket.lane_secrets()),
+            };
             if process.link.grant(&grant, &[file.as_fd(), socket.as_fd()]).is_err() {
                 kept.memory().note_broken();
             }

@@ -122,8 +122,7 @@ impl Lanes {
             // A daemon that has a core of its own need not be woken, and spares the rank the writes.
             Mode::Carry => io.state.cores != Cores::ToSpare,
         };
-        let may_dial = !self.credentials.encrypt
-            && is_worthwhile
+        let may_dial = is_worthwhile
             && (1..=MOST_ASKED).contains(&needed)
             && (dialling + 1) * needed <= MOST_HANDSHAKES
             && self.spare_sockets(io) > (dialling + 1) * (needed + 1)
@@ -210,7 +209,9 @@ impl Asking {
         io.state.registry.register(&mut SourceFd(&alarm.as_raw_fd()), token, Interest::READABLE)?;
         let files = [file.as_fd(), alarm.as_fd()].into_iter().chain(sockets.iter().map(|(_, it)| it.as_fd()));
         let process = io.rank_process(from.rank).ok_or(io::ErrorKind::NotFound)?;
-        process.link.grant(&Grant { role: Role::Asker, doorbells: Vec::new() }, &Vec::from_iter(files))?;
+        let secrets = sockets.iter().filter_map(|(_, it)| it.lane_secrets()).collect();
+        let grant = Grant { role: Role::Asker, doorbells: Vec::new(), secrets };
+        process.link.grant(&grant, &Vec::from_iter(files))?;
         tracing::debug!("opens the logger lanes of {from:?}");
         Ok(Asking { from, sockets, alarm, memory, used: now })
     }

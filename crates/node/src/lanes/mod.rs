@@ -217,9 +217,7 @@ impl Lanes {
         let dialling = self.attempts.iter().filter(|(_, it)| it.dialling.is_some()).map(|(&key, _)| key);
         let sockets =
             self.open.iter().map(|lane| (lane.from, lane.machine)).chain(dialling.clone()).filter(is_remote);
-        // A rank could not encrypt without the session's keys, which stay in the daemon.
-        let can_dial = !self.credentials.encrypt
-            && dialling.count() < MOST_HANDSHAKES
+        let can_dial = dialling.count() < MOST_HANDSHAKES
             && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT && self.spare_sockets(io) > 0);
         if to.len() >= MOST_STREAMS || !is_here && !can_dial {
             return;
@@ -306,7 +304,7 @@ impl Lanes {
         if let Some((process, file)) =
             io.rank_process(rank).filter(|it| !it.lanes.has_marks).zip(self.marks.as_ref())
         {
-            let grant = Grant { role: Role::Marks, doorbells: Vec::new() };
+            let grant = Grant { role: Role::Marks, doorbells: Vec::new(), secrets: Vec::new() };
             process.lanes.has_marks = process.link.grant(&grant, &[file.as_fd()]).is_ok();
         }
     }
@@ -355,7 +353,7 @@ impl Lane {
         let files = Vec::from_iter([file.as_fd()].into_iter().chain(log.as_ref().map(AsFd::as_fd)));
         self.to.iter().enumerate().try_for_each(|(stream, to)| {
             let role = Role::Receiver { source: from.rank, stream, is_local: log.is_some() };
-            self.grant(to.rank, Grant { role, doorbells: doorbells.clone() }, &files, io)
+            self.grant(to.rank, role, doorbells.clone(), &files, io)
         })
     }
 
@@ -380,10 +378,19 @@ impl Lane {
         let address =
             |to: &IncarnationId| Some(io.state.rank_processes.get(&to.rank)?.link.address().clone());
         let doorbells = self.to.iter().filter(|_| self.socket.is_none()).filter_map(address).collect();
-        self.grant(self.from.rank, Grant { role: Role::Sender(streams), doorbells }, &[file.as_fd()], io)
+        self.grant(self.from.rank, Role::Sender(streams), doorbells, &[file.as_fd()], io)
     }
 
-    fn grant(&self, rank: Rank, grant: Grant, files: &[BorrowedFd], io: &mut DaemonIo) -> io::Result<()> {
+    fn grant(
+        &self,
+        rank: Rank,
+        role: Role,
+        doorbells: Vec<regrow_shm::Address>,
+        files: &[BorrowedFd],
+        io: &mut DaemonIo,
+    ) -> io::Result<()> {
+        let secrets = Vec::from_iter(self.socket.as_ref().and_then(Connection::lane_secrets));
+        let grant = Grant { role, doorbells, secrets };
         let files = Vec::from_iter(files.iter().copied().chain(self.socket.as_ref().map(AsFd::as_fd)));
         io.rank_process(rank).ok_or(io::ErrorKind::NotFound)?.link.grant(&grant, &files)
     }

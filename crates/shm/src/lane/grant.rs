@@ -1,5 +1,6 @@
 //! How a daemon hands a lane to a rank: one packet on [`fd::GRANTS`], with the lane's memory and any sockets.
 
+use super::records::{Cipher, Secrets};
 use crate::Address;
 use crate::fd;
 use regrow_protocol::Rank;
@@ -13,11 +14,13 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Grant {
     pub role: Role,
     /// For each stream, how to wake its receiver. Empty for a sender to another machine.
     pub doorbells: Vec<Address>,
+    /// One for each socket to another machine, unless the job is not encrypted. Those are the last of the files.
+    pub secrets: Vec<Secrets>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,36 +44,46 @@ pub enum Role {
 const MOST_FILES: usize = 2 + super::MOST_ASKED;
 
 /// A lane's socket in a rank, or the log that it has instead. It has one of the numbers in [`fd::LANES`], which are never free for the program to get.
-pub struct Socket(RawFd);
+pub struct Socket {
+    number: RawFd,
+    pub(super) cipher: Option<Box<Cipher>>,
+}
 
 impl Socket {
-    pub fn install(sockets: Vec<OwnedFd>, taken: impl Iterator<Item = RawFd> + Clone) -> Option<Vec<Socket>> {
+    pub fn install(
+        sockets: Vec<OwnedFd>,
+        secrets: &[Secrets],
+        taken: impl Iterator<Item = RawFd> + Clone,
+    ) -> Option<Vec<Socket>> {
         let mut free = fd::LANES.filter(|&number| taken.clone().all(|taken| taken != number));
-        sockets
-            .into_iter()
-            .map(|it| free.next().filter(|&number| replace(number, it.as_fd())).map(Socket))
-            .collect()
+        let first_encrypted = sockets.len().checked_sub(secrets.len())?;
+        let install = |(index, socket): (usize, OwnedFd)| {
+            let number = free.next().filter(|&number| replace(number, socket.as_fd()))?;
+            let cipher = index.checked_sub(first_encrypted).map(|it| Box::new(Cipher::new(it, secrets[it])));
+            Some(Socket { number, cipher })
+        };
+        sockets.into_iter().enumerate().map(install).collect()
     }
 
     #[cfg(all(test, not(loom)))]
     pub fn leak(file: std::fs::File) -> Socket {
-        Socket(std::os::fd::IntoRawFd::into_raw_fd(file))
+        Socket { number: std::os::fd::IntoRawFd::into_raw_fd(file), cipher: None }
     }
 
     pub fn number(&self) -> RawFd {
-        self.0
+        self.number
     }
 }
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        fd::inherited(self.0)
+        fd::inherited(self.number)
     }
 }
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        replace(self.0, fd::inherited(fd::DOORBELL));
+        replace(self.number, fd::inherited(fd::DOORBELL));
     }
 }
 

@@ -11,6 +11,8 @@
 
 use super::ends::{Inlet, Outlet};
 use super::frame::{HEADER, LONGEST_PIECE};
+use super::loggers::MOST_ASKED;
+use super::records::LONGEST_RECORD;
 use crate::doorbell::Doorbell;
 use crate::ring::{Positions, Ring, footprint};
 use crate::sync::{AtomicU32, AtomicU64};
@@ -26,8 +28,7 @@ pub(super) const WIDE_RING: usize = 1 << 20;
 pub(super) const ASK_RING: usize = WIDE_RING;
 
 const UNFINISHED_AT: usize = size_of::<Header>().next_multiple_of(4096);
-const LONGEST_FRAME: usize = HEADER + LONGEST_PIECE;
-const RINGS_AT: usize = (UNFINISHED_AT + LONGEST_FRAME).next_multiple_of(4096);
+const RINGS_AT: usize = (UNFINISHED_AT + LONGEST_RECORD).next_multiple_of(4096);
 
 const fn size_for(streams: usize) -> usize {
     RINGS_AT + streams * (RING + WIDE_RING)
@@ -72,6 +73,7 @@ struct Header {
     state: Line<AtomicU32>,
     /// The lock on the socket, which counts and is odd while held, and the length of the unfinished frame.
     reading: Line<[AtomicU64; 2]>,
+    socket_positions: Line<[[AtomicU64; 2]; MOST_ASKED]>,
     streams: [Stream; MOST_STREAMS],
 }
 
@@ -150,6 +152,12 @@ impl LaneMemory {
         &self.header().outlets.0[index]
     }
 
+    /// How many bytes of [records](super::records) this machine has written to one of the lane's sockets, and has read from it.
+    #[inline]
+    pub(super) fn socket_positions(&self, socket: usize) -> &[AtomicU64; 2] {
+        &self.header().socket_positions.0[socket]
+    }
+
     /// For a receiver. An outlet has no checksum, and a daemon that believed a wild one would let replay wait for bytes
     /// that were never sent.
     pub(crate) fn protect_outlets(&self) -> io::Result<()> {
@@ -204,8 +212,8 @@ impl LaneMemory {
         self.try_locked(|| {
             // SAFETY: this lies within the mapping, and only the holder of the lock uses it.
             let kept =
-                unsafe { std::slice::from_raw_parts_mut(self.start.add(UNFINISHED_AT), LONGEST_FRAME) };
-            let len = LONGEST_FRAME.min(unfinished.load(Relaxed) as usize);
+                unsafe { std::slice::from_raw_parts_mut(self.start.add(UNFINISHED_AT), LONGEST_RECORD) };
+            let len = LONGEST_RECORD.min(unfinished.load(Relaxed) as usize);
             buffer[..len].copy_from_slice(&kept[..len]);
             let rest = read(buffer, len);
             kept[..rest.len()].copy_from_slice(&buffer[rest.clone()]);

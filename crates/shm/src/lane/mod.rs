@@ -21,6 +21,7 @@ mod loan;
 mod loggers;
 mod memory;
 mod receiving;
+mod records;
 mod sending;
 mod wire;
 
@@ -35,6 +36,7 @@ pub(crate) use loggers::{AnsweringLane, AskingLanes};
 pub use loggers::{CopiedAsks, KeptAsks, MOST_ASKED, create_alarm};
 pub use memory::{LaneMemory, MOST_STREAMS, Stream};
 pub(crate) use receiving::IncomingLanes;
+pub use records::Secrets;
 pub(crate) use sending::{Cargo, LONG_MESSAGE, OutgoingLanes};
 
 /// The most streams that reach one rank by lanes, which bounds its rings.

@@ -12,10 +12,7 @@ use regrow_protocol::lane::{Fit, Merger};
 use regrow_protocol::rank::{Arrival, Report};
 use regrow_protocol::{Mark, Rank};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::ops::Range;
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 const LONGEST_READ: usize = 192 << 10;
@@ -390,15 +387,15 @@ impl Lane {
         memory.try_reading(buffer, |buffer, unfinished| {
             // While this rank has the lock, nobody adds to its ring. Short frames first give that its pages.
             let keeps_own = has_taken_all && (copy.is_none() || ring.has_lapped()) && !ring.refresh();
-            let Ok(rest) = connection.read(memory, *index, keeps_own, buffer, unfinished) else {
+            let Ok((whole, rest)) = connection.read(memory, *index, keeps_own, buffer, unfinished) else {
                 // Whatever follows a bad frame fails its check, or is a piece with a true position.
                 memory.note_broken();
                 connection.has_ended = true;
                 return 0..0;
             };
             if keeps_own {
-                *untaken = 0..rest.start;
-                copy.into_iter().for_each(|private| copy_to(private, &buffer[..rest.start]));
+                *untaken = 0..whole;
+                copy.into_iter().for_each(|private| copy_to(private, &buffer[..whole]));
             }
             rest
         });
@@ -443,10 +440,7 @@ impl Lane {
                 self.memory.stream(index).credit_told().store(credit, Relaxed);
                 *frame = Frame::new(index, credit, &[]).header();
             }
-            let frames = frames[..rings.streams()].as_flattened();
-            if rustix::net::send(socket, frames, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-                != Ok(frames.len())
-            {
+            if !socket.send_frames(&self.memory, frames[..rings.streams()].iter().map(|it| [&it[..], &[]])) {
                 self.memory.note_broken();
             }
         });
@@ -461,7 +455,7 @@ fn copy_to(private: &mut Vec<u8>, frames: &[u8]) {
 }
 
 impl Connection {
-    /// Returns the part of `buffer` that is not a whole frame yet. If it `keeps_own`, the `own` stream's ring gets none of the others.
+    /// Returns how many bytes of whole frames `buffer` begins with, and its part that is unfinished. If it `keeps_own`, the `own` stream's ring gets none of the others.
     fn read(
         &mut self,
         memory: &LaneMemory,
@@ -469,14 +463,9 @@ impl Connection {
         keeps_own: bool,
         buffer: &mut [u8],
         unfinished: usize,
-    ) -> Result<Range<usize>, Corrupt> {
-        let end = match rustix::net::recv(self.socket.as_fd(), &mut buffer[unfinished..], RecvFlags::DONTWAIT)
-        {
-            Ok((len @ 1.., _)) => unfinished + len,
-            Err(Errno::AGAIN | Errno::INTR) => unfinished,
-            Ok(_) | Err(_) => return Err(Corrupt),
-        };
-        let (mut rest, mut stirred) = (&buffer[..end], 0u64);
+    ) -> Result<(usize, Range<usize>), Corrupt> {
+        let received = self.socket.receive(memory, buffer, unfinished)?;
+        let (mut rest, mut stirred) = (&buffer[..received.clear], 0u64);
         while let (unsplit, Some(frame)) = (rest, Frame::split_off(&mut rest, self.rings.streams())?) {
             self.rings.resume(frame.streams() & !stirred);
             stirred |= frame.streams();
@@ -484,6 +473,6 @@ impl Connection {
             self.rings.push(header, &frame, u64::from(keeps_own) << own, memory).map_err(|_| Corrupt)?;
         }
         self.rings.wake(stirred & !(1 << own), memory);
-        Ok(end - rest.len()..end)
+        Ok((received.clear - rest.len(), received.unfinished(rest.len())))
     }
 }

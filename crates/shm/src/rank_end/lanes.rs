@@ -95,7 +95,10 @@ impl RankEnd {
         self.sending.sockets().chain(self.receiving.sockets()).chain(self.loggers.descriptors())
     }
 
-    fn add_lane(&mut self, (Grant { role, doorbells }, memory, mut sockets): lane::Granted) -> Option<()> {
+    fn add_lane(
+        &mut self,
+        (Grant { role, doorbells, secrets }, memory, mut sockets): lane::Granted,
+    ) -> Option<()> {
         if let Role::Marks = role {
             self.carrying.marks = SharedMarks::open(memory.as_fd(), self.setup.ranks).ok();
             return Some(());
@@ -107,7 +110,8 @@ impl RankEnd {
             1.. if matches!(role, Role::Receiver { is_local: true, .. }) => sockets.clear(),
             lacking => self.receiving.close_logs().take(lacking).for_each(LaneMemory::note_broken),
         }
-        let mut sockets = Socket::install(sockets, self.descriptors().map(Socket::number))?.into_iter();
+        let mut sockets =
+            Socket::install(sockets, &secrets, self.descriptors().map(Socket::number))?.into_iter();
         match role {
             Role::Sender(to) => self.sending.add(memory, &to, sockets.next(), doorbells),
             Role::Receiver { source, stream, is_local } => {

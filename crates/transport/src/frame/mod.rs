@@ -1,8 +1,8 @@
 //! Frames, built and checked in place in the buffers that sockets write from and read into.
 //!
 //! ```text
-//! | length: u32 | its check: u32 | payload | CRC-32 of all that: u32 |      by default
-//! | length: u32 | its check: u32 | encrypted payload | tag: 16 |            under the switch
+//! | length: u32 | its check: u32 | payload | CRC-32 of all that: u32 |      with `--no-encrypt`
+//! | length: u32 | its check: u32 | encrypted payload | tag: 16 |            by default
 //! ```
 //!
 //! The length has a check of its own, since a reader that believed a damaged one would wait for bytes that never come.

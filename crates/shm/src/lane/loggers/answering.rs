@@ -6,8 +6,6 @@ use crate::lane::grant::Socket;
 use crate::lane::memory::{ASK_RING, LaneMemory};
 use crate::ring::{Corrupt, Writer};
 use regrow_protocol::Mark;
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::ops::Range;
 
 const LONGEST_READ: usize = 2 * LONGEST_PIECE;
@@ -55,19 +53,14 @@ fn read_and_answer(
     buffer: &mut [u8],
     unfinished: usize,
 ) -> Result<Range<usize>, Corrupt> {
-    let end = match rustix::net::recv(socket, &mut buffer[unfinished..], RecvFlags::DONTWAIT) {
-        Ok((len @ 1.., _)) => unfinished + len,
-        Err(Errno::AGAIN | Errno::INTR) => return Ok(0..unfinished),
-        Ok(_) | Err(_) => return Err(Corrupt),
-    };
-    let mut rest = &buffer[..end];
-    if let Some(number) = keep(&mut rest, ring, memory)? {
-        let answer = numbered(number, &[]).header();
-        if rustix::net::send(socket, &answer, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) != Ok(HEADER) {
-            return Err(Corrupt);
-        }
+    let received = socket.receive(memory, buffer, unfinished)?;
+    let mut rest = &buffer[..received.clear];
+    if let Some(number) = keep(&mut rest, ring, memory)?
+        && !socket.send_frames(memory, [[&numbered(number, &[]).header()[..], &[]]])
+    {
+        return Err(Corrupt);
     }
-    Ok(end - rest.len()..end)
+    Ok(received.unfinished(rest.len()))
 }
 
 /// Takes the whole asks off `bytes`, and returns the number that may then be answered.

@@ -3,19 +3,17 @@
 use super::alarm::Alarm;
 use super::numbered;
 use super::pacing::Pacing;
-use crate::lane::frame::{Frame, HEADER, LONGEST_PIECE};
+use crate::lane::frame::{Frame, LONGEST_PIECE};
 use crate::lane::grant::Socket;
 use crate::lane::memory::LaneMemory;
+use crate::lane::records::Replies;
 use crate::ring::Corrupt;
 use regrow_protocol::lane::Asks;
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
 use std::time::Duration;
 
 struct Logger {
     socket: Socket,
-    /// The start of an answer.
-    unfinished: Vec<u8>,
+    answers: Replies,
 }
 
 pub struct AskingLanes {
@@ -25,7 +23,6 @@ pub struct AskingLanes {
     pub alarm: Alarm,
     pub has_ended: bool,
     loggers: Vec<Logger>,
-    scratch: Vec<u8>,
     pub memory: LaneMemory,
 }
 
@@ -33,9 +30,9 @@ impl AskingLanes {
     /// `sockets` are those of the grant, which begin with the alarm.
     pub fn new(memory: LaneMemory, mut sockets: impl Iterator<Item = Socket>) -> Option<AskingLanes> {
         let alarm = Alarm::new(sockets.next()?);
-        let loggers = Vec::from_iter(sockets.map(|socket| Logger { socket, unfinished: Vec::new() }));
+        let loggers = Vec::from_iter(sockets.map(|socket| Logger { socket, answers: Replies::new() }));
         let (asks, pacing) = (Asks::new(loggers.len()), Pacing::new());
-        Some(AskingLanes { asks, pacing, alarm, has_ended: false, loggers, scratch: Vec::new(), memory })
+        Some(AskingLanes { asks, pacing, alarm, has_ended: false, loggers, memory })
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &Socket> + Clone {
@@ -45,14 +42,9 @@ impl AskingLanes {
     /// Writes the ask that `make` gives, and says whether it has gone to every logger.
     pub fn write<'a>(&mut self, make: impl FnOnce(&mut Asks<Duration>) -> Option<(u64, &'a [u8])>) -> bool {
         let Some((position, bytes)) = make(&mut self.asks).filter(|_| !self.has_ended) else { return false };
-        self.scratch.clear();
-        self.scratch.extend_from_slice(&numbered(position, bytes).header());
-        self.scratch.extend_from_slice(bytes);
+        let header = numbered(position, bytes).header();
         // A socket that is full has not been read for very long.
-        let is_written = |socket: &Socket| {
-            rustix::net::send(socket, &self.scratch, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-                == Ok(self.scratch.len())
-        };
+        let is_written = |socket: &Socket| socket.send_frames(&self.memory, [[&header[..], bytes]]);
         if bytes.len() > LONGEST_PIECE || !self.sockets().all(is_written) {
             self.end();
         }
@@ -61,13 +53,9 @@ impl AskingLanes {
 
     /// Call when that logger's socket has something.
     pub fn read(&mut self, logger: usize) {
-        let (Logger { socket, unfinished }, mut bytes) = (&mut self.loggers[logger], [0; 16 * HEADER]);
-        match rustix::net::recv(&*socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((len @ 1.., _)) => unfinished.extend_from_slice(&bytes[..len]),
-            Err(Errno::AGAIN | Errno::INTR) => return,
-            Ok(_) | Err(_) => return self.end(),
-        }
-        if take_answers(unfinished, logger, &mut self.asks).is_err() {
+        let Logger { socket, answers } = &mut self.loggers[logger];
+        if answers.read(socket, &self.memory, |frames| take_answers(frames, logger, &mut self.asks)).is_err()
+        {
             self.end();
         }
     }
@@ -79,13 +67,11 @@ impl AskingLanes {
 }
 
 /// Takes the whole answers off `bytes`.
-pub(super) fn take_answers<N>(bytes: &mut Vec<u8>, logger: usize, asks: &mut Asks<N>) -> Result<(), Corrupt> {
-    let mut rest = &bytes[..];
-    while let Some(answer) = Frame::split_off(&mut rest, 1)? {
+pub(super) fn take_answers<N>(bytes: &mut &[u8], logger: usize, asks: &mut Asks<N>) -> Result<(), Corrupt> {
+    while let Some(answer) = Frame::split_off(bytes, 1)? {
         if !answer.bytes.is_empty() || !asks.handle_answer(logger, answer.position) {
             return Err(Corrupt);
         }
     }
-    bytes.drain(..bytes.len() - rest.len());
     Ok(())
 }

@@ -28,7 +28,7 @@ fn two_asks() -> (Asks<()>, Vec<u8>) {
 
 /// The bytes come as answers to a rank, as asks to a logger, and from a wild pointer into the ring that its daemon reads.
 pub fn logger_lane(bytes: &[u8]) {
-    let _ = take_answers(&mut bytes.to_vec(), 0, &mut two_asks().0);
+    let _ = take_answers(&mut &bytes[..], 0, &mut two_asks().0);
 
     let mut kept = KeptAsks::new(LaneMemory::create(1).expect("there is memory").0);
     // SAFETY: the memory outlives the ring, which has no other writer.

@@ -1,11 +1,13 @@
 //! A lane to another machine: one socket, and one write for all receivers there.
 
 use super::{Broken, Wire};
+use crate::Corrupt;
 use crate::lane::frame::{Frame, HEADER};
 use crate::lane::grant::Socket;
 use crate::lane::memory::{LaneMemory, MOST_STREAMS};
+use crate::lane::records::Replies;
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::SendFlags;
 use std::io::IoSlice;
 
 const MOST_FRAMES_IN_A_WRITE: usize = 32;
@@ -19,7 +21,7 @@ pub struct Connection {
     /// What the socket did not take of the last write.
     unwritten: Vec<u8>,
     credit: [u64; MOST_STREAMS],
-    unread_credit: Vec<u8>,
+    replies: Replies,
 }
 
 impl Connection {
@@ -29,13 +31,17 @@ impl Connection {
             headers: [[0; _]; _],
             unwritten: Vec::new(),
             credit: [0; _],
-            unread_credit: Vec::new(),
+            replies: Replies::new(),
         }
     }
 }
 
 impl Wire for Connection {
-    fn post<'a>(&mut self, frames: impl Iterator<Item = Frame<'a>>, _: &LaneMemory) -> Result<(), Broken> {
+    fn post<'a>(
+        &mut self,
+        frames: impl Iterator<Item = Frame<'a>>,
+        memory: &LaneMemory,
+    ) -> Result<(), Broken> {
         let (mut slices, mut count, mut len) = ([[IoSlice::new(&[]); 2]; MOST_FRAMES_IN_A_WRITE], 0, 0);
         for (header, frame) in self.headers.iter_mut().zip(frames) {
             *header = frame.header();
@@ -44,6 +50,11 @@ impl Wire for Connection {
             if len > LONG_WRITE {
                 break;
             }
+        }
+        if self.socket.cipher.is_some() {
+            let frames = slices[..count].iter().map(|[header, bytes]| [&**header, &**bytes]);
+            self.socket.pack(memory, frames, &mut self.unwritten);
+            return self.flush().map(drop);
         }
         let mut slices = slices[..count].as_flattened_mut();
         let written = write(&self.socket, slices)?;
@@ -60,18 +71,14 @@ impl Wire for Connection {
         Ok(self.unwritten.is_empty())
     }
 
-    fn credit(&mut self, stream: usize, _: &LaneMemory) -> Result<u64, Broken> {
-        let mut bytes = [0; 64 * HEADER];
-        match rustix::net::recv(&self.socket, &mut bytes, RecvFlags::DONTWAIT) {
-            Ok((len @ 1.., _)) => self.unread_credit.extend_from_slice(&bytes[..len]),
-            Err(Errno::AGAIN | Errno::INTR) => {}
-            Ok(_) | Err(_) => return Err(Broken),
-        }
-        let mut rest = &self.unread_credit[..];
-        while let Some(frame) = Frame::split_off(&mut rest, MOST_STREAMS).map_err(|_| Broken)? {
-            *self.credit.get_mut(frame.stream).ok_or(Broken)? = frame.position;
-        }
-        self.unread_credit.drain(..self.unread_credit.len() - rest.len());
+    fn credit(&mut self, stream: usize, memory: &LaneMemory) -> Result<u64, Broken> {
+        let take = |frames: &mut &[u8]| {
+            while let Some(frame) = Frame::split_off(frames, MOST_STREAMS)? {
+                *self.credit.get_mut(frame.stream).ok_or(Corrupt)? = frame.position;
+            }
+            Ok(())
+        };
+        self.replies.read(&self.socket, memory, take).map_err(|Corrupt| Broken)?;
         Ok(self.credit[stream])
     }
 
