@@ -15028,3 +15028,551 @@ module mpi_f08
     end subroutine
   end interface
 end module mpi_f08
+
+! For mpifort: the positions of each procedure's buffers. A star marks one that is used after the call has returned.
+!buffers MPI_Free_mem_f08ts 0
+!buffers PMPIR_Free_mem_f08ts 0
+!buffers MPI_F_sync_reg_f08ts 0
+!buffers PMPIR_F_sync_reg_f08ts 0
+!buffers MPI_Send_f08ts 0
+!buffers PMPIR_Send_f08ts 0
+!buffers MPI_Send_f08ts_large 0
+!buffers PMPIR_Send_f08ts_large 0
+!buffers MPI_Bsend_f08ts 0
+!buffers PMPIR_Bsend_f08ts 0
+!buffers MPI_Bsend_f08ts_large 0
+!buffers PMPIR_Bsend_f08ts_large 0
+!buffers MPI_Rsend_f08ts 0
+!buffers PMPIR_Rsend_f08ts 0
+!buffers MPI_Rsend_f08ts_large 0
+!buffers PMPIR_Rsend_f08ts_large 0
+!buffers MPI_Ssend_f08ts 0
+!buffers PMPIR_Ssend_f08ts 0
+!buffers MPI_Ssend_f08ts_large 0
+!buffers PMPIR_Ssend_f08ts_large 0
+!buffers MPI_Isend_f08ts 0
+!buffers PMPIR_Isend_f08ts 0
+!buffers MPI_Isend_f08ts_large 0
+!buffers PMPIR_Isend_f08ts_large 0
+!buffers MPI_Ibsend_f08ts 0
+!buffers PMPIR_Ibsend_f08ts 0
+!buffers MPI_Ibsend_f08ts_large 0
+!buffers PMPIR_Ibsend_f08ts_large 0
+!buffers MPI_Irsend_f08ts 0
+!buffers PMPIR_Irsend_f08ts 0
+!buffers MPI_Irsend_f08ts_large 0
+!buffers PMPIR_Irsend_f08ts_large 0
+!buffers MPI_Issend_f08ts 0
+!buffers PMPIR_Issend_f08ts 0
+!buffers MPI_Issend_f08ts_large 0
+!buffers PMPIR_Issend_f08ts_large 0
+!buffers MPI_Send_init_f08ts 0*
+!buffers PMPIR_Send_init_f08ts 0*
+!buffers MPI_Send_init_f08ts_large 0*
+!buffers PMPIR_Send_init_f08ts_large 0*
+!buffers MPI_Bsend_init_f08ts 0*
+!buffers PMPIR_Bsend_init_f08ts 0*
+!buffers MPI_Bsend_init_f08ts_large 0*
+!buffers PMPIR_Bsend_init_f08ts_large 0*
+!buffers MPI_Rsend_init_f08ts 0*
+!buffers PMPIR_Rsend_init_f08ts 0*
+!buffers MPI_Rsend_init_f08ts_large 0*
+!buffers PMPIR_Rsend_init_f08ts_large 0*
+!buffers MPI_Ssend_init_f08ts 0*
+!buffers PMPIR_Ssend_init_f08ts 0*
+!buffers MPI_Ssend_init_f08ts_large 0*
+!buffers PMPIR_Ssend_init_f08ts_large 0*
+!buffers MPI_Buffer_attach_f08ts 0
+!buffers PMPIR_Buffer_attach_f08ts 0
+!buffers MPI_Buffer_attach_f08ts_large 0
+!buffers PMPIR_Buffer_attach_f08ts_large 0
+!buffers MPI_Comm_attach_buffer_f08ts 1
+!buffers PMPIR_Comm_attach_buffer_f08ts 1
+!buffers MPI_Comm_attach_buffer_f08ts_large 1
+!buffers PMPIR_Comm_attach_buffer_f08ts_large 1
+!buffers MPI_Recv_f08ts 0
+!buffers PMPIR_Recv_f08ts 0
+!buffers MPI_Recv_f08ts_large 0
+!buffers PMPIR_Recv_f08ts_large 0
+!buffers MPI_Irecv_f08ts 0*
+!buffers PMPIR_Irecv_f08ts 0*
+!buffers MPI_Irecv_f08ts_large 0*
+!buffers PMPIR_Irecv_f08ts_large 0*
+!buffers MPI_Recv_init_f08ts 0*
+!buffers PMPIR_Recv_init_f08ts 0*
+!buffers MPI_Recv_init_f08ts_large 0*
+!buffers PMPIR_Recv_init_f08ts_large 0*
+!buffers MPI_Sendrecv_f08ts 0 5
+!buffers PMPIR_Sendrecv_f08ts 0 5
+!buffers MPI_Sendrecv_f08ts_large 0 5
+!buffers PMPIR_Sendrecv_f08ts_large 0 5
+!buffers MPI_Sendrecv_replace_f08ts 0
+!buffers PMPIR_Sendrecv_replace_f08ts 0
+!buffers MPI_Sendrecv_replace_f08ts_large 0
+!buffers PMPIR_Sendrecv_replace_f08ts_large 0
+!buffers MPI_Isendrecv_f08ts 0 5*
+!buffers PMPIR_Isendrecv_f08ts 0 5*
+!buffers MPI_Isendrecv_f08ts_large 0 5*
+!buffers PMPIR_Isendrecv_f08ts_large 0 5*
+!buffers MPI_Isendrecv_replace_f08ts 0*
+!buffers PMPIR_Isendrecv_replace_f08ts 0*
+!buffers MPI_Isendrecv_replace_f08ts_large 0*
+!buffers PMPIR_Isendrecv_replace_f08ts_large 0*
+!buffers MPI_Mrecv_f08ts 0
+!buffers PMPIR_Mrecv_f08ts 0
+!buffers MPI_Mrecv_f08ts_large 0
+!buffers PMPIR_Mrecv_f08ts_large 0
+!buffers MPI_Imrecv_f08ts 0*
+!buffers PMPIR_Imrecv_f08ts 0*
+!buffers MPI_Imrecv_f08ts_large 0*
+!buffers PMPIR_Imrecv_f08ts_large 0*
+!buffers MPI_Bcast_f08ts 0
+!buffers PMPIR_Bcast_f08ts 0
+!buffers MPI_Bcast_f08ts_large 0
+!buffers PMPIR_Bcast_f08ts_large 0
+!buffers MPI_Ibcast_f08ts 0*
+!buffers PMPIR_Ibcast_f08ts 0*
+!buffers MPI_Ibcast_f08ts_large 0*
+!buffers PMPIR_Ibcast_f08ts_large 0*
+!buffers MPI_Bcast_init_f08ts 0*
+!buffers PMPIR_Bcast_init_f08ts 0*
+!buffers MPI_Bcast_init_f08ts_large 0*
+!buffers PMPIR_Bcast_init_f08ts_large 0*
+!buffers MPI_Gather_f08ts 0 3
+!buffers PMPIR_Gather_f08ts 0 3
+!buffers MPI_Gather_f08ts_large 0 3
+!buffers PMPIR_Gather_f08ts_large 0 3
+!buffers MPI_Igather_f08ts 0* 3*
+!buffers PMPIR_Igather_f08ts 0* 3*
+!buffers MPI_Igather_f08ts_large 0* 3*
+!buffers PMPIR_Igather_f08ts_large 0* 3*
+!buffers MPI_Gather_init_f08ts 0* 3*
+!buffers PMPIR_Gather_init_f08ts 0* 3*
+!buffers MPI_Gather_init_f08ts_large 0* 3*
+!buffers PMPIR_Gather_init_f08ts_large 0* 3*
+!buffers MPI_Gatherv_f08ts 0 3
+!buffers PMPIR_Gatherv_f08ts 0 3
+!buffers MPI_Gatherv_f08ts_large 0 3
+!buffers PMPIR_Gatherv_f08ts_large 0 3
+!buffers MPI_Igatherv_f08ts 0* 3*
+!buffers PMPIR_Igatherv_f08ts 0* 3*
+!buffers MPI_Igatherv_f08ts_large 0* 3*
+!buffers PMPIR_Igatherv_f08ts_large 0* 3*
+!buffers MPI_Gatherv_init_f08ts 0* 3*
+!buffers PMPIR_Gatherv_init_f08ts 0* 3*
+!buffers MPI_Gatherv_init_f08ts_large 0* 3*
+!buffers PMPIR_Gatherv_init_f08ts_large 0* 3*
+!buffers MPI_Scatter_f08ts 0 3
+!buffers PMPIR_Scatter_f08ts 0 3
+!buffers MPI_Scatter_f08ts_large 0 3
+!buffers PMPIR_Scatter_f08ts_large 0 3
+!buffers MPI_Iscatter_f08ts 0* 3*
+!buffers PMPIR_Iscatter_f08ts 0* 3*
+!buffers MPI_Iscatter_f08ts_large 0* 3*
+!buffers PMPIR_Iscatter_f08ts_large 0* 3*
+!buffers MPI_Scatter_init_f08ts 0* 3*
+!buffers PMPIR_Scatter_init_f08ts 0* 3*
+!buffers MPI_Scatter_init_f08ts_large 0* 3*
+!buffers PMPIR_Scatter_init_f08ts_large 0* 3*
+!buffers MPI_Scatterv_f08ts 0 4
+!buffers PMPIR_Scatterv_f08ts 0 4
+!buffers MPI_Scatterv_f08ts_large 0 4
+!buffers PMPIR_Scatterv_f08ts_large 0 4
+!buffers MPI_Iscatterv_f08ts 0* 4*
+!buffers PMPIR_Iscatterv_f08ts 0* 4*
+!buffers MPI_Iscatterv_f08ts_large 0* 4*
+!buffers PMPIR_Iscatterv_f08ts_large 0* 4*
+!buffers MPI_Scatterv_init_f08ts 0* 4*
+!buffers PMPIR_Scatterv_init_f08ts 0* 4*
+!buffers MPI_Scatterv_init_f08ts_large 0* 4*
+!buffers PMPIR_Scatterv_init_f08ts_large 0* 4*
+!buffers MPI_Allgather_f08ts 0 3
+!buffers PMPIR_Allgather_f08ts 0 3
+!buffers MPI_Allgather_f08ts_large 0 3
+!buffers PMPIR_Allgather_f08ts_large 0 3
+!buffers MPI_Iallgather_f08ts 0* 3*
+!buffers PMPIR_Iallgather_f08ts 0* 3*
+!buffers MPI_Iallgather_f08ts_large 0* 3*
+!buffers PMPIR_Iallgather_f08ts_large 0* 3*
+!buffers MPI_Allgather_init_f08ts 0* 3*
+!buffers PMPIR_Allgather_init_f08ts 0* 3*
+!buffers MPI_Allgather_init_f08ts_large 0* 3*
+!buffers PMPIR_Allgather_init_f08ts_large 0* 3*
+!buffers MPI_Allgatherv_f08ts 0 3
+!buffers PMPIR_Allgatherv_f08ts 0 3
+!buffers MPI_Allgatherv_f08ts_large 0 3
+!buffers PMPIR_Allgatherv_f08ts_large 0 3
+!buffers MPI_Iallgatherv_f08ts 0* 3*
+!buffers PMPIR_Iallgatherv_f08ts 0* 3*
+!buffers MPI_Iallgatherv_f08ts_large 0* 3*
+!buffers PMPIR_Iallgatherv_f08ts_large 0* 3*
+!buffers MPI_Allgatherv_init_f08ts 0* 3*
+!buffers PMPIR_Allgatherv_init_f08ts 0* 3*
+!buffers MPI_Allgatherv_init_f08ts_large 0* 3*
+!buffers PMPIR_Allgatherv_init_f08ts_large 0* 3*
+!buffers MPI_Alltoall_f08ts 0 3
+!buffers PMPIR_Alltoall_f08ts 0 3
+!buffers MPI_Alltoall_f08ts_large 0 3
+!buffers PMPIR_Alltoall_f08ts_large 0 3
+!buffers MPI_Ialltoall_f08ts 0* 3*
+!buffers PMPIR_Ialltoall_f08ts 0* 3*
+!buffers MPI_Ialltoall_f08ts_large 0* 3*
+!buffers PMPIR_Ialltoall_f08ts_large 0* 3*
+!buffers MPI_Alltoall_init_f08ts 0* 3*
+!buffers PMPIR_Alltoall_init_f08ts 0* 3*
+!buffers MPI_Alltoall_init_f08ts_large 0* 3*
+!buffers PMPIR_Alltoall_init_f08ts_large 0* 3*
+!buffers MPI_Alltoallv_f08ts 0 4
+!buffers PMPIR_Alltoallv_f08ts 0 4
+!buffers MPI_Alltoallv_f08ts_large 0 4
+!buffers PMPIR_Alltoallv_f08ts_large 0 4
+!buffers MPI_Ialltoallv_f08ts 0* 4*
+!buffers PMPIR_Ialltoallv_f08ts 0* 4*
+!buffers MPI_Ialltoallv_f08ts_large 0* 4*
+!buffers PMPIR_Ialltoallv_f08ts_large 0* 4*
+!buffers MPI_Alltoallv_init_f08ts 0* 4*
+!buffers PMPIR_Alltoallv_init_f08ts 0* 4*
+!buffers MPI_Alltoallv_init_f08ts_large 0* 4*
+!buffers PMPIR_Alltoallv_init_f08ts_large 0* 4*
+!buffers MPI_Alltoallw_f08ts 0 4
+!buffers PMPIR_Alltoallw_f08ts 0 4
+!buffers MPI_Alltoallw_f08ts_large 0 4
+!buffers PMPIR_Alltoallw_f08ts_large 0 4
+!buffers MPI_Ialltoallw_f08ts 0* 4*
+!buffers PMPIR_Ialltoallw_f08ts 0* 4*
+!buffers MPI_Ialltoallw_f08ts_large 0* 4*
+!buffers PMPIR_Ialltoallw_f08ts_large 0* 4*
+!buffers MPI_Alltoallw_init_f08ts 0* 4*
+!buffers PMPIR_Alltoallw_init_f08ts 0* 4*
+!buffers MPI_Alltoallw_init_f08ts_large 0* 4*
+!buffers PMPIR_Alltoallw_init_f08ts_large 0* 4*
+!buffers MPI_Reduce_f08ts 0 1
+!buffers PMPIR_Reduce_f08ts 0 1
+!buffers MPI_Reduce_f08ts_large 0 1
+!buffers PMPIR_Reduce_f08ts_large 0 1
+!buffers MPI_Ireduce_f08ts 0* 1*
+!buffers PMPIR_Ireduce_f08ts 0* 1*
+!buffers MPI_Ireduce_f08ts_large 0* 1*
+!buffers PMPIR_Ireduce_f08ts_large 0* 1*
+!buffers MPI_Reduce_init_f08ts 0* 1*
+!buffers PMPIR_Reduce_init_f08ts 0* 1*
+!buffers MPI_Reduce_init_f08ts_large 0* 1*
+!buffers PMPIR_Reduce_init_f08ts_large 0* 1*
+!buffers MPI_Allreduce_f08ts 0 1
+!buffers PMPIR_Allreduce_f08ts 0 1
+!buffers MPI_Allreduce_f08ts_large 0 1
+!buffers PMPIR_Allreduce_f08ts_large 0 1
+!buffers MPI_Iallreduce_f08ts 0* 1*
+!buffers PMPIR_Iallreduce_f08ts 0* 1*
+!buffers MPI_Iallreduce_f08ts_large 0* 1*
+!buffers PMPIR_Iallreduce_f08ts_large 0* 1*
+!buffers MPI_Allreduce_init_f08ts 0* 1*
+!buffers PMPIR_Allreduce_init_f08ts 0* 1*
+!buffers MPI_Allreduce_init_f08ts_large 0* 1*
+!buffers PMPIR_Allreduce_init_f08ts_large 0* 1*
+!buffers MPI_Reduce_scatter_f08ts 0 1
+!buffers PMPIR_Reduce_scatter_f08ts 0 1
+!buffers MPI_Reduce_scatter_f08ts_large 0 1
+!buffers PMPIR_Reduce_scatter_f08ts_large 0 1
+!buffers MPI_Ireduce_scatter_f08ts 0* 1*
+!buffers PMPIR_Ireduce_scatter_f08ts 0* 1*
+!buffers MPI_Ireduce_scatter_f08ts_large 0* 1*
+!buffers PMPIR_Ireduce_scatter_f08ts_large 0* 1*
+!buffers MPI_Reduce_scatter_init_f08ts 0* 1*
+!buffers PMPIR_Reduce_scatter_init_f08ts 0* 1*
+!buffers MPI_Reduce_scatter_init_f08ts_large 0* 1*
+!buffers PMPIR_Reduce_scatter_init_f08ts_large 0* 1*
+!buffers MPI_Reduce_scatter_block_f08ts 0 1
+!buffers PMPIR_Reduce_scatter_block_f08ts 0 1
+!buffers MPI_Reduce_scatter_block_f08ts_large 0 1
+!buffers PMPIR_Reduce_scatter_block_f08ts_large 0 1
+!buffers MPI_Ireduce_scatter_block_f08ts 0* 1*
+!buffers PMPIR_Ireduce_scatter_block_f08ts 0* 1*
+!buffers MPI_Ireduce_scatter_block_f08ts_large 0* 1*
+!buffers PMPIR_Ireduce_scatter_block_f08ts_large 0* 1*
+!buffers MPI_Reduce_scatter_block_init_f08ts 0* 1*
+!buffers PMPIR_Reduce_scatter_block_init_f08ts 0* 1*
+!buffers MPI_Reduce_scatter_block_init_f08ts_large 0* 1*
+!buffers PMPIR_Reduce_scatter_block_init_f08ts_large 0* 1*
+!buffers MPI_Scan_f08ts 0 1
+!buffers PMPIR_Scan_f08ts 0 1
+!buffers MPI_Scan_f08ts_large 0 1
+!buffers PMPIR_Scan_f08ts_large 0 1
+!buffers MPI_Iscan_f08ts 0* 1*
+!buffers PMPIR_Iscan_f08ts 0* 1*
+!buffers MPI_Iscan_f08ts_large 0* 1*
+!buffers PMPIR_Iscan_f08ts_large 0* 1*
+!buffers MPI_Scan_init_f08ts 0* 1*
+!buffers PMPIR_Scan_init_f08ts 0* 1*
+!buffers MPI_Scan_init_f08ts_large 0* 1*
+!buffers PMPIR_Scan_init_f08ts_large 0* 1*
+!buffers MPI_Exscan_f08ts 0 1
+!buffers PMPIR_Exscan_f08ts 0 1
+!buffers MPI_Exscan_f08ts_large 0 1
+!buffers PMPIR_Exscan_f08ts_large 0 1
+!buffers MPI_Iexscan_f08ts 0* 1*
+!buffers PMPIR_Iexscan_f08ts 0* 1*
+!buffers MPI_Iexscan_f08ts_large 0* 1*
+!buffers PMPIR_Iexscan_f08ts_large 0* 1*
+!buffers MPI_Exscan_init_f08ts 0* 1*
+!buffers PMPIR_Exscan_init_f08ts 0* 1*
+!buffers MPI_Exscan_init_f08ts_large 0* 1*
+!buffers PMPIR_Exscan_init_f08ts_large 0* 1*
+!buffers MPI_Neighbor_allgather_f08ts 0 3
+!buffers PMPIR_Neighbor_allgather_f08ts 0 3
+!buffers MPI_Neighbor_allgather_f08ts_large 0 3
+!buffers PMPIR_Neighbor_allgather_f08ts_large 0 3
+!buffers MPI_Ineighbor_allgather_f08ts 0* 3*
+!buffers PMPIR_Ineighbor_allgather_f08ts 0* 3*
+!buffers MPI_Ineighbor_allgather_f08ts_large 0* 3*
+!buffers PMPIR_Ineighbor_allgather_f08ts_large 0* 3*
+!buffers MPI_Neighbor_allgather_init_f08ts 0* 3*
+!buffers PMPIR_Neighbor_allgather_init_f08ts 0* 3*
+!buffers MPI_Neighbor_allgather_init_f08ts_large 0* 3*
+!buffers PMPIR_Neighbor_allgather_init_f08ts_large 0* 3*
+!buffers MPI_Neighbor_allgatherv_f08ts 0 3
+!buffers PMPIR_Neighbor_allgatherv_f08ts 0 3
+!buffers MPI_Neighbor_allgatherv_f08ts_large 0 3
+!buffers PMPIR_Neighbor_allgatherv_f08ts_large 0 3
+!buffers MPI_Ineighbor_allgatherv_f08ts 0* 3*
+!buffers PMPIR_Ineighbor_allgatherv_f08ts 0* 3*
+!buffers MPI_Ineighbor_allgatherv_f08ts_large 0* 3*
+!buffers PMPIR_Ineighbor_allgatherv_f08ts_large 0* 3*
+!buffers MPI_Neighbor_allgatherv_init_f08ts 0* 3*
+!buffers PMPIR_Neighbor_allgatherv_init_f08ts 0* 3*
+!buffers MPI_Neighbor_allgatherv_init_f08ts_large 0* 3*
+!buffers PMPIR_Neighbor_allgatherv_init_f08ts_large 0* 3*
+!buffers MPI_Neighbor_alltoall_f08ts 0 3
+!buffers PMPIR_Neighbor_alltoall_f08ts 0 3
+!buffers MPI_Neighbor_alltoall_f08ts_large 0 3
+!buffers PMPIR_Neighbor_alltoall_f08ts_large 0 3
+!buffers MPI_Ineighbor_alltoall_f08ts 0* 3*
+!buffers PMPIR_Ineighbor_alltoall_f08ts 0* 3*
+!buffers MPI_Ineighbor_alltoall_f08ts_large 0* 3*
+!buffers PMPIR_Ineighbor_alltoall_f08ts_large 0* 3*
+!buffers MPI_Neighbor_alltoall_init_f08ts 0* 3*
+!buffers PMPIR_Neighbor_alltoall_init_f08ts 0* 3*
+!buffers MPI_Neighbor_alltoall_init_f08ts_large 0* 3*
+!buffers PMPIR_Neighbor_alltoall_init_f08ts_large 0* 3*
+!buffers MPI_Neighbor_alltoallv_f08ts 0 4
+!buffers PMPIR_Neighbor_alltoallv_f08ts 0 4
+!buffers MPI_Neighbor_alltoallv_f08ts_large 0 4
+!buffers PMPIR_Neighbor_alltoallv_f08ts_large 0 4
+!buffers MPI_Ineighbor_alltoallv_f08ts 0* 4*
+!buffers PMPIR_Ineighbor_alltoallv_f08ts 0* 4*
+!buffers MPI_Ineighbor_alltoallv_f08ts_large 0* 4*
+!buffers PMPIR_Ineighbor_alltoallv_f08ts_large 0* 4*
+!buffers MPI_Neighbor_alltoallv_init_f08ts 0* 4*
+!buffers PMPIR_Neighbor_alltoallv_init_f08ts 0* 4*
+!buffers MPI_Neighbor_alltoallv_init_f08ts_large 0* 4*
+!buffers PMPIR_Neighbor_alltoallv_init_f08ts_large 0* 4*
+!buffers MPI_Neighbor_alltoallw_f08ts 0 4
+!buffers PMPIR_Neighbor_alltoallw_f08ts 0 4
+!buffers MPI_Neighbor_alltoallw_f08ts_large 0 4
+!buffers PMPIR_Neighbor_alltoallw_f08ts_large 0 4
+!buffers MPI_Ineighbor_alltoallw_f08ts 0* 4*
+!buffers PMPIR_Ineighbor_alltoallw_f08ts 0* 4*
+!buffers MPI_Ineighbor_alltoallw_f08ts_large 0* 4*
+!buffers PMPIR_Ineighbor_alltoallw_f08ts_large 0* 4*
+!buffers MPI_Neighbor_alltoallw_init_f08ts 0* 4*
+!buffers PMPIR_Neighbor_alltoallw_init_f08ts 0* 4*
+!buffers MPI_Neighbor_alltoallw_init_f08ts_large 0* 4*
+!buffers PMPIR_Neighbor_alltoallw_init_f08ts_large 0* 4*
+!buffers MPI_Reduce_local_f08ts 0 1
+!buffers PMPIR_Reduce_local_f08ts 0 1
+!buffers MPI_Reduce_local_f08ts_large 0 1
+!buffers PMPIR_Reduce_local_f08ts_large 0 1
+!buffers MPI_Get_address_f08ts 0*
+!buffers PMPIR_Get_address_f08ts 0*
+!buffers MPI_Pack_f08ts 0 3
+!buffers PMPIR_Pack_f08ts 0 3
+!buffers MPI_Pack_f08ts_large 0 3
+!buffers PMPIR_Pack_f08ts_large 0 3
+!buffers MPI_Unpack_f08ts 0 3
+!buffers PMPIR_Unpack_f08ts 0 3
+!buffers MPI_Unpack_f08ts_large 0 3
+!buffers PMPIR_Unpack_f08ts_large 0 3
+!buffers MPI_Pack_external_f08ts 1 4
+!buffers PMPIR_Pack_external_f08ts 1 4
+!buffers MPI_Pack_external_f08ts_large 1 4
+!buffers PMPIR_Pack_external_f08ts_large 1 4
+!buffers MPI_Unpack_external_f08ts 1 4
+!buffers PMPIR_Unpack_external_f08ts 1 4
+!buffers MPI_Unpack_external_f08ts_large 1 4
+!buffers PMPIR_Unpack_external_f08ts_large 1 4
+!buffers MPI_File_read_f08ts 1
+!buffers PMPIR_File_read_f08ts 1
+!buffers MPI_File_read_f08ts_large 1
+!buffers PMPIR_File_read_f08ts_large 1
+!buffers MPI_File_iread_f08ts 1
+!buffers PMPIR_File_iread_f08ts 1
+!buffers MPI_File_iread_f08ts_large 1
+!buffers PMPIR_File_iread_f08ts_large 1
+!buffers MPI_File_read_all_f08ts 1
+!buffers PMPIR_File_read_all_f08ts 1
+!buffers MPI_File_read_all_f08ts_large 1
+!buffers PMPIR_File_read_all_f08ts_large 1
+!buffers MPI_File_iread_all_f08ts 1
+!buffers PMPIR_File_iread_all_f08ts 1
+!buffers MPI_File_iread_all_f08ts_large 1
+!buffers PMPIR_File_iread_all_f08ts_large 1
+!buffers MPI_File_read_all_begin_f08ts 1
+!buffers PMPIR_File_read_all_begin_f08ts 1
+!buffers MPI_File_read_all_begin_f08ts_large 1
+!buffers PMPIR_File_read_all_begin_f08ts_large 1
+!buffers MPI_File_read_all_end_f08ts 1
+!buffers PMPIR_File_read_all_end_f08ts 1
+!buffers MPI_File_read_at_f08ts 2
+!buffers PMPIR_File_read_at_f08ts 2
+!buffers MPI_File_read_at_f08ts_large 2
+!buffers PMPIR_File_read_at_f08ts_large 2
+!buffers MPI_File_iread_at_f08ts 2
+!buffers PMPIR_File_iread_at_f08ts 2
+!buffers MPI_File_iread_at_f08ts_large 2
+!buffers PMPIR_File_iread_at_f08ts_large 2
+!buffers MPI_File_read_at_all_f08ts 2
+!buffers PMPIR_File_read_at_all_f08ts 2
+!buffers MPI_File_read_at_all_f08ts_large 2
+!buffers PMPIR_File_read_at_all_f08ts_large 2
+!buffers MPI_File_iread_at_all_f08ts 2
+!buffers PMPIR_File_iread_at_all_f08ts 2
+!buffers MPI_File_iread_at_all_f08ts_large 2
+!buffers PMPIR_File_iread_at_all_f08ts_large 2
+!buffers MPI_File_read_at_all_begin_f08ts 2
+!buffers PMPIR_File_read_at_all_begin_f08ts 2
+!buffers MPI_File_read_at_all_begin_f08ts_large 2
+!buffers PMPIR_File_read_at_all_begin_f08ts_large 2
+!buffers MPI_File_read_at_all_end_f08ts 1
+!buffers PMPIR_File_read_at_all_end_f08ts 1
+!buffers MPI_File_read_ordered_f08ts 1
+!buffers PMPIR_File_read_ordered_f08ts 1
+!buffers MPI_File_read_ordered_f08ts_large 1
+!buffers PMPIR_File_read_ordered_f08ts_large 1
+!buffers MPI_File_read_ordered_begin_f08ts 1
+!buffers PMPIR_File_read_ordered_begin_f08ts 1
+!buffers MPI_File_read_ordered_begin_f08ts_large 1
+!buffers PMPIR_File_read_ordered_begin_f08ts_large 1
+!buffers MPI_File_read_ordered_end_f08ts 1
+!buffers PMPIR_File_read_ordered_end_f08ts 1
+!buffers MPI_File_read_shared_f08ts 1
+!buffers PMPIR_File_read_shared_f08ts 1
+!buffers MPI_File_read_shared_f08ts_large 1
+!buffers PMPIR_File_read_shared_f08ts_large 1
+!buffers MPI_File_iread_shared_f08ts 1
+!buffers PMPIR_File_iread_shared_f08ts 1
+!buffers MPI_File_iread_shared_f08ts_large 1
+!buffers PMPIR_File_iread_shared_f08ts_large 1
+!buffers MPI_File_write_f08ts 1
+!buffers PMPIR_File_write_f08ts 1
+!buffers MPI_File_write_f08ts_large 1
+!buffers PMPIR_File_write_f08ts_large 1
+!buffers MPI_File_iwrite_f08ts 1
+!buffers PMPIR_File_iwrite_f08ts 1
+!buffers MPI_File_iwrite_f08ts_large 1
+!buffers PMPIR_File_iwrite_f08ts_large 1
+!buffers MPI_File_write_all_f08ts 1
+!buffers PMPIR_File_write_all_f08ts 1
+!buffers MPI_File_write_all_f08ts_large 1
+!buffers PMPIR_File_write_all_f08ts_large 1
+!buffers MPI_File_iwrite_all_f08ts 1
+!buffers PMPIR_File_iwrite_all_f08ts 1
+!buffers MPI_File_iwrite_all_f08ts_large 1
+!buffers PMPIR_File_iwrite_all_f08ts_large 1
+!buffers MPI_File_write_all_begin_f08ts 1
+!buffers PMPIR_File_write_all_begin_f08ts 1
+!buffers MPI_File_write_all_begin_f08ts_large 1
+!buffers PMPIR_File_write_all_begin_f08ts_large 1
+!buffers MPI_File_write_all_end_f08ts 1
+!buffers PMPIR_File_write_all_end_f08ts 1
+!buffers MPI_File_write_at_f08ts 2
+!buffers PMPIR_File_write_at_f08ts 2
+!buffers MPI_File_write_at_f08ts_large 2
+!buffers PMPIR_File_write_at_f08ts_large 2
+!buffers MPI_File_iwrite_at_f08ts 2
+!buffers PMPIR_File_iwrite_at_f08ts 2
+!buffers MPI_File_iwrite_at_f08ts_large 2
+!buffers PMPIR_File_iwrite_at_f08ts_large 2
+!buffers MPI_File_write_at_all_f08ts 2
+!buffers PMPIR_File_write_at_all_f08ts 2
+!buffers MPI_File_write_at_all_f08ts_large 2
+!buffers PMPIR_File_write_at_all_f08ts_large 2
+!buffers MPI_File_iwrite_at_all_f08ts 2
+!buffers PMPIR_File_iwrite_at_all_f08ts 2
+!buffers MPI_File_iwrite_at_all_f08ts_large 2
+!buffers PMPIR_File_iwrite_at_all_f08ts_large 2
+!buffers MPI_File_write_at_all_begin_f08ts 2
+!buffers PMPIR_File_write_at_all_begin_f08ts 2
+!buffers MPI_File_write_at_all_begin_f08ts_large 2
+!buffers PMPIR_File_write_at_all_begin_f08ts_large 2
+!buffers MPI_File_write_at_all_end_f08ts 1
+!buffers PMPIR_File_write_at_all_end_f08ts 1
+!buffers MPI_File_write_ordered_f08ts 1
+!buffers PMPIR_File_write_ordered_f08ts 1
+!buffers MPI_File_write_ordered_f08ts_large 1
+!buffers PMPIR_File_write_ordered_f08ts_large 1
+!buffers MPI_File_write_ordered_begin_f08ts 1
+!buffers PMPIR_File_write_ordered_begin_f08ts 1
+!buffers MPI_File_write_ordered_begin_f08ts_large 1
+!buffers PMPIR_File_write_ordered_begin_f08ts_large 1
+!buffers MPI_File_write_ordered_end_f08ts 1
+!buffers PMPIR_File_write_ordered_end_f08ts 1
+!buffers MPI_File_write_shared_f08ts 1
+!buffers PMPIR_File_write_shared_f08ts 1
+!buffers MPI_File_write_shared_f08ts_large 1
+!buffers PMPIR_File_write_shared_f08ts_large 1
+!buffers MPI_File_iwrite_shared_f08ts 1
+!buffers PMPIR_File_iwrite_shared_f08ts 1
+!buffers MPI_File_iwrite_shared_f08ts_large 1
+!buffers PMPIR_File_iwrite_shared_f08ts_large 1
+!buffers MPI_Accumulate_f08ts 0
+!buffers PMPIR_Accumulate_f08ts 0
+!buffers MPI_Accumulate_f08ts_large 0
+!buffers PMPIR_Accumulate_f08ts_large 0
+!buffers MPI_Compare_and_swap_f08ts 0 1 2
+!buffers PMPIR_Compare_and_swap_f08ts 0 1 2
+!buffers MPI_Fetch_and_op_f08ts 0 1
+!buffers PMPIR_Fetch_and_op_f08ts 0 1
+!buffers MPI_Get_f08ts 0
+!buffers PMPIR_Get_f08ts 0
+!buffers MPI_Get_f08ts_large 0
+!buffers PMPIR_Get_f08ts_large 0
+!buffers MPI_Get_accumulate_f08ts 0 3
+!buffers PMPIR_Get_accumulate_f08ts 0 3
+!buffers MPI_Get_accumulate_f08ts_large 0 3
+!buffers PMPIR_Get_accumulate_f08ts_large 0 3
+!buffers MPI_Put_f08ts 0
+!buffers PMPIR_Put_f08ts 0
+!buffers MPI_Put_f08ts_large 0
+!buffers PMPIR_Put_f08ts_large 0
+!buffers MPI_Raccumulate_f08ts 0
+!buffers PMPIR_Raccumulate_f08ts 0
+!buffers MPI_Raccumulate_f08ts_large 0
+!buffers PMPIR_Raccumulate_f08ts_large 0
+!buffers MPI_Rget_f08ts 0*
+!buffers PMPIR_Rget_f08ts 0*
+!buffers MPI_Rget_f08ts_large 0*
+!buffers PMPIR_Rget_f08ts_large 0*
+!buffers MPI_Rget_accumulate_f08ts 0 3*
+!buffers PMPIR_Rget_accumulate_f08ts 0 3*
+!buffers MPI_Rget_accumulate_f08ts_large 0 3*
+!buffers PMPIR_Rget_accumulate_f08ts_large 0 3*
+!buffers MPI_Rput_f08ts 0
+!buffers PMPIR_Rput_f08ts 0
+!buffers MPI_Rput_f08ts_large 0
+!buffers PMPIR_Rput_f08ts_large 0
+!buffers MPI_Win_attach_f08ts 1
+!buffers PMPIR_Win_attach_f08ts 1
+!buffers MPI_Win_create_f08ts 0
+!buffers PMPIR_Win_create_f08ts 0
+!buffers MPI_Win_create_f08ts_large 0
+!buffers PMPIR_Win_create_f08ts_large 0
+!buffers MPI_Win_detach_f08ts 1
+!buffers PMPIR_Win_detach_f08ts 1
+!buffers MPI_Session_attach_buffer_f08ts 1
+!buffers PMPIR_Session_attach_buffer_f08ts 1
+!buffers MPI_Session_attach_buffer_f08ts_large 1
+!buffers PMPIR_Session_attach_buffer_f08ts_large 1
+!buffers MPI_Precv_init_f08ts 0*
+!buffers PMPIR_Precv_init_f08ts 0*
+!buffers MPI_Psend_init_f08ts 0*
+!buffers PMPIR_Psend_init_f08ts 0*

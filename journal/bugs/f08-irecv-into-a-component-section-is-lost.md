@@ -19,9 +19,10 @@ From version 12 a variable's bounds are passed from 1, and a copy's from 0. With
 `MPI_SUBARRAYS_SUPPORTED` is now false for gfortran, so a program that asks takes its other way. That is all that the first script needed to pass, so it gave way to stricter tests.
 
 An independent test of this change found two valid forms that are now refused too: a pointer function's result, and an allocatable dummy of assumed rank, if counted from 0.
-Their descriptors are those of a copy. The refusal stays, since a lost message is worse, and `a(:)` of a pointer to either is accepted.
+Their descriptors are those of a copy. `mpifort` now [lets the first through](f08-refuses-a-pointer-that-is-counted-from-zero.md).
 
-With an earlier version, or with MPICH's module, a copy cannot be told from an array whose bounds begin at 0, and the message is still lost.
+`mpifort` [asks the compiler](../asking-gfortran.md), and so refuses the copy with every version. A program with MPICH's module gets the library's check if the `.comment` sections of all that call `mpi_f08` name only GCC 12 or later.
+With an earlier version and without `mpifort`, a copy cannot be told from an array whose bounds begin at 0, and the message is still lost.
 
 ## Test
 

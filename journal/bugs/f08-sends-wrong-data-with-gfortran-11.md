@@ -20,7 +20,9 @@ If such a block is so small that both readings fit, the job ends. This also mend
 | `-ftrivial-auto-var-init=zero` | It leaves Fortran's descriptors as they are |
 | Arrays of assumed size, which the compiler packs | Its packing ignores the span, which breaks pointers to components. Nonblocking calls would lose sections |
 
-**Still open:** a strided or partial section of such an array, with gfortran 13 or later, if a small number lay on the stack. It does not begin or fill a block. So is a whole array under another `malloc` than the C library's.
+`mpifort` also [has the span set](../asking-gfortran.md) in each call that passes all or part of an allocatable array. With 13.4 and 15.3, `tests/programs/lasting.f90` sent 1, 5, 9 and 13 before that, and now sends 1, 3, 5 and 7.
+
+**Still open** without `mpifort`, or through a dummy of assumed rank: a strided or partial section of such an array, with gfortran 13 or later, if a small number lay on the stack. It does not begin or fill a block. So is a whole array under another `malloc` than the C library's.
 
 ## Test
 

@@ -9,10 +9,21 @@ use tempfile::{TempDir, tempdir};
 /// The groups of `arguments.F90` that pass a section of components to a call which goes on using it.
 const COMPONENTS: [&str; 5] = ["receive", "nested", "collective", "persistent", "address"];
 
+/// A `compiler` that begins with `!` is run by itself, as CMake does it.
+fn command(compiler: &str, source: &Path, scratch: &TempDir) -> Command {
+    let line = match compiler.strip_prefix('!') {
+        Some("gfortran") => r#"eval "$("$0" -show "$@")""#.into(),
+        Some(other) => format!(r#"{other} "$@""#),
+        None => format!(r#""$0" -fc={compiler} "$@""#),
+    };
+    let mut command = Command::new("sh");
+    command.args(["-c", &line]).arg(staged_build().join("bin/mpifort")).arg(source).args(["-o", "program"]);
+    command.env("XDG_CACHE_HOME", scratch.path()).current_dir(scratch);
+    command
+}
+
 fn build(compiler: &str, source: &Path, scratch: &TempDir) -> PathBuf {
-    let mut mpifort = Command::new(staged_build().join("bin/mpifort"));
-    mpifort.env("REGROW_FC", compiler).env("XDG_CACHE_HOME", scratch.path()).current_dir(scratch);
-    succeed(mpifort.arg(source).args(["-o", "program"]));
+    succeed(&mut command(compiler, source, scratch));
     scratch.path().join("program")
 }
 
@@ -34,7 +45,7 @@ fn assert_right(compiler: &str, groups: &[&str]) {
 
 #[test]
 fn arrays_that_an_assignment_has_allocated_and_pointers_to_components_are_right_with_each_compiler() {
-    for compiler in ["gfortran-11", "gfortran", "flang-new-19"] {
+    for compiler in ["gfortran-11 -DONLY", "gfortran -DONLY", "!gfortran", "!mpifort.mpich", "flang-new-19"] {
         assert_right(compiler, &["variables"]);
     }
 }
@@ -46,24 +57,55 @@ fn a_section_of_components_from_flang_outlasts_the_call() {
 
 #[test]
 fn a_copy_that_gfortran_passes_for_a_section_of_components_is_not_used_after_its_end() {
-    for_each_job("gfortran", &COMPONENTS, |job| {
-        let outcome = job.finish_with(1);
-        assert!(outcome.stderr.contains("a copy of an array, which ends"), "{}", outcome.stderr);
-    });
+    for compiler in ["!gfortran", "!mpifort.mpich"] {
+        for_each_job(compiler, &COMPONENTS, |job| {
+            let outcome = job.finish_with(1);
+            assert!(outcome.stderr.contains("a copy of an array, which ends"), "{}", outcome.stderr);
+        });
+    }
+}
+
+#[test]
+fn mpifort_names_the_line_at_which_gfortran_passes_a_copy_that_would_be_used_after_its_end() {
+    let (scratch, source) = (tempdir().unwrap(), repository().join("tests/programs/arguments.F90"));
+    let text = fs::read_to_string(&source).unwrap();
+    for compiler in ["gfortran-11", "gfortran"] {
+        for (group, flags) in COMPONENTS.into_iter().zip(["-O0", "-O2 -pipe", "-flto", "-g -fopenmp", "-S"]) {
+            let line = format!("{compiler} {flags} -DONLY -D{}", group.to_uppercase());
+            let built = command(&line, &source, &scratch).output().unwrap();
+            let said = String::from_utf8_lossy(&built.stderr);
+            assert!(
+                !built.status.success() && said.contains("a copy of an array, which ends"),
+                "{line}: {said}"
+            );
+            let number: usize =
+                said.split("F90:").nth(1).unwrap().split(':').next().unwrap().parse().unwrap();
+            assert!(text.lines().nth(number - 1).unwrap().contains("cells%salt"), "{said}");
+        }
+    }
+}
+
+#[test]
+fn mpifort_takes_a_functions_pointer_and_a_copy_that_is_never_passed() {
+    let (scratch, source) = (tempdir().unwrap(), repository().join("tests/programs/lasting.f90"));
+    for compiler in ["gfortran-11", "gfortran -g", "gfortran -O2 -pipe -fno-plt -masm=intel"] {
+        let program = Program { path: build(compiler, &source, &scratch), args: String::new() };
+        assert_eq!(Job::run("-n 1", &program).finish().stdout, "1 3 5 7\n2 4 6 8\n", "{compiler}");
+    }
 }
 
 /// A known issue. The compiler never shows the library where the section is.
 #[test]
 #[should_panic(expected = "a copy of an array, which ends")]
 fn known_issue_a_section_of_components_from_gfortran_outlasts_the_call() {
-    assert_right("gfortran", &COMPONENTS);
+    assert_right("!gfortran", &COMPONENTS);
 }
 
-/// A known issue. Before version 12 the copy looks like any array that is counted from zero.
+/// A known issue. Before version 12 the copy looks like any array that is counted from zero, to all but `mpifort`.
 #[test]
 #[should_panic(expected = "ERROR STOP 3")]
 fn known_issue_a_section_of_components_from_gfortran_11_has_its_own_address() {
-    assert_right("gfortran-11", &["address"]);
+    assert_right("!mpifort.mpich -fc=gfortran-11", &["address"]);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 ! Passes mpi_f08 the forms of argument that compilers describe badly or copy. Its argument names one group of them.
+! With -DONLY it has no group that passes a copy, but those that are defined too.
 module forms
   use mpi_f08
   implicit none
@@ -130,16 +131,23 @@ program arguments
     call MPI_Recv(cells%heat, SIX, SELF, MPI_STATUS_IGNORE)
     call MPI_Wait(request, MPI_STATUS_IGNORE)
     call require(all(cells%heat == field(:, 2)), 'a blocking receive into components')
+#if !defined(ONLY) || defined(RECEIVE)
   case ('receive')
     RECEIVES(cells%salt)
     call require(all(cells%salt == field(:, 2)), group)
+#endif
+#if !defined(ONLY) || defined(NESTED)
   case ('nested')
     RECEIVES(sea%cells%salt)
     call require(all(sea%cells%salt == field(:, 2)), group)
+#endif
+#if !defined(ONLY) || defined(COLLECTIVE)
   case ('collective')
     call PMPI_Iallreduce(field(:, 2), cells%salt, SIX, MPI_MAX, MPI_COMM_WORLD, request)
     call MPI_Wait(request, MPI_STATUS_IGNORE)
     call require(all(cells%salt == field(:, 2)), group)
+#endif
+#if !defined(ONLY) || defined(PERSISTENT)
   case ('persistent')
     call MPI_Send_init(cells%salt, SIX, SELF, request)
     cells%salt = field(:, 2)
@@ -147,10 +155,13 @@ program arguments
     call MPI_Recv(got, SIX, SELF, MPI_STATUS_IGNORE)
     call MPI_Wait(request, MPI_STATUS_IGNORE)
     call require(all(got == field(:, 2)), group)
+#endif
+#if !defined(ONLY) || defined(ADDRESS)
   case ('address')
     call MPI_Get_address(cells%salt, whole)
     call MPI_Get_address(cells(1)%salt, first)
     call require(whole == first, group)
+#endif
   case default
     call require(.false., 'no such group')
   end select

@@ -57,6 +57,9 @@ fn dispatch() -> Result<i32> {
         "mpicc" => compiler::compile(Language::C, &arguments()?),
         "mpicxx" | "mpic++" | "mpiCC" => compiler::compile(Language::Cxx, &arguments()?),
         "mpifort" | "mpif90" | "mpif77" => compiler::compile(Language::Fortran, &arguments()?),
+        _ if env::args_os().nth(1).is_some_and(|word| word == compiler::gfortran::COMMAND) => {
+            compiler::gfortran::step(env::args_os().skip(2).collect())
+        }
         _ => match handed_over(with_owners_rights(help::parse())?)? {
             Command::Run(options) => run::run(&options, Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),

@@ -56,16 +56,17 @@ pub fn fortran_manglings(prefix: &str, name: &str) -> Vec<String> {
 
 /// Exports one body under several names. They are real functions because a cdylib does not export aliases.
 pub fn export(text: &mut String, symbols: &[String], inputs: &[(String, &str)], output: &str, body: &str) {
-    export_with(text, symbols, inputs, output, body, false);
+    export_with(text, symbols, inputs, output, body, None);
 }
 
+/// With a `prologue`, each name runs that first, and may be wrapped.
 fn export_with(
     text: &mut String,
     symbols: &[String],
     inputs: &[(String, &str)],
     output: &str,
     body: &str,
-    may_be_wrapped: bool,
+    prologue: Option<&str>,
 ) {
     let names: Vec<_> = inputs.iter().map(|(name, _)| name.as_str()).collect();
     let inputs: Vec<_> = inputs.iter().map(|(name, rust)| format!("{name}: {rust}")).collect();
@@ -84,8 +85,8 @@ fn export_with(
         };
         emit!(text, "#[unsafe(no_mangle)]");
         emit!(text, "unsafe extern \"C\" fn {symbol}{signature} {{ unsafe {{");
-        if may_be_wrapped {
-            emit!(text, "if let Some(wrapper) = layers::wrapper({symbol:?}) {{");
+        if let Some(prologue) = prologue {
+            emit!(text, "{prologue} if let Some(wrapper) = layers::wrapper({symbol:?}) {{");
             emit!(
                 text,
                 "return std::mem::transmute::<_, unsafe extern \"C\" fn{wrapped}>(wrapper)({passed}); }}"
@@ -116,29 +117,38 @@ impl Entry<'_> {
                 ("()", format!("fortran::report({{ {} }}, ierror)", self.with_sections()))
             }
         };
-        export_with(text, &self.symbols(), &self.inputs(), output, &body, true);
+        let prologue = self.checks("crate::abi::compilers::are_all_from_12");
+        export_with(text, &self.symbols(), &self.inputs(), output, &body, Some(&prologue));
         if self.binding == Binding::F08 {
             self.write_checked(text, output);
         }
     }
 
-    /// Each goes on to whatever the program would have reached by the ordinary name.
+    fn checks(&self, is_from_12: &str) -> String {
+        let check = |it: &Parameter| {
+            format!("Section::require_variable(p_{}, \"MPI_{}\", {is_from_12});", it.name, self.call.name)
+        };
+        self.call.kept_arrays().filter(|_| self.binding == Binding::F08).map(check).collect()
+    }
+
+    /// Each goes on to whatever the program would have reached by the ordinary name. `mpifort` puts the name that ends in
+    /// `_lasting` in place of the checked one, where it has seen that no array is a copy.
     fn write_checked(&self, text: &mut String, output: &str) {
         let inputs = self.inputs();
         let names = Vec::from_iter(inputs.iter().map(|(name, _)| name.as_str())).join(", ");
         let types = Vec::from_iter(inputs.iter().map(|(_, rust)| *rust)).join(", ");
         for (checked, ordinary) in self.call.checked_f08_names() {
             let mut body = String::new();
-            for Parameter { name, .. } in self.call.kept_arrays() {
-                emit!(body, "Section::require_variable(p_{name}, \"MPI_{}\");", self.call.name);
-            }
             emit!(body, "match layers::wrapper_for_fortran({:?}) {{", ordinary.to_lowercase() + "_");
             emit!(
                 body,
                 "Some(it) => std::mem::transmute::<usize, unsafe extern \"C\" fn({types})>(it)({names}),"
             );
             emit!(body, "None => body_of_{}({names}) }}", self.symbols()[0]);
-            export(text, &[checked.to_lowercase() + "_"], &inputs, output, &body);
+            let lasting = ordinary.to_lowercase() + "_lasting_";
+            let checking = format!("{} body_of_{lasting}({names})", self.checks("|| true"));
+            export(text, &[lasting], &inputs, output, &body);
+            export(text, &[checked.to_lowercase() + "_"], &inputs, output, &checking);
         }
     }
 

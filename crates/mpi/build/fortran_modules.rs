@@ -59,11 +59,30 @@ pub fn mpi_f08(calls: &[&Call], constants: &[Constant]) -> String {
         emit!(renames, "#define {ordinary} {checked}");
     }
     include_str!("templates/mpi_f08.F90")
+        .replace("@BUFFERS@\n", &buffers(calls))
         .replace("@CHECKED@\n", &renames)
         .replace("@TYPES@\n", &types())
         .replace("@CONSTANTS@\n", &definitions)
         .replace("@CALLBACKS@\n", &callbacks())
         .replace("@INTERFACES@\n", &generics(calls))
+}
+
+fn buffers(calls: &[&Call]) -> String {
+    let mut text = String::new();
+    for call in calls.iter().filter(|call| call.in_f08 && call.f08_name().contains("_f08ts")) {
+        let mut positions = String::new();
+        for (at, parameter) in call.fortran_parameters().enumerate() {
+            // Only some calls that are not supported have one that no register holds.
+            if matches!(parameter.kind, Kind::Buffer | Kind::Location) && at < 6 {
+                let is_kept = call.kept_arrays().any(|it| it.name == parameter.name);
+                positions += &format!(" {at}{}", if is_kept { "*" } else { "" });
+            }
+        }
+        for prefix in ["MPI", "PMPIR"] {
+            emit!(text, "!buffers {prefix}_{}{positions}", call.f08_name());
+        }
+    }
+    text
 }
 
 fn generics(calls: &[&Call]) -> String {

@@ -89,3 +89,6 @@ module mpi_f08
 
 @INTERFACES@
 end module mpi_f08
+
+! For mpifort: the positions of each procedure's buffers. A star marks one that is used after the call has returned.
+@BUFFERS@

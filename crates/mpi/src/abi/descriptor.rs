@@ -88,7 +88,8 @@ impl Array<'_> {
     /// Whether gfortran 12 or later has made this as a copy for one call. It counts every variable's elements from 1, unless
     /// its size is assumed, and a copy's from 0. Earlier versions pass a variable's own bounds.
     pub fn is_gfortrans_temporary(&self) -> bool {
-        !self.dimensions.is_empty()
+        matches!(self.layout, Layout::Gfortran { .. })
+            && !self.dimensions.is_empty()
             && self.dimensions.iter().all(|&[_, lower, upper]| lower == 0 && upper >= 0)
     }
 

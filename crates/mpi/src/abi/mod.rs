@@ -6,6 +6,7 @@
 
 pub mod buffer;
 pub mod callback;
+pub mod compilers;
 mod cxx;
 pub mod descriptor;
 pub mod entry;

@@ -15,6 +15,8 @@ pub struct Object {
     pub functions: Vec<(&'static [u8], usize)>,
     /// It uses a `PMPI_` name or `dlsym`.
     pub passes_calls_on: bool,
+    /// It calls `mpi_f08` with a buffer.
+    pub passes_descriptors: bool,
     /// It defines what only an MPI's own library for C or Fortran does.
     pub is_mpi: bool,
 }
@@ -137,6 +139,7 @@ unsafe fn read(info: &dl_phdr_info) -> Option<Object> {
                 object.passes_calls_on |= !is_defined && string(at) == b"dlsym";
             } else if !is_defined {
                 object.passes_calls_on |= string(at)[0].eq_ignore_ascii_case(&b'p');
+                object.passes_descriptors |= string(at).windows(6).any(|part| part == b"_f08ts");
             } else {
                 // An executable may have a copy of the variable.
                 object.is_mpi |= !object.path.is_empty()

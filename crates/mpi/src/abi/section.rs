@@ -31,16 +31,17 @@ impl Section {
         unsafe { Array::described_by(descriptor).base }
     }
 
-    /// Ends the job if the array that `call` would go on using ends as that returns.
+    /// Ends the job if the array that `call` would go on using ends as that returns. Only gfortran 12 or later shows that.
     ///
     /// # Safety
-    /// `descriptor` is that of gfortran 12 or later.
-    pub unsafe fn require_variable(descriptor: *mut u8, call: &str) {
+    /// `descriptor` is a Fortran compiler's.
+    pub unsafe fn require_variable(descriptor: *mut u8, call: &str, is_from_12: fn() -> bool) {
         // SAFETY: the caller's promise.
-        if unsafe { Array::described_by(descriptor) }.is_gfortrans_temporary() {
+        if unsafe { Array::described_by(descriptor) }.is_gfortrans_temporary() && is_from_12() {
             let why = format!(
                 "gfortran passed {call} a copy of an array, which ends as that call returns. It does so for an expression, \
-                 and for a section such as `cells%salt`. Pass an array of your own, or the first element with a datatype."
+                 and for a section such as `cells%salt`. Pass an array of your own, or the first element with a datatype. \
+                 If it is a function's pointer that is counted from 0, compile the file with Regrow's mpifort."
             );
             end_job(ERR_BUFFER, &why)
         }

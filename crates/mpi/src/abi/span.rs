@@ -2,7 +2,8 @@
 //!
 //! A span is the unit of the strides. It is an element's length, except in a pointer to one component of an array of records.
 //! But gfortran never sets it in an array that an assignment such as `a = pack(...)` has allocated, so it is then whatever lay
-//! on the stack. Nothing in the descriptor tells the two apart. The memory that it describes does.
+//! on the stack. Nothing in the descriptor tells the two apart. The memory that it describes mostly does. Where
+//! `mpifort` can tell, it has had the span set already.
 
 use crate::constants::ERR_BUFFER;
 use crate::error::end_job;

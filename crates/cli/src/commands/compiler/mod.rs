@@ -2,6 +2,8 @@
 //!
 //! They answer both MPICH's and Open MPI's questions, since build systems ask either.
 
+mod buffers;
+pub mod gfortran;
 mod modules;
 
 use crate::launch::installation::Installation;
@@ -105,7 +107,14 @@ fn plan(
     // `mpicc -v` has nothing to link, and would fail for want of `main` if it were given libraries.
     let has_input = own.iter().any(|arg| arg == "-" || !arg.starts_with('-'));
     let command = |links: bool| [&compiler[..], &compile, &own, if links { &link } else { &[] }].concat();
-    let Some(question) = question else { return Plan::Run(command(has_input && !stops_early)) };
+    let Some(question) = question else {
+        let mut command = command(has_input && !stops_early);
+        if is_gfortran(&compiler) && has_input {
+            let wrapper = format!("{},{}", installation.executable.display(), gfortran::COMMAND);
+            command.splice(compiler.len()..compiler.len(), ["-wrapper".to_owned(), wrapper]);
+        }
+        return Plan::Run(command);
+    };
     Plan::Show(match question.as_str() {
         "compile-info" => command(false),
         "link-info" => command(true),
@@ -126,7 +135,11 @@ fn refuses_mismatches(compiler: &[String]) -> bool {
         let output = Command::new(&compiler[0]).args(&compiler[1..]).arg("-dumpversion").output().ok()?;
         String::from_utf8_lossy(&output.stdout).trim().split('.').next()?.parse().ok()
     };
-    compiler.iter().any(|word| word.contains("gfortran")) && version().is_none_or(|major| major >= 10)
+    is_gfortran(compiler) && version().is_none_or(|major| major >= 10)
+}
+
+fn is_gfortran(compiler: &[String]) -> bool {
+    compiler.iter().any(|word| word.contains("gfortran"))
 }
 
 fn is_question(arg: &str) -> bool {

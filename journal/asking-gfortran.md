@@ -1,0 +1,14 @@
+# Asking gfortran what it passes
+
+A descriptor does not say whether its array is [a copy that ends with the call](bugs/f08-irecv-into-a-component-section-is-lost.md), nor whether [its span was ever set](bugs/f08-sends-wrong-data-with-gfortran-11.md). The compiler knows both.
+
+| Option | Outcome |
+|---|---|
+| `bind(C)` interfaces, tried again with 11, 12 and 15 | Worse than was thought. For `cells%salt` of an allocatable array each passes the *first* component's address, with no sign of that |
+| A pass of its own with `-fsyntax-only` | Not built. `mpifort` would have to understand the command line, and could mend nothing |
+| **GCC's `-wrapper`, and the compiler's dumps** | Chosen. It is one compilation for most files, with the build's own flags |
+| Refuse every copy in the first dump | That has dead code, such as the branch for `MPI_SUBARRAYS_SUPPORTED`. The dump `cfg` has none |
+| Mend all of a file's calls of one procedure, or refuse | It refused a file that passes both a pointer and an allocatable array, which had worked |
+| **Mend each line's calls,** found by `-fverbose-asm` in a second compilation | Chosen. It was right with 13.4 and 15.3 at `-O0`, at `-O3 -g` and with `-flto` |
+
+The dumps have no promised format. What is not recognized is left to the library's own checks.
