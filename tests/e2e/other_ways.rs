@@ -49,18 +49,12 @@ fn a_stdin_that_is_opened_again_goes_on_with_protection_off_too() {
 }
 
 #[test]
-fn a_view_that_cannot_be_set_for_its_longs_ends_the_job_before_a_write_goes_astray() {
-    let mut job = Job::run(FROM_THE_START, &program("long"));
-    job.tell("stop");
-    let outcome = job.finish_with(23);
-    assert!(outcome.stderr.contains("cannot shorten MPI_LONG"), "{}", outcome.stderr);
-    assert_eq!(outcome.read("long"), "");
+fn longs_in_external32_make_the_file_that_integers_of_32_bits_would_through_any_view() {
+    assert_eq!(Job::run("-n 1", &Program::new("portable_longs.c", "")).finish().stdout, "alike\n");
 }
 
-/// A known issue. A view's offsets are worked out from sizes in memory.
 #[test]
-#[should_panic(expected = "cannot shorten MPI_LONG")]
-fn known_issue_a_long_is_written_in_external32() {
+fn a_long_is_written_in_external32() {
     let mut job = Job::run(FROM_THE_START, &program("long"));
     job.tell("stop");
     assert_eq!(job.finish_or_report().read("long"), "\0\0\0\0\0\0\0L");

@@ -7,6 +7,7 @@ use crate::abi::{Ints, Slot};
 use crate::constants::*;
 use crate::error::{Result, bail, ensure, index};
 use crate::handle::Handle;
+use std::rc::Rc;
 
 /// The indices taken along one dimension: `block` of them from `start`, and again every `period`.
 struct Selection {
@@ -43,8 +44,18 @@ pub fn type_create_subarray(
     new: Slot<Datatype>,
 ) -> Result<()> {
     let old = old.get()?;
-    let (sizes, subsizes, starts) =
-        (sizes.read(dimensions)?, subsizes.read(dimensions)?, starts.read(dimensions)?);
+    new.create(subarray(
+        [sizes.read(dimensions)?, subsizes.read(dimensions)?, starts.read(dimensions)?],
+        order,
+        old,
+    )?)
+}
+
+pub(super) fn subarray(
+    [sizes, subsizes, starts]: [Vec<i64>; 3],
+    order: i32,
+    old: Rc<Datatype>,
+) -> Result<Datatype> {
     let mut selections = Vec::new();
     for ((&size, &block), &start) in sizes.iter().zip(&subsizes).zip(&starts) {
         let inside = size >= 0 && (0..=size).contains(&block) && (0..=size - block).contains(&start);
@@ -52,10 +63,10 @@ pub fn type_create_subarray(
         selections.push(Selection { size, start, block, period: size.max(1) });
     }
     let shape = select(&old.shape, selections, order)?;
-    let mut arguments = vec![Int(dimensions.into())];
+    let mut arguments = vec![Int(sizes.len() as i64)];
     arguments.extend([sizes, subsizes, starts].concat().into_iter().map(Count));
     arguments.push(Int(order.into()));
-    new.create(Datatype::new(shape, COMBINER_SUBARRAY, arguments, vec![old]))
+    Ok(Datatype::new(shape, COMBINER_SUBARRAY, arguments, vec![old]))
 }
 
 pub fn type_create_darray(
@@ -71,8 +82,22 @@ pub fn type_create_darray(
     new: Slot<Datatype>,
 ) -> Result<()> {
     let old = old.get()?;
-    let (sizes, distributions) = (sizes.read(dimensions)?, distributions.read(dimensions)?);
-    let (blocks, grid) = (blocks.read(dimensions)?, grid.read(dimensions)?);
+    let lists = [
+        sizes.read(dimensions)?,
+        distributions.read(dimensions)?,
+        blocks.read(dimensions)?,
+        grid.read(dimensions)?,
+    ];
+    new.create(darray(ranks, rank, lists, order, old)?)
+}
+
+pub(super) fn darray(
+    ranks: i32,
+    rank: i32,
+    [sizes, distributions, blocks, grid]: [Vec<i64>; 4],
+    order: i32,
+    old: Rc<Datatype>,
+) -> Result<Datatype> {
     let cells = grid.iter().try_fold(1_i64, |cells, &side| cells.checked_mul(side).filter(|_| side > 0));
     ensure!(cells == Some(ranks.into()), ERR_ARG, "A grid of {grid:?} does not have {ranks} ranks.");
     index(rank, ranks as usize, ERR_RANK, "The rank")?;
@@ -96,8 +121,8 @@ pub fn type_create_darray(
         selections.push(Selection { size, start: coordinate * block, block, period: side * block });
     }
     let shape = select(&old.shape, selections, order)?;
-    let mut arguments = vec![Int(ranks.into()), Int(rank.into()), Int(dimensions.into())];
+    let mut arguments = vec![Int(ranks.into()), Int(rank.into()), Int(sizes.len() as i64)];
     arguments.extend(sizes.into_iter().map(Count));
     arguments.extend([distributions, blocks, grid, vec![order.into()]].concat().into_iter().map(Int));
-    new.create(Datatype::new(shape, COMBINER_DARRAY, arguments, vec![old]))
+    Ok(Datatype::new(shape, COMBINER_DARRAY, arguments, vec![old]))
 }

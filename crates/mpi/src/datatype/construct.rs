@@ -17,7 +17,7 @@ type New = Slot<Datatype>;
 
 /// What strides and displacements are counted in.
 #[derive(Clone, Copy)]
-enum Unit {
+pub(super) enum Unit {
     Extents,
     Bytes,
 }
@@ -84,8 +84,14 @@ pub fn type_contiguous(count: i64, old: Old, new: New) -> Result<()> {
     new.create(Datatype::new(shape.unless_empty(), COMBINER_CONTIGUOUS, vec![Count(count)], vec![old]))
 }
 
-fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old) -> Result<Datatype> {
-    let old = old.get()?;
+pub(super) fn vector(
+    combiner: i32,
+    unit: Unit,
+    count: i64,
+    len: i64,
+    stride: i64,
+    old: Rc<Datatype>,
+) -> Result<Datatype> {
     let distance = if count > 1 { unit.bytes(stride, &old)? } else { 0 };
     let shape = block(&old, len)?.repeated(natural(count, ERR_COUNT, "The count")?, distance)?;
     Ok(Datatype::new(
@@ -97,11 +103,11 @@ fn vector(combiner: i32, unit: Unit, count: i64, len: i64, stride: i64, old: Old
 }
 
 pub fn type_vector(count: i64, len: i64, stride: i64, old: Old, new: New) -> Result<()> {
-    new.create(vector(COMBINER_VECTOR, Unit::Extents, count, len, stride, old)?)
+    new.create(vector(COMBINER_VECTOR, Unit::Extents, count, len, stride, old.get()?)?)
 }
 
 pub fn type_create_hvector(count: i64, len: i64, stride: i64, old: Old, new: New) -> Result<()> {
-    new.create(vector(COMBINER_HVECTOR, Unit::Bytes, count, len, stride, old)?)
+    new.create(vector(COMBINER_HVECTOR, Unit::Bytes, count, len, stride, old.get()?)?)
 }
 
 /// Blocks at listed places. There is one length and one datatype for each block, or one for all.
@@ -114,11 +120,21 @@ fn listed(
     olds: Vec<Rc<Datatype>>,
 ) -> Result<Datatype> {
     let places = places.read(count)?;
-    let has_one_length = matches!(lengths, Lengths::Same(_));
     let lengths = match lengths {
         Lengths::Same(len) => vec![len],
         Lengths::Each(lengths) => lengths.read(count)?,
     };
+    blocks(combiner, unit, lengths, places, olds)
+}
+
+pub(super) fn blocks(
+    combiner: i32,
+    unit: Unit,
+    lengths: Vec<i64>,
+    places: Vec<i64>,
+    olds: Vec<Rc<Datatype>>,
+) -> Result<Datatype> {
+    let has_one_length = matches!(combiner, COMBINER_INDEXED_BLOCK | COMBINER_HINDEXED_BLOCK);
     let blocks = places.iter().zip(lengths.iter().cycle()).zip(olds.iter().cycle());
     // An empty block has no place, so programs leave any number there. In MPICH it has one if all
     // blocks have one length, or if it is of `MPI_LB` or `MPI_UB`.
@@ -131,7 +147,7 @@ fn listed(
     let shape = if is_mixed { shape.padded() } else { shape };
     let shape = if has_one_length && olds[0].shape.size > 0 { shape } else { shape.unless_empty() };
     let shape = shape.resized(shape.lower_bound(), shape.extent());
-    let counts = std::iter::once(count).chain(lengths).map(Count);
+    let counts = std::iter::once(places.len() as i64).chain(lengths).map(Count);
     let arguments = counts.chain(places.into_iter().map(|place| unit.argument(place))).collect();
     Ok(Datatype::new(shape, combiner, arguments, olds))
 }

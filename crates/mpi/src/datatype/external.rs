@@ -19,8 +19,26 @@ fn parts_in(element: Element) -> usize {
     element.size() / element.part().size()
 }
 
+fn size_in_file(element: Element) -> u64 {
+    (parts_in(element) * size_of_part(element.part())) as u64
+}
+
+fn size_in_memory(element: Element) -> u64 {
+    element.size() as u64
+}
+
 pub fn size(signature: &Signature) -> usize {
-    signature.total(|element| (parts_in(element) * size_of_part(element.part())) as u64) as usize
+    signature.total(size_in_file) as usize
+}
+
+/// The bytes in memory of the whole elements in the first `len` of a file.
+pub fn len_in_memory(signature: &Signature, len: u64) -> u64 {
+    (0..=len).rev().find_map(|len| signature.convert(len, size_in_file, size_in_memory)).unwrap_or(0)
+}
+
+/// The reverse, for whole elements.
+pub fn len_in_file(signature: &Signature, len: u64) -> u64 {
+    signature.convert(len, size_in_memory, size_in_file).unwrap_or(0)
 }
 
 /// Gives `visit` each real number or integer, with its place in the native and in the external bytes.

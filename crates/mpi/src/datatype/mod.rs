@@ -8,6 +8,7 @@ pub mod external;
 pub mod inspect;
 mod layout;
 pub mod pack;
+pub mod portable;
 pub mod predefined;
 mod shape;
 mod signature;

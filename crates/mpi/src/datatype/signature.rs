@@ -93,7 +93,12 @@ impl Signature {
     }
 
     /// Measures by `to` the start of an endless repetition that measures `amount` by `from`.
-    fn convert(&self, amount: u64, from: fn(Element) -> u64, to: fn(Element) -> u64) -> Option<u64> {
+    pub(super) fn convert(
+        &self,
+        amount: u64,
+        from: fn(Element) -> u64,
+        to: fn(Element) -> u64,
+    ) -> Option<u64> {
         let parts = match self {
             Self::Uniform { element, .. } => {
                 return amount.is_multiple_of(from(*element)).then(|| amount / from(*element) * to(*element));

@@ -62,11 +62,11 @@ fn at_own_pointer(
     data: Result<Data>,
     transfer: fn(&File, Access) -> Result<u64>,
 ) -> Result<u64> {
-    let asked = data.as_ref().map_or(0, |data| data.len() as u64);
-    let bytes = transfer(file, at_offset(file, file.own_pointer.get() as i64, data))?;
-    let view = file.view.borrow();
+    let bytes = transfer(file, at_offset(file, file.own_pointer.get() as i64, data.clone()))?;
+    let (view, data) = (file.view.borrow(), data?);
     // After a short read MPI moves the pointer by what was asked for. MPICH does so only in a view with gaps.
-    file.own_pointer.update(|offset| offset + if view.has_gaps() { asked } else { bytes } / view.unit());
+    let len = view.len_in_file(&data, if view.has_gaps() { data.len() as u64 } else { bytes });
+    file.own_pointer.update(|offset| offset + len / view.unit());
     Ok(bytes)
 }
 

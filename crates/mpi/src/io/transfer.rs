@@ -27,7 +27,7 @@ pub trait Direction {
     /// Whether the file's mode allows it.
     fn check(file: &File) -> Result<()>;
 
-    /// Returns how many bytes were moved, which is all of them unless the file ends. With an `aggregation` it is collective.
+    /// Returns how many bytes of `data` were moved, which is all of them unless the file ends. With an `aggregation` it is collective.
     fn copy(
         file: &File,
         positions: Range<u64>,
@@ -63,7 +63,8 @@ impl Direction for Reading {
             return fill(&mut data.room());
         }
         let mut bytes = Scratch::zeroed(data.len());
-        let done = fill(&mut bytes)?;
+        let found = fill(&mut bytes[..view.len_in_file(data, data.len() as u64) as usize])?;
+        let done = view.len_in_memory(data, found as u64) as usize;
         if view.is_external() {
             external::decode(
                 &data.datatype().shape.signature.repeated(data.count()),
@@ -135,21 +136,20 @@ impl Direction for Writing {
     ) -> Result<usize> {
         let (view, native) = (file.view.borrow(), data.packed());
         let external = view.is_external().then(|| {
-            let mut bytes = Scratch::zeroed(data.len());
+            let mut bytes = Scratch::zeroed(view.len_in_file(data, data.len() as u64) as usize);
             external::encode(&data.datatype().shape.signature.repeated(data.count()), &native, &mut bytes);
             bytes
         });
         let bytes = external.as_deref().unwrap_or(&native);
         let Some(aggregation) = aggregation else {
-            return view.tiling.stretches(positions).try_fold(0, |done, (offset, len)| {
-                file.disk.write(&bytes[done..][..len], offset)?;
-                Ok(done + len)
-            });
+            let write =
+                |done, (offset, len)| file.disk.write(&bytes[done..][..len], offset).map(|_| done + len);
+            return view.tiling.stretches(positions).try_fold(0, write).map(|_| data.len());
         };
         collective::run(&file.comm, async |link| {
             TwoPhase::new(link, aggregation, &view.tiling, positions).write(&file.disk, bytes).await
         })?
-        .map(|()| bytes.len())
+        .map(|()| data.len())
     }
 }
 
@@ -160,7 +160,7 @@ fn positions<D: Direction>(file: &File, offset: u64, data: &Data) -> Result<Rang
     if view.items_in(data)? == 0 || view.tiling.is_empty() {
         return Ok(0..0);
     }
-    view.position(offset).map(|first| first..first + data.len() as u64)
+    view.position(offset).map(|first| first..first + view.len_in_file(data, data.len() as u64))
 }
 
 /// Where in the view a call wants its data moved, or what was wrong with its arguments.
@@ -198,7 +198,7 @@ pub fn collectively<D: Direction>(file: &File, access: Access) -> Result<u64> {
     let moved = own.and_then(|(positions, data)| match aggregation {
         None => copy_own::<D>(file, positions, &data),
         Some(_) => D::copy(file, positions.clone(), &data, aggregation)
-            .map(|len| (len as u64).min(positions.end - positions.start)),
+            .map(|len| if positions.is_empty() { 0 } else { len as u64 }),
     });
     together(&file.comm, moved)
 }

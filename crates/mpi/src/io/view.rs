@@ -7,8 +7,8 @@ use super::tiling::Tiling;
 use super::{File, together};
 use crate::abi::{Out, OutText, Slot};
 use crate::constants::*;
-use crate::datatype::{Data, Datatype, Shape, external};
-use crate::error::{Error, Result, end_job, ensure, natural};
+use crate::datatype::{Data, Datatype, Shape, external, portable};
+use crate::error::{Error, Result, ensure, natural};
 use crate::handle::Handle;
 use crate::info::Info;
 
@@ -21,6 +21,8 @@ pub struct View {
     displacement: i64,
     elementary: Rc<Datatype>,
     filetype: Rc<Datatype>,
+    /// Those two, with the sizes that their elements have in the file.
+    stored: [Rc<Datatype>; 2],
     representation: &'static str,
 }
 
@@ -43,10 +45,9 @@ impl View {
             let detail = format!("The representation is `{name}`. Use one of {REPRESENTATIONS:?}.");
             Error::new(ERR_UNSUPPORTED_DATAREP, detail)
         })?;
-        let tiling = Tiling::new(displacement, &filetype.shape);
-        let view = Self { tiling, displacement, elementary, filetype, representation };
-        view.require_size_is_kept(&view.filetype.shape);
-        Ok(view)
+        let stored = [stored(&elementary, representation)?, stored(&filetype, representation)?];
+        let tiling = Tiling::new(displacement, &stored[1].shape);
+        Ok(Self { tiling, displacement, elementary, filetype, stored, representation })
     }
 
     pub(super) fn is_external(&self) -> bool {
@@ -54,12 +55,12 @@ impl View {
     }
 
     pub(super) fn has_gaps(&self) -> bool {
-        self.filetype.shape.extent() != self.filetype.shape.size as i64
+        self.stored[1].shape.extent() != self.stored[1].shape.size as i64
     }
 
     /// The bytes that an offset of one stands for.
     pub(super) fn unit(&self) -> u64 {
-        self.elementary.shape.size.max(1) as u64
+        self.stored[0].shape.size.max(1) as u64
     }
 
     /// The position in the tiling of `offset` elementary types.
@@ -70,28 +71,38 @@ impl View {
 
     /// How many elementary types `data` is, if it can go through this view.
     pub(super) fn items_in(&self, data: &Data) -> Result<u64> {
-        let (len, unit) = (data.len() as u64, self.unit());
+        let (len, unit) = (self.len_in_file(data, data.len() as u64), self.unit());
         ensure!(
             len.is_multiple_of(unit),
             ERR_TYPE,
             "{len} bytes are not a whole number of the view's elementary types, which have {unit}."
         );
-        self.require_size_is_kept(&data.datatype().shape);
         Ok(len / unit)
     }
 
-    /// Offsets are worked out from sizes in memory. MPICH gives no error here, and programs seldom look at those of files.
-    /// One that went on would read and write through its former view, so no handler is asked.
-    fn require_size_is_kept(&self, shape: &Shape) {
-        if self.is_external() && external::size(&shape.signature) != shape.size {
-            let why = "Regrow cannot shorten MPI_LONG or MPI_WCHAR for a file in `external32`. Use a type of a fixed size, such as MPI_INT64_T.";
-            end_job(ERR_CONVERSION, why);
-        }
+    fn shortens(&self, shape: &Shape) -> bool {
+        self.is_external() && external::size(&shape.signature) != shape.size
+    }
+
+    /// How many bytes of the file the first `len` of `data` take.
+    pub(super) fn len_in_file(&self, data: &Data, len: u64) -> u64 {
+        let shape = &data.datatype().shape;
+        if self.shortens(shape) { external::len_in_file(&shape.signature, len) } else { len }
+    }
+
+    /// How many bytes of `data` the first `len` from the file fill.
+    pub(super) fn len_in_memory(&self, data: &Data, len: u64) -> u64 {
+        let shape = &data.datatype().shape;
+        if self.shortens(shape) { external::len_in_memory(&shape.signature, len) } else { len }
     }
 
     pub(super) fn byte_offset(&self, offset: u64) -> Result<u64> {
         Ok(self.tiling.locate(self.position(offset)?))
     }
+}
+
+fn stored(datatype: &Rc<Datatype>, representation: &str) -> Result<Rc<Datatype>> {
+    if representation == "external32" { portable::in_file(datatype) } else { Ok(datatype.clone()) }
 }
 
 /// MPI wants a view's blocks to rise from zero, and not to overlap in a file that may be written.
@@ -152,9 +163,7 @@ pub fn file_get_view(
 }
 
 pub fn file_get_type_extent(file: Handle<File>, datatype: Type, extent: Out) -> Result<()> {
-    let shape = &datatype.get()?.shape;
-    file.get()?.view.borrow().require_size_is_kept(shape);
-    extent.set(shape.extent())
+    extent.set(stored(&datatype.get()?, file.get()?.view.borrow().representation)?.shape.extent())
 }
 
 pub fn file_get_byte_offset(file: Handle<File>, offset: i64, byte: Out) -> Result<()> {
