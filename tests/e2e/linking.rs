@@ -140,15 +140,9 @@ fn fortrans_arguments_pass_through_wrappers_in_c() {
     }
 }
 
-/// A known issue. Its runtime refuses to start unless it is the first library, which Regrow's is.
 #[test]
-#[should_panic(expected = "the sanitizer has refused to start")]
-fn known_issue_a_program_with_the_address_sanitizer_runs() {
-    let outcome = run(SANITIZED, "--env ASAN_OPTIONS=detect_leaks=0", 1);
-    assert!(
-        !outcome.stderr.contains("ASan runtime does not come first"),
-        "the sanitizer has refused to start"
-    );
+fn a_program_with_the_address_sanitizer_runs() {
+    assert_size("4", SANITIZED, "");
 }
 
 /// That runtime makes all its system calls by instructions of its own.
