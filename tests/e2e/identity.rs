@@ -53,20 +53,17 @@ fn a_command_never_gets_its_ranks_first_id_and_sees_its_status_change() {
 }
 
 #[test]
-#[should_panic(expected = "it cannot bind to its own name")]
-fn known_issue_a_moved_rank_can_bind_a_socket_to_its_hosts_name() {
+fn a_moved_rank_can_bind_a_socket_to_its_hosts_name() {
     assert_uses_name_after_a_loss("bind");
 }
 
 #[test]
-#[should_panic(expected = "/proc/self/exe has other bytes")]
-fn known_issue_a_program_reads_its_own_bytes_in_proc_self_exe() {
+fn a_program_reads_its_own_bytes_in_proc_self_exe() {
     assert_uses_name("exe");
 }
 
 #[test]
-#[should_panic(expected = "a library with two names was loaded twice")]
-fn known_issue_a_library_with_two_hard_links_is_loaded_once() {
+fn a_library_with_two_hard_links_is_loaded_once() {
     assert_uses_name("links");
 }
 
@@ -76,4 +73,77 @@ fn known_issue_ranks_that_show_one_hosts_name_share_its_disk_after_they_have_bee
     let steps = "*:wait:go 2:run:'date >/mnt/staged-on-$(hostname)' 3:run:'cat /mnt/staged-on-$(hostname)'";
     let commands = "stop; launch resume job --host-list a,b,c,d; finish";
     assert_says_after(":", "-n 4 -k 1 --host-list a,b", r#"exec "$@""#, steps, commands, &["exit 0"]);
+}
+
+#[test]
+fn a_moved_rank_is_on_one_of_the_cpus_that_it_is_shown() {
+    let first = "$(taskset -cp $$ | cut -d: -f2 | tr , - | cut -d- -f1)";
+    let wrapper = format!("exec taskset -c {first} {} cpu", Program::new("own_names.c", "").path.display());
+    assert_says_after(SMALL_SPARE, SPARE, &wrapper, "", "lose b; finish", &["exit 0"]);
+}
+
+/// `own_state.c`, at the end of this line of shell.
+fn showing(what: &str, line: &str, scratch: &tempfile::TempDir) -> Job {
+    let (script, program) = (scratch.path().join("wrapper"), Program::new("own_state.c", ""));
+    std::fs::write(&script, format!("{line} {} {what}", program.path.display())).unwrap();
+    Job::run("-n 1", &Program { path: "/bin/sh".into(), args: script.display().to_string() })
+}
+
+fn kill_after_first_line(job: &mut Job) -> &mut Job {
+    job.wait("a line", |job| job.stdout().contains('\n').then_some(()));
+    job.kill_rank(0)
+}
+
+#[test]
+fn a_rank_that_starts_afresh_has_the_random_bytes_that_the_kernel_gave_it_at_first() {
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("own_state.c", "random"));
+    let first = kill_after_first_line(&mut job).stdout();
+    assert_eq!(job.stop().stdout, first.repeat(2));
+}
+
+#[test]
+fn a_restored_rank_has_its_own_limit_on_the_stack_and_can_raise_that() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut job = showing("stack", "ulimit -S -s 4000; exec", &scratch);
+    kill_after_first_line(&mut job);
+    assert_eq!(job.stop().stdout, "4000 4000\n".repeat(2));
+}
+
+#[test]
+fn a_job_is_resumed_under_a_hard_limit_on_the_stack_that_leaves_no_room_to_raise_it() {
+    let commands = "stop; ulimit -s 8192; launch resume job --host-list a,b; finish";
+    assert_says_after(
+        "ulimit -S -s 8192",
+        "-n 2 -k 1 --host-list a,b",
+        r#""$@""#,
+        "*:wait:go",
+        commands,
+        &["exit 0"],
+    );
+}
+
+#[test]
+fn all_threads_of_a_restored_rank_keep_the_cpu_that_its_script_chose() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut job = showing("random", "exec taskset -c $(taskset -cp $$ | grep -o '[0-9]*$')", &scratch);
+    let cpus = |job: &mut Job| {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", job.process_of(0).pid)).unwrap();
+        let statuses = threads.map(|it| std::fs::read_to_string(it.unwrap().path().join("status")).unwrap());
+        Vec::from_iter(
+            statuses.map(|it| it.lines().find(|it| it.starts_with("Cpus_allowed_list")).unwrap().to_owned()),
+        )
+    };
+    job.wait("a line", |job| job.stdout().contains('\n').then_some(()));
+    let first = cpus(&mut job);
+    job.kill_rank(0).wait_for_recovery();
+    assert_eq!(cpus(&mut job), first);
+    job.stop();
+}
+
+#[test]
+fn a_kept_program_is_started_once_nobody_has_it_open_for_writing() {
+    let line = "set -e; /bin/true; kept=$(find . -path '*.program/*' -name true); chmod u+w $kept
+        exec 3>>$kept; sleep 1 & exec 3>&-; /bin/true; wait; exec";
+    let scratch = tempfile::tempdir().unwrap();
+    assert_eq!(showing("guard", line, &scratch).stop().stdout, "guarded\n".repeat(2));
 }

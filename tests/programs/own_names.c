@@ -4,6 +4,8 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netdb.h>
+#include <sched.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 static void await_go(void) {
@@ -29,8 +31,16 @@ static int starts_child_and_watches(int first) {
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "HOW");
     if (!strcmp(argv[1], "exe")) {
-        off_t copied = lseek(open("/proc/self/exe", O_RDONLY), 0, SEEK_END);
-        REQUIRE(copied == lseek(open(argv[0], O_RDONLY), 0, SEEK_END), "/proc/self/exe has other bytes");
+        static char shown[1 << 20], own[1 << 20];
+        struct stat status;
+        long len = read(open(argv[0], O_RDONLY), own, sizeof own);
+        REQUIRE(read(open("/proc/self/exe", O_RDONLY), shown, sizeof shown) == len && !memcmp(shown, own, len), "/proc/self/exe has other bytes");
+        REQUIRE(!stat("/proc/self/exe", &status) && status.st_size == len, "/proc/self/exe has another length");
+    } else if (!strcmp(argv[1], "cpu")) {
+        cpu_set_t cpus;
+        await_go();
+        sched_getaffinity(0, sizeof cpus, &cpus);
+        REQUIRE(CPU_ISSET(sched_getcpu(), &cpus), "it is on a CPU that it may not use");
     } else if (!strcmp(argv[1], "links")) {
         REQUIRE(!system("cc -shared -x c /dev/null -o one.so && ln one.so two.so"), "it has no library");
         REQUIRE(dlopen("./one.so", RTLD_NOW) == dlopen("./two.so", RTLD_NOW), "a library with two names was loaded twice");
@@ -39,7 +49,13 @@ int main(int argc, char **argv) {
         struct addrinfo *own;
         await_go();
         REQUIRE(!gethostname(host, 99) && !getaddrinfo(host, NULL, &(struct addrinfo){.ai_family = AF_INET}, &own), "no address");
-        REQUIRE(!bind(socket(AF_INET, SOCK_STREAM, 0), own->ai_addr, own->ai_addrlen), "it cannot bind to its own name");
+        int server = socket(AF_INET, SOCK_STREAM, 0);
+        struct sockaddr_in bound, foreign = {AF_INET, 0, {htonl(0xc0000263)}};
+        REQUIRE(bind(server, (void *)&foreign, sizeof foreign), "it can bind to any computer's address");
+        REQUIRE(!bind(server, own->ai_addr, own->ai_addrlen), "it cannot bind to its own name");
+        listen(server, 1), getsockname(server, (void *)&bound, &(socklen_t){sizeof bound});
+        ((struct sockaddr_in *)own->ai_addr)->sin_port = bound.sin_port;
+        REQUIRE(!connect(socket(AF_INET, SOCK_STREAM, 0), own->ai_addr, own->ai_addrlen), "it cannot reach itself by name");
     } else {
         int first = getpid(), status = 0;
         sigset_t held;

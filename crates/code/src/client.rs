@@ -5,6 +5,7 @@ use crate::{Loaded, Name, Runnable};
 use regrow_shm::{Board, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::net::SocketAddrUnix;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -74,6 +75,23 @@ impl Runnable {
         path.push(name);
         let loader = open_at(self.loader.as_ref(), fd::LOADER)?;
         Ok(Launch { path, _descriptors: [loader, open_at(directory, fd::PROGRAM_DIRECTORY)?] })
+    }
+}
+
+impl Launch {
+    /// Runs `exec`, which returns only if it fails.
+    pub fn start(&self, mut exec: impl FnMut() -> std::io::Error) -> std::io::Error {
+        let own = getrlimit(Resource::Stack);
+        let wide =
+            own.current.and_then(|soft| regrow_snapshot::widened(soft, own.maximum.unwrap_or(u64::MAX)));
+        // A soft limit that is within the hard one is never refused.
+        let _ = setrlimit(Resource::Stack, Rlimit { current: wide.or(own.current), ..own });
+        // A child that a daemon has started while it was making the copy has that open for writing, until its own `exec`.
+        let is_busy = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::ExecutableFileBusy;
+        let Err(cause) =
+            regrow_undo::outage::wait_out(is_busy, |_| Err::<std::convert::Infallible, _>(exec()));
+        let _ = setrlimit(Resource::Stack, own);
+        cause
     }
 }
 

@@ -81,6 +81,26 @@ impl Form {
     }
 }
 
+/// How a kept program differs from its original.
+pub struct Alteration {
+    /// The original has these `bytes` there.
+    pub at: u64,
+    pub bytes: Vec<u8>,
+    pub original_len: u64,
+}
+
+impl Alteration {
+    pub fn of(kept: &impl AsFd) -> Option<Alteration> {
+        let mut bytes = vec![0; HEAD as usize];
+        rustix::io::pread(kept, &mut bytes[..], 0).ok()?;
+        let request = *headers(&mut bytes)?.1.iter().find(|it| it.p_type.get(LE) == PT_INTERP)?;
+        bytes.truncate(request.p_filesz.get(LE) as usize);
+        let original_len = (rustix::fs::fstat(kept).ok()?.st_size as u64).checked_sub(bytes.len() as u64)?;
+        rustix::io::pread(kept, &mut bytes[..], original_len).ok()?;
+        Some(Alteration { at: request.p_offset.get(LE), bytes, original_len })
+    }
+}
+
 /// It is shorter than the name of any loader that can be kept.
 fn kept_loader() -> PathBuf {
     format!("/proc/self/fd/{}", fd::LOADER).into()

@@ -37,7 +37,7 @@ pub mod unwatched;
 pub use aliases::{ALIASES, LIBRARY};
 pub use bindings::{is_cxx_bindings, is_network_library};
 pub use client::{Client, Launch};
-pub use form::{Form, is_go};
+pub use form::{Alteration, Form, is_go};
 pub use name::Name;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
 pub use server::{address, serve};

@@ -7,6 +7,7 @@ use crate::Name;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub(crate) struct Mapped(Vec<PathBuf>);
@@ -28,6 +29,22 @@ impl Mapped {
     /// One that has been deleted has another name here, and is not found.
     pub fn copy_of(&self, name: &Name) -> Option<PathBuf> {
         self.0.iter().find(|path| name_of(path).as_ref() == Some(name)).cloned()
+    }
+
+    /// The name by which the process has the same library, if `name`'s origin is another hard link to that.
+    pub fn by_first_link(pid: Option<u32>, name: Name) -> Name {
+        let file = |name: &Name| {
+            regrow_nfs::metadata(name.origin())
+                .ok()
+                .filter(|it| it.nlink() > 1)
+                .map(|it| (it.dev(), it.ino()))
+        };
+        let mut alike = Vec::from_iter(Mapped::by(pid).0.iter().filter_map(|path| name_of(path)));
+        alike.retain(|it| it.is_same_build(&name));
+        if alike.contains(&name) {
+            return name;
+        }
+        alike.into_iter().find(|it| file(it).is_some_and(|it| Some(it) == file(&name))).unwrap_or(name)
     }
 
     /// The file at `origin` itself, as a loader takes it when it gets no answer.

@@ -1,4 +1,4 @@
-//! Every incarnation has the first one's stack canary.
+//! Every incarnation has the first one's stack canary, and the bytes at `AT_RANDOM` from which that is made.
 //!
 //! Functions leave copies of it on the stack, where uninitialised arrays pick them up and programs send them.
 //! A checkpoint brings the canary back. A rank that starts from nothing has been given a new one by the kernel.
@@ -22,7 +22,10 @@ impl Session<'_> {
         let own: usize;
         // SAFETY: the x86-64 ABI keeps the canary at this offset of the thread's control block.
         unsafe { asm!("mov {}, fs:0x28", out(reg) own, options(nostack, readonly, preserves_flags)) };
-        let first = self.remember(Question::about(libc::SYS_arch_prctl, 0), |_| own);
+        // SAFETY: the kernel has put so many bytes on the main stack, and nothing else is using them.
+        let drawn = unsafe { &mut *(libc::getauxval(libc::AT_RANDOM) as *mut [u8; 16]) };
+        let first;
+        (first, *drawn) = self.remember(Question::about(libc::SYS_arch_prctl, 0), |_| (own, *drawn));
         let Some(stack) = main_stack().filter(|_| first != own) else { return };
         // SAFETY: the stack is mapped, and nothing runs on it now. Each function there that will compare its
         // copy with the canary finds both changed. Another word has 56 random bits to match by chance.

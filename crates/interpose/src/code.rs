@@ -78,8 +78,13 @@ pub fn route(call: Syscall) -> Option<Returned> {
 pub fn before_kernel(call: Syscall) -> Option<Returned> {
     let is_at_cwd = call.int(0) == AT_FDCWD;
     match call.number {
-        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => run_kept(call)
-            .or_else(|| Some(execute(call, call.path(0).into(), words(call, 1), environment(call, false)))),
+        SYS_execve if script::is_watched() && !script::cannot_be_watched(call) => {
+            run_kept(call).or_else(|| {
+                Some(
+                    with_lists(call, call.path(0).into(), words(call, 1), environment(call, false)).execute(),
+                )
+            })
+        }
         SYS_execve => run_child(call),
         _ if !script::is_watched() || threads::is_rank() => None,
         SYS_openat if is_at_cwd && call.int(2) & O_ACCMODE == O_RDONLY => open_script(call),
@@ -88,6 +93,11 @@ pub fn before_kernel(call: Syscall) -> Option<Returned> {
         SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 if is_at_cwd => look_for_deleted(call, 1),
         _ => None,
     }
+}
+
+/// Whether the path leads to the kept copy that this process runs.
+pub fn is_kept_executable(path: &[u8]) -> bool {
+    PROGRAM.get().is_some() && path.ends_with(b"/exe") && is_own_executable(path)
 }
 
 fn is_own_executable(path: &[u8]) -> bool {
@@ -141,8 +151,8 @@ pub(crate) fn words(call: Syscall, argument: usize) -> Vec<Vec<u8>> {
     addresses.map(|address| call.with(0, address).path(0).to_vec()).collect()
 }
 
-/// Makes an `execve` with another path and other lists.
-fn execute(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Returned {
+/// An `execve` with another path and other lists, which last until this thread's next.
+fn with_lists(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment: Vec<Vec<u8>>) -> Syscall {
     // It has no destructor, since to register one would use the program's heap.
     type Held = ManuallyDrop<(Vec<Vec<u8>>, Vec<usize>)>;
     thread_local!(static LATEST: Cell<Held> = const { Cell::new(ManuallyDrop::new((Vec::new(), Vec::new()))) });
@@ -155,7 +165,7 @@ fn execute(call: Syscall, path: Vec<u8>, arguments: Vec<Vec<u8>>, environment: V
         call.with(0, path).with(1, list.as_ptr() as usize).with(2, list[count + 1..].as_ptr() as usize);
     // A child of `vfork` has its parent's heap and thread, and does not come back. So the next child frees these.
     drop(ManuallyDrop::into_inner(LATEST.replace(ManuallyDrop::new((words, list)))));
-    call.execute()
+    call
 }
 
 fn run_kept(call: Syscall) -> Option<Returned> {
@@ -183,7 +193,8 @@ fn launch_kept(call: Syscall) -> Option<Returned> {
         arguments
             .splice(..arguments.len().min(1), runnable.interpreter.into_iter().map(OsStringExt::into_vec));
     }
-    Some(execute(call, launch.path.as_bytes().into(), arguments, environment(call, false)))
+    let call = with_lists(call, launch.path.as_bytes().into(), arguments, environment(call, false));
+    launch.start(|| std::io::Error::from_raw_os_error(-call.execute() as i32)).raw_os_error().map(failure)
 }
 
 /// What cannot be kept may be run as it is, but only the first time.
@@ -249,7 +260,7 @@ fn run_child(call: Syscall) -> Option<Returned> {
     (origin.is_some() || script::is_watched() || crate::undoing::others::is_lending()).then_some(())?;
     // The kept program cannot start without the descriptor of its loader.
     let path = origin.filter(|_| is_own_executable(call.path(0))).unwrap_or(call.path(0));
-    Some(execute(call, path.into(), words(call, 1), environment(call, origin.is_some())))
+    Some(with_lists(call, path.into(), words(call, 1), environment(call, origin.is_some())).execute())
 }
 
 /// An interpreter opens its script by the original path, and may go on reading it for weeks.

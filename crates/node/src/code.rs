@@ -154,7 +154,10 @@ pub fn start() -> ! {
         {
             crate::rank_process::home::take_settings(&home)?;
         }
-        outlast(|| Err(command.exec()))
+        outlast(|| match &launch {
+            Some(launch) => Err(launch.start(|| command.exec())),
+            None => Err(command.exec()),
+        })
     };
     let Err(cause) = run();
     give_up(format!("cannot start {}: {cause}", Path::new(&program).display()))

@@ -14,11 +14,29 @@ pub type Cpus = [u64; 16];
 static FIRST: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
 static PRESENT: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
 
-/// Call at start-up and after a restore, before the program runs.
+/// What its launcher gave at the start, and gives now. A script may have chosen from those, as by `taskset`.
+static FIRST_LAUNCHED: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+static LAUNCHED: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+
+/// Call at start-up and after a restore, before the program runs, and before its threads are made.
 pub(crate) fn note_given() {
-    let is_first = load(&FIRST) == Cpus::default();
-    for set in [&PRESENT].into_iter().chain(is_first.then_some(&FIRST)) {
-        set.iter().zip(of_this_thread()).for_each(|(word, bits)| word.store(bits, SeqCst));
+    let given = of_this_thread();
+    if load(&FIRST) == Cpus::default() {
+        store(&FIRST, given);
+    } else {
+        store(&LAUNCHED, given);
+        if ![Cpus::default(), load(&FIRST)].contains(&load(&FIRST_LAUNCHED)) {
+            bind(translate(load(&FIRST), load(&FIRST_LAUNCHED), given));
+        }
+    }
+    store(&PRESENT, of_this_thread());
+}
+
+/// Says which CPUs the launcher gave the script that has started this process.
+pub fn note_launched(cpus: Cpus) {
+    if load(&FIRST_LAUNCHED) == Cpus::default() {
+        store(&FIRST_LAUNCHED, cpus);
+        store(&LAUNCHED, cpus);
     }
 }
 
@@ -30,7 +48,11 @@ pub fn present() -> Cpus {
 
 /// Another process has moved this one's threads to `cpus`.
 pub fn note_moved(cpus: Cpus) {
-    PRESENT.iter().zip(cpus).for_each(|(word, bits)| word.store(bits, SeqCst));
+    let (present, launched) = (load(&PRESENT), load(&LAUNCHED));
+    if launched != cpus {
+        store(&PRESENT, if present == launched { cpus } else { translate(present, launched, cpus) });
+        store(&LAUNCHED, cpus);
+    }
 }
 
 /// What the program has chosen for this thread, by the first numbers. `None` if it has left that to the launcher.
@@ -39,9 +61,12 @@ pub(crate) fn save() -> Option<Cpus> {
     (own != present).then(|| if is_within(first, present) { own } else { translate(own, present, first) })
 }
 
-/// This machine may refuse, which changes only the speed.
 pub(crate) fn revive(saved: Cpus) {
-    let cpus = at_present(saved);
+    bind(at_present(saved));
+}
+
+/// This machine may refuse, which changes only the speed.
+fn bind(cpus: Cpus) {
     // SAFETY: the kernel reads only `cpus`.
     let _ = unsafe { syscall!(SYS_sched_setaffinity, 0, size_of::<Cpus>(), cpus.as_ptr()) };
 }
@@ -75,11 +100,15 @@ fn load(set: &[AtomicU64; 16]) -> Cpus {
     set.each_ref().map(|word| word.load(SeqCst))
 }
 
+fn store(set: &[AtomicU64; 16], cpus: Cpus) {
+    set.iter().zip(cpus).for_each(|(word, bits)| word.store(bits, SeqCst));
+}
+
 fn has(cpus: &Cpus, cpu: usize) -> bool {
     cpus[cpu / 64] >> (cpu % 64) & 1 == 1
 }
 
-fn members(cpus: Cpus) -> impl Iterator<Item = usize> + Clone {
+pub fn members(cpus: Cpus) -> impl Iterator<Item = usize> + Clone {
     (0..64 * cpus.len()).filter(move |&cpu| has(&cpus, cpu))
 }
 

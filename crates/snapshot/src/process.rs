@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::Mode;
 use rustix::io::Result;
+use rustix::mm::{MapFlags, MlockAllFlags, MsyncFlags, ProtFlags};
 use rustix::process::umask;
 
 use crate::park::{PARK_SIGNAL, Parked};
@@ -26,6 +27,7 @@ pub struct Process {
     umask: Mode,
     is_dumpable: bool,
     may_use_amx: bool,
+    locks_new_mappings: bool,
 }
 
 /// These have effects when they are taken or sent: the first sets its interval timer again, and the others end each other.
@@ -61,6 +63,7 @@ impl Process {
             // SAFETY: this only asks.
             is_dumpable: unsafe { syscall!(SYS_prctl, libc::PR_GET_DUMPABLE) } != Ok(0),
             may_use_amx: features >> XFEATURE_XTILEDATA & 1 == 1,
+            locks_new_mappings: locks_new_mappings(),
             actions: array::from_fn(|index| SignalAction::of(index as i32 + 1)),
             pending: pending & !with_values,
             queued,
@@ -105,9 +108,31 @@ impl Process {
         }
         self.queued.iter().flatten().try_for_each(|it| it.send(parked))?;
         self.timers.restore(parked)?;
+        if self.locks_new_mappings && may_lock(self.limits[libc::RLIMIT_MEMLOCK as usize].soft) {
+            rustix::mm::mlockall(MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?;
+        }
         // Limits come last, since the program may have lowered them below what restoring needs.
         self.limits.iter().enumerate().try_for_each(|(kind, limit)| limit.set_as_far_as_allowed(kind))
     }
+}
+
+/// Whether `mlockall` is in force. Only a new mapping shows that.
+fn locks_new_mappings() -> bool {
+    // SAFETY: the mapping is new, and is never touched.
+    unsafe {
+        rustix::mm::mmap_anonymous(std::ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::PRIVATE).is_ok_and(
+            |page| {
+                let is_locked =
+                    rustix::mm::msync(page, 1, MsyncFlags::INVALIDATE) == Err(rustix::io::Errno::BUSY);
+                rustix::mm::munmap(page, 1).is_ok() && is_locked
+            },
+        )
+    }
+}
+
+/// Under a lower limit than the program had, its mappings would fail.
+fn may_lock(limit: u64) -> bool {
+    Limit::get(libc::RLIMIT_MEMLOCK as usize).soft >= limit.max(1)
 }
 
 /// Notes each thread's pending signals in the thread, and returns those of the process.

@@ -43,6 +43,11 @@ fn a_stack_that_is_split_and_other_memory_that_grows_go_on_growing() {
 }
 
 #[test]
+fn new_mappings_are_still_locked_after_mlockall() {
+    Subject::new("settings.c").with("locking").assert_survives(1);
+}
+
+#[test]
 fn advice_locked_memory_priority_and_chosen_cores_come_back() {
     Subject::new("settings.c").assert_survives(2);
 }

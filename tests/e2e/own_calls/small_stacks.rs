@@ -14,10 +14,8 @@ fn a_reduction_in_fortran_can_pass_an_internal_procedure() {
     assert_eq!(Job::run("-n 2", &Program::new("internal_op.f90", "")).finish().stdout, "sum 2.0\nsum 2.0\n");
 }
 
-/// A known issue. Without randomization, the first mapping lies 128 MiB below the stack.
 #[test]
-#[should_panic(expected = "it has run out of stack")]
-fn known_issue_a_program_can_use_the_stack_whose_limit_it_has_raised_itself() {
+fn a_program_can_use_the_stack_whose_limit_it_has_raised_itself() {
     let mut job = Job::run("-n 1", &Program::new("raises_stack.c", ""));
     job.wait("the job to end", |job| job.has_ended().then_some(()));
     assert!(!job.has_warned_of("SIGSEGV"), "it has run out of stack");

@@ -4,7 +4,7 @@ use super::home;
 use crate::children::without_signals;
 use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads;
-use regrow_snapshot::affinity::{Cpus, is_within, note_moved, translate};
+use regrow_snapshot::affinity::{Cpus, is_within, members, note_moved, present, translate};
 use regrow_snapshot::revived::first_tid;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -20,6 +20,15 @@ pub fn follow_daemon() {
 /// What `real` stands for, if all that are `given` stand for all those at `home`.
 pub fn shown(real: Cpus, given: Cpus, home: Cpus) -> Cpus {
     if real == given { home } else { translate(real, given, home) }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn sched_getcpu() -> i32 {
+    let real = rustix::thread::sched_getcpu();
+    let Some(home) = home::of_rank().filter(|home| home.cpus != present()) else { return real as i32 };
+    let alone = std::array::from_fn(|word| u64::from(word == real / 64) << (real % 64));
+    (!is_within(alone, present())).then(follow_daemon);
+    members(translate(alone, present(), home.cpus)).next().unwrap_or(real) as i32
 }
 
 /// `sched_getaffinity` and `sched_setaffinity`.

@@ -12,12 +12,13 @@ use std::os::fd::IntoRawFd;
 use std::sync::OnceLock;
 
 /// Begins the name of a file in memory that stands for another.
-const COPY_OF: &[u8] = b"as-at-first:";
+pub const COPY_OF: &[u8] = b"as-at-first:";
 
 static OF_RANK: OnceLock<Home> = OnceLock::new();
 
 impl Session<'_> {
     pub(super) fn learn_home(&mut self) {
+        get().inspect(|(_, given)| regrow_snapshot::affinity::note_launched(*given));
         let home = self.remember(Question::about(libc::SYS_uname, 1), |_| {
             // A script may have given the program only some of the CPUs.
             let (home, given) = get()?;

@@ -7,7 +7,9 @@
 //! |---|---|---|
 //! | the machine's name in MPI | that of the machine to which the rank was dealt | `regrow_rank` |
 //! | the host's name, and its count of processors | the first computer's | `home` |
-//! | the CPUs that a thread may use | the first ones, each of which stands for a present one | `cpus` |
+//! | the address of that name | it can still be bound | `addresses` |
+//! | the bytes of `/proc/self/exe` | those of the build that the job began with | `executable` |
+//! | the CPUs that a thread may use, and the one that it is on | the first ones, each of which stands for a present one | `cpus` |
 //! | the ids of the process, its parent, group, session and threads | the first ones | `ids` |
 //! | the same in `/proc` | the first ones | `procfs` |
 //! | the rank's id, to its commands | the first one | `commands` |
@@ -15,10 +17,12 @@
 //! | device and inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
 //! | the environment, the umask, soft limits and addresses | the first ones | the image, or the daemon |
 //! | free memory, load, the kernel's release, the rest of `/proc` | the present ones, with a receipt | `route` |
-//! | the present CPU, the kind of processor, the rest of `/sys` and `/etc` | the present ones | |
+//! | the kind of processor, the rest of `/sys` and `/etc` | the present ones | |
 
+mod addresses;
 mod commands;
 pub mod cpus;
+mod executable;
 mod home;
 mod ids;
 mod listing;
@@ -56,7 +60,10 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => cpus::answer(call),
         libc::SYS_clone | libc::SYS_clone3 | libc::SYS_fork | libc::SYS_vfork => commands::spare_first_ids(),
         libc::SYS_fcntl => set_owner(call),
+        libc::SYS_connect => addresses::reach(call, 1),
+        libc::SYS_sendto => addresses::reach(call, 4),
         _ => home::open(call)
+            .or_else(|| executable::open(call))
             .or_else(|| procfs::read_link(call))
             .or_else(|| procfs::list_threads(call))
             .or_else(|| commands::answer(call)),
@@ -68,6 +75,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
 pub fn finish(call: Syscall, result: Option<Returned>) -> Option<Returned> {
     match call.number {
         libc::SYS_uname => Some(home::show_name(call, result.unwrap_or_else(|| call.execute()))),
-        _ => result,
+        libc::SYS_bind => Some(addresses::bind(call, result.unwrap_or_else(|| call.execute()))),
+        _ => executable::show_length(call, result),
     }
 }

@@ -38,7 +38,15 @@ static void others(void) {
   CHECK(getpriority(PRIO_PROCESS, 0) == 19);
 }
 
+static void locking_all(void) {
+  // A capture's own mappings would exceed a limit that applies.
+  int locks = mlockall(MCL_FUTURE | MCL_ONFAULT) == 0 && mmap(0, 1L << 32, PROT_NONE, PRIVATE, -1, 0) != MAP_FAILED;
+  if (!locks) munlockall();
+  probe_die_and_return();
+  CHECK(!locks || (msync(mmap(0, PAGE, RW, PRIVATE, -1, 0), PAGE, MS_INVALIDATE) == -1 && errno == EBUSY));
+}
+
 int main(int argc, char **argv) {
-  argc > 1 ? split_stack() : others();
+  argc == 1 ? others() : argv[1][0] == 's' ? split_stack() : locking_all();
   puts("done");
 }
