@@ -35,6 +35,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Stability notices](stability-notices.md) | straight from receiver to sender, and repaired by asking again |
 | [Thousands of peers](many-peers.md) | small streams share pages, idle windows and connections are given back, and short blocks are relayed |
 | [Collectives](collectives.md) | schedules of logarithmic depth, with one order of reduction |
+| [Asking gfortran](asking-gfortran.md) | `mpifort` reads the compiler's dumps, to refuse copies and [mend other buffers](bugs/f08-refuses-a-pointer-that-is-counted-from-zero.md) |
 | [Bindings](bindings.md) | every entry point is generated from one table, with MPICH's ABI |
 | [MPI-IO](mpi-io.md) | plain file calls that never fill a hole, through a few aggregators, and past the cache on NFS |
 | [Other builds](other-builds.md) | empty libraries take MPICH's other sonames, and Fortran modules are built at first use |
@@ -228,7 +229,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A mapping of the system's file halted after a restore](bugs/mapped-system-file-halts-after-a-restore.md) | an unchanged file came back as a stand-in |
 | [A callback that passed an internal procedure crashed](bugs/callback-with-an-internal-procedure-crashes.md) | the library's stack was never executable |
 | [A touched input halted a rank that had mapped it before `MPI_Init`](bugs/touched-input-halts-if-mapped-before-init.md) | it was known only by its size and time |
-| [A stack whose limit the program had raised ended at 128 MiB](bugs/raised-stack-limit-ends-at-128-mib.md) | the first mapping lies just below it; open |
+| [A stack whose limit the program had raised ended at 128 MiB](bugs/raised-stack-limit-ends-at-128-mib.md) | the first mapping lies just below it; partly open |
 | [A scratch unit from before `MPI_Init` halted the job](bugs/scratch-unit-before-init-halts-behind-a-wrapper.md) | it never became a scratch file |
 | [A confirmed stop never resumed after a mapped file had been moved or replaced](bugs/stop-misses-a-mapped-file-that-is-replaced.md) | only open files were looked for |
 | [A restore lost an unlimited stack](bugs/stack-limit.md) | a restored rank had the room for its stack that its daemon had, and overflowed it |
@@ -419,7 +420,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A script went up from a linked directory to other input](bugs/linked-working-directory.md) | `PWD` was replaced by the path without links |
 | [What the kernel copied to stdout was missing from the log of `tee`](bugs/copies-missed-the-log-of-tee.md) | only `write` and `writev` were copied to the log |
 | [A stdin that was opened again began again](bugs/stdin-began-again.md) | it is a stored file, where MPICH has a pipe; partly open |
-| [A view of `MPI_LONG` in `external32` failed unnoticed, and writes went astray](bugs/long-in-external32.md) | the error was returned to a program that did not look; partly open |
+| [A view of `MPI_LONG` in `external32` failed unnoticed, and writes went astray](bugs/long-in-external32.md) | the error was returned to a program that did not look |
 | [A second resume dropped or repeated lines after a leg that had no console](bugs/output-of-a-leg-without-a-console.md) | it took all of that leg's journal for printed, and cut it again |
 | [A failure halts the job after a command that has only inherited an `eventfd`](bugs/inherited-eventfd.md) | nothing tells whether the command has used it; open |
 | [A program or a Python that was killed behind a wrapper was no failure](bugs/killed-behind-a-wrapper.md) | a script watched only the process that had called `MPI_Init`; partly open |
@@ -440,6 +441,12 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`mpifort` compiled nothing with gfortran 8 or 9](bugs/mpifort-fails-with-gfortran-9.md) | it gave them a flag of version 10 |
 | [`mpi_f08` sent other memory after `a = pack(...)`](bugs/f08-sends-wrong-data-with-gfortran-11.md) | gfortran leaves a span unset; open for sections from version 13 |
 | [A nonblocking receive into `cells%salt` was lost](bugs/f08-irecv-into-a-component-section-is-lost.md) | gfortran passes a copy; it now ends the job from version 12, and is open |
+| [A moved rank could not bind a socket to its host's name](bugs/moved-rank-cannot-bind-to-its-name.md) | its first computer's address is not the new one's |
+| [A library with two hard links was loaded twice](bugs/hard-links-load-a-library-twice.md) | each name had a kept copy of its own |
+| [`/proc/self/exe` had other bytes](bugs/own-executable-has-other-bytes.md) | the kept copy names another loader |
+| [A few of thousands of ranks could not start](bugs/kept-program-is-busy.md) | a kept copy was still open for writing |
+| [A restarted rank lost settings of its process](bugs/restart-loses-settings.md) | `taskset`, `mlockall`, its CPU's number and `AT_RANDOM` |
+| [AddressSanitizer did not start](bugs/address-sanitizer-does-not-start.md) | it wants to be the first library |
 | [`PMPI_` calls from `mpi_f08` gave zeroes](bugs/f08-pmpi-calls-give-wrong-answers.md) | the modules lacked names |
 | [A copy of a job wrote into the original](bugs/copy-writes-into-the-original.md) | the working directory was not among a rank's open files |
 | [A restored backup never resumed](bugs/restored-backup-never-resumes.md) | its ranks looked for the old working directory |

@@ -7,7 +7,6 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 | Bug | Why |
 |---|---|
 | The all-to-all on 256 machines, the slow repair there, and the healthy machines that 512 daemons lost | They need that size |
-| "Text file busy" | It is a race, and needs thousands of ranks |
 | The goals of speed and size | They are measured by `bench/`, and a test must not rest on timing |
 | What was seen once | No cause is known, so there is nothing to repeat |
 | The advisory for `protobuf` | `make advisories` shows it, and needs the network |
@@ -22,7 +21,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Packets that are played back, and metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.
-- A stack with only a few KiB left.
+- A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
 - A synchronous send to oneself that tests as incomplete after a recovery. It has shown only by chance.
 - What `regrow drain` says of the batch host, and the failures under Slurm that end a job.

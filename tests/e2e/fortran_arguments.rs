@@ -94,6 +94,17 @@ fn mpifort_takes_a_functions_pointer_and_a_copy_that_is_never_passed() {
     }
 }
 
+/// A known issue. Its descriptor is a copy's.
+#[test]
+#[should_panic(expected = "a copy of an array, which ends")]
+fn known_issue_a_functions_pointer_is_taken_without_mpifort() {
+    let (scratch, source) = (tempdir().unwrap(), repository().join("tests/programs/lasting.f90"));
+    let mut job =
+        Job::run("-n 1", &Program { path: build("!gfortran", &source, &scratch), args: String::new() });
+    job.wait("the end", |job| job.has_ended().then_some(()));
+    assert!(job.stdout().contains("2 4 6 8"), "{}", job.stderr());
+}
+
 /// A known issue. The compiler never shows the library where the section is.
 #[test]
 #[should_panic(expected = "a copy of an array, which ends")]

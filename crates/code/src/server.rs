@@ -141,7 +141,7 @@ fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<Path
             let origin = asker.absolute(path).and_then(|it| it.canonicalize()).ok();
             return origin.and_then(|it| Mapped::by(asker.pid).any_copy_of(&it)).ok_or(cause);
         }
-        Ok(found) => found.as_mapped_by(asker),
+        Ok(found) => found.for_process_of(asker),
     };
     let substitute = found.substitute(path.as_os_str().as_bytes(), |name| {
         let mapped = Mapped::by(asker.pid);
@@ -163,7 +163,9 @@ fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {
         Request::Load { path, is_rank } => encode(|| {
             let asker = asker(pid)?;
             let asker = if is_rank { Asker { pid: asker.pid, ..Asker::default() } } else { asker };
-            resolver.load(asker, path.as_ref()).map(|it| Loaded { found: it.found.as_mapped_by(asker), ..it })
+            resolver
+                .load(asker, path.as_ref())
+                .map(|it| Loaded { found: it.found.for_process_of(asker), ..it })
         }),
         Request::Locate(name) => {
             encode(|| Ok(locate(resolver, &Mapped::by(Some(pid)), &name)?.into_os_string()))
@@ -194,7 +196,7 @@ fn asker(pid: u32) -> io::Result<Asker> {
 }
 
 impl Found {
-    fn as_mapped_by(self, asker: Asker) -> Found {
+    fn for_process_of(self, asker: Asker) -> Found {
         if let Found::Kept(name) = self { Found::Kept(Mapped::by_first_link(asker.pid, name)) } else { self }
     }
 
