@@ -16,20 +16,15 @@ pub const MAX_DATAGRAM: usize = 1200;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Datagram {
+        /// `None` if it is for whichever daemon is there.
+        to: Option<MachineId>,
         address: SocketAddr,
         bytes: Vec<u8>,
     },
     /// Too long for a datagram. It may be lost like one, and is received like one.
-    Frame {
-        to: MachineId,
-        address: SocketAddr,
-        bytes: Vec<u8>,
-    },
+    Frame { to: MachineId, address: SocketAddr, bytes: Vec<u8> },
     /// Try to connect, and call [`handle_refused`](crate::Control::handle_refused) if nothing listens there.
-    Knock {
-        at: MachineId,
-        address: SocketAddr,
-    },
+    Knock { at: MachineId, address: SocketAddr },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 //!
 //! A [`Listener`] and [`dial`] make a [`Connection`] once both ends have proved that they hold the
 //! job's [`Key`]. An event loop keeps all of its connections in a [`Mesh`], and a daemon's data path
-//! sees that as a [`DataNetwork`]. Gossip goes through [`protect`] and [`open`].
+//! sees that as a [`DataNetwork`]. Gossip goes through [`Datagrams`].
 //! What this does and does not stop is in `docs/security.md`.
 #![deny(unsafe_code)]
 
@@ -27,7 +27,7 @@ mod socket;
 pub use bare::Bare;
 pub use connection::Connection;
 pub use credentials::{Channel, Credentials, Key, MAX_FRAME};
-pub use datagram::{DATAGRAM_OVERHEAD, keep_strangers_out, open, protect, protect_for};
+pub use datagram::{DATAGRAM_OVERHEAD, Datagrams, Opened, keep_strangers_out};
 pub use dial::dial;
 pub use error::Error;
 pub use listener::{Listener, Serving};

@@ -2,12 +2,13 @@
 //!
 //! The thread never blocks on a caller, and gives each a fixed amount of memory and time. Callers
 //! that have not shown the key queue apart from those that have, so they can only evict each other.
+//! A greeting shows the key only once, so one that is played back takes no place in that queue.
 
 use crate::handshake::{self, Answerer, Arriving, GREETING, PROOF, REPLY};
 use crate::{Connection, Credentials, Error, socket};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
@@ -17,6 +18,8 @@ use std::time::{Duration, Instant};
 const MAX_STRANGERS: usize = 64;
 /// Enough for every machine of a large job to call at once.
 const MAX_GREETED: usize = 2048;
+/// At least so many of the latest greetings are remembered. An older one that is played back waits for a proof, once more.
+const REMEMBERED: usize = 100_000;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Handshakes under way get a turn after this many new callers.
 const ACCEPTS_PER_TURN: usize = 32;
@@ -65,6 +68,7 @@ impl Listener {
             on_connection: Box::new(on_connection),
             strangers: BTreeMap::new(),
             greeted: BTreeMap::new(),
+            heard: Default::default(),
             last_token: PORT,
         };
         let thread = thread::Builder::new().name("listener".into()).spawn(move || door.run())?;
@@ -106,6 +110,8 @@ struct Door {
     /// Tokens only grow, so the first in each map is the oldest.
     strangers: BTreeMap<Token, Caller<Arriving<GREETING>>>,
     greeted: BTreeMap<Token, Caller<(Answerer, Arriving<PROOF>)>>,
+    /// The ends of the tags of the greetings that were welcome: the latest, and those before them.
+    heard: [HashSet<[u8; 8]>; 2],
     last_token: Token,
 }
 
@@ -178,7 +184,9 @@ impl Door {
 
     fn hear_greeting(&mut self, token: Token, mut caller: Caller<Arriving<GREETING>>) {
         let Ok(greeting) = caller.state.read_from(&caller.stream).map(Option::<&_>::copied) else { return };
+        let tag = greeting.and_then(|it| it.last_chunk().copied()).unwrap_or_default();
         let (reply, answerer) = match (caller.state.check_preamble(), greeting) {
+            (_, Some(_)) if self.heard.iter().any(|tags| tags.contains(&tag)) => return,
             (Ok(()), Some(greeting)) => Answerer::reply(&self.credentials, &greeting),
             (Ok(()), None) => return drop(self.strangers.insert(token, caller)),
             (Err(Error::Version { .. }), _) => (handshake::blank(), None),
@@ -186,6 +194,10 @@ impl Door {
         };
         // A new socket always has room for this much.
         if let (Ok(REPLY), Some(answerer)) = (caller.stream.write(&reply), answerer) {
+            if self.heard[0].len() >= REMEMBERED {
+                self.heard[1] = std::mem::take(&mut self.heard[0]);
+            }
+            self.heard[0].insert(tag);
             let Caller { stream, deadline, .. } = caller;
             self.greeted.insert(token, Caller { stream, deadline, state: (answerer, Arriving::new()) });
         }

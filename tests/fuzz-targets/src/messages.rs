@@ -8,7 +8,7 @@ use regrow_protocol::message::{Message, ReceiptLog, Wait};
 use regrow_protocol::roster::Proposal;
 use regrow_protocol::{Destination, IncarnationId, MachineId, Mark, ORIGIN};
 use regrow_shm::Record;
-use regrow_transport::{Credentials, Key};
+use regrow_transport::{Credentials, Datagrams, Key, Opened};
 
 const INCARNATION_ID: IncarnationId = IncarnationId { rank: 1, incarnation: 2 };
 
@@ -16,11 +16,11 @@ const INCARNATION_ID: IncarnationId = IncarnationId { rank: 1, incarnation: 2 };
 pub fn datagram(bytes: &[u8]) {
     for encrypt in [false, true] {
         let credentials = Credentials::fresh(Key::generate(), encrypt);
-        assert_eq!(regrow_transport::open(&credentials, bytes), None);
-        assert_eq!(
-            regrow_transport::open(&credentials, &regrow_transport::protect(&credentials, bytes)).as_deref(),
-            Some(bytes)
-        );
+        let (me, address) = (credentials.me, ([127, 0, 0, 1], 1).into());
+        let mut end = Datagrams::new(credentials);
+        assert_eq!(end.open(address, bytes), None);
+        let packet = end.protect(Some(me), address, bytes);
+        assert_eq!(end.open(address, &packet), Some(Opened::Payload(bytes.into())));
     }
 }
 

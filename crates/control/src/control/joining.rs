@@ -50,8 +50,11 @@ impl Control {
         addresses.dedup();
         addresses.retain(|&address| address != self.config.machine.address);
         let bytes = message::encode(&self.header(None), &self.hello());
-        self.outputs
-            .extend(addresses.into_iter().map(|address| Output::Datagram { address, bytes: bytes.clone() }));
+        self.outputs.extend(addresses.into_iter().map(|address| Output::Datagram {
+            to: None,
+            address,
+            bytes: bytes.clone(),
+        }));
     }
 
     fn hello(&self) -> Body {

@@ -293,7 +293,7 @@ impl Control {
     fn send(&mut self, Peer { id, address }: Peer, body: &Body) {
         let bytes = message::encode(&self.header(Some(id)), body);
         self.outputs.push_back(if bytes.len() <= MAX_DATAGRAM {
-            Output::Datagram { address, bytes }
+            Output::Datagram { to: Some(id), address, bytes }
         } else {
             Output::Frame { to: id, address, bytes }
         });

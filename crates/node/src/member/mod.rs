@@ -13,7 +13,7 @@ use regrow_beat::{CALM_TICK, until_next};
 use regrow_control::{Config, Control, Output, View};
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::Proposal;
-use regrow_transport::{Channel, Connection, Credentials, Mesh};
+use regrow_transport::{Channel, Connection, Credentials, Datagrams, Mesh, Opened};
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -88,7 +88,7 @@ impl Member {
             view: member.view.clone(),
             poll,
             udp,
-            credentials,
+            datagrams: Datagrams::new(credentials),
             inbox,
         };
         thread::Builder::new().name("member".into()).spawn(move || driver.run(changed))?;
@@ -136,7 +136,7 @@ struct Driver {
     started: Instant,
     poll: Poll,
     udp: UdpSocket,
-    credentials: Credentials,
+    datagrams: Datagrams,
     mesh: Mesh,
     last_used: HashMap<MachineId, Instant>,
     knocks: Vec<Option<(MachineId, TcpStream, Instant)>>,
@@ -196,12 +196,12 @@ impl Driver {
         });
         let mut packet = [0; regrow_control::MAX_DATAGRAM + regrow_transport::DATAGRAM_OVERHEAD];
         for _ in 0..DATAGRAMS_PER_TURN {
-            match self.udp.recv(&mut packet) {
-                Ok(length) => {
-                    if let Some(message) = regrow_transport::open(&self.credentials, &packet[..length]) {
-                        self.control.handle_message(now, &message);
-                    }
-                }
+            match self.udp.recv_from(&mut packet) {
+                Ok((length, source)) => match self.datagrams.open(source, &packet[..length]) {
+                    Some(Opened::Payload(message)) => self.control.handle_message(now, &message),
+                    Some(Opened::Reply(reply)) => self.send_packet(&reply, source),
+                    None => {}
+                },
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) => tracing::debug!("could not receive a datagram: {error}"),
             }
@@ -231,13 +231,9 @@ impl Driver {
         let now = Instant::now();
         while let Some(output) = self.control.poll_output() {
             match output {
-                Output::Datagram { address, bytes } => {
-                    if let Err(error) = self
-                        .udp
-                        .send_to(&regrow_transport::protect_for(address, &self.credentials, &bytes), address)
-                    {
-                        tracing::debug!("could not send a datagram to {address}: {error}");
-                    }
+                Output::Datagram { to, address, bytes } => {
+                    let packet = self.datagrams.protect(to, address, &bytes);
+                    self.send_packet(&packet, address);
                 }
                 Output::Frame { to, address, bytes } => {
                     self.last_used.insert(to, now);
@@ -258,6 +254,12 @@ impl Driver {
         self.mesh.flush();
         for failure in self.mesh.drain_failures() {
             tracing::debug!("a control connection to {:?} failed: {}", failure.peer, failure.error);
+        }
+    }
+
+    fn send_packet(&self, packet: &[u8], address: SocketAddr) {
+        if let Err(error) = self.udp.send_to(packet, address) {
+            tracing::debug!("could not send a datagram to {address}: {error}");
         }
     }
 

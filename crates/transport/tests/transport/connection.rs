@@ -188,3 +188,14 @@ fn a_recorded_call_cannot_be_played_again() {
     let _hung_up_on = impostor.read_to_end(&mut Vec::new());
     daemon.assert_serves_only_colleagues();
 }
+
+#[test]
+fn a_recorded_greeting_is_hung_up_on_with_no_reply() {
+    let daemon = Daemon::start(true);
+    let recording = overhear(&daemon, |_, byte| Some(byte)).join().unwrap();
+    daemon.accept();
+
+    let mut impostor = TcpStream::connect(daemon.address).unwrap();
+    impostor.write_all(&recording[..74]).unwrap();
+    assert_eq!(impostor.read(&mut [0]).unwrap(), 0);
+}

@@ -59,7 +59,7 @@ impl Member {
             let weather = env.network.weather;
             let is_frame = matches!(output, Output::Frame { .. });
             let event = match output {
-                Output::Datagram { address, bytes } | Output::Frame { address, bytes, .. } => {
+                Output::Datagram { address, bytes, .. } | Output::Frame { address, bytes, .. } => {
                     if let Some(&to) = env.network.addresses.get(&address) {
                         delay += env.network.warm_up(from, to, env.now, &mut env.rng);
                         if let Some(meter) = &mut env.meter {

@@ -92,7 +92,7 @@ impl Cluster {
     fn transmit(&mut self, from: usize, output: Output) {
         let arrival = self.now + MS / 5 + self.random_time(self.jitter);
         let (to, bytes) = match output {
-            Output::Datagram { address, bytes } => (index(address), bytes),
+            Output::Datagram { address, bytes, .. } => (index(address), bytes),
             Output::Frame { address, .. } if self.firewalled.contains(&index(address)) => return,
             Output::Frame { .. } if self.narrow.contains(&from) => return,
             Output::Frame { address, bytes, .. } => {
