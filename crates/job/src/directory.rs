@@ -40,12 +40,7 @@ impl JobDir {
     pub fn create(path: &Path, description: Description) -> Result<JobDir, Error> {
         let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
         ownership::make_job_directory(&path)?;
-        if regrow_nfs::exists(path.join(KEY)) {
-            return Err(Error::InUse(path));
-        }
-        if regrow_nfs::read_dir(&path).map_err(Error::io("read", &path))?.next().is_some() {
-            return Err(Error::NotEmpty(path));
-        }
+        JobDir::check_place(&path)?;
         fs::set_permissions(&path, Permissions::from_mode(0o700)).map_err(Error::io("protect", &path))?;
         // Of two launchers that race for one directory, only one can make this.
         match fs::DirBuilder::new().mode(0o700).create(path.join(STARTED)) {
@@ -62,6 +57,17 @@ impl JobDir {
         // A resume that is refused must not change the directory's times, which show whether it has been moved.
         files::publish(&path, legs::LOCK, b"").map_err(Error::io("write in", &path))?;
         Ok(JobDir::new(path, 0, description, key))
+    }
+
+    /// Fails if what is at `path` rules out a new job there. It changes nothing.
+    pub fn check_place(path: &Path) -> Result<(), Error> {
+        ownership::check_owner(path)?;
+        match regrow_nfs::read_dir(path).map(|mut entries| entries.next()) {
+            Ok(Some(_)) if regrow_nfs::exists(path.join(KEY)) => Err(Error::InUse(path.into())),
+            Ok(Some(_)) => Err(Error::NotEmpty(path.into())),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::io("read", path)(error)),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn new(path: PathBuf, leg: u32, description: Description, key: Key) -> JobDir {

@@ -21,11 +21,15 @@ pub fn check_job_directory(path: &Path) -> Result<bool, Error> {
     }
 }
 
-/// Makes the directory of a new job, unless this user has one there already.
+/// Makes the directory of a new job, unless there is one already.
 pub(crate) fn make_job_directory(path: &Path) -> Result<(), Error> {
     let made = path.parent().map_or(Ok(()), fs::create_dir_all);
     made.and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path))
-        .map_err(Error::io("create the job directory", path))?;
+        .map_err(Error::io("create the job directory", path))
+}
+
+/// Fails if another user has something at the `path` of a new job.
+pub(crate) fn check_owner(path: &Path) -> Result<(), Error> {
     mode_of("job directory", path, |owner| owner == user()).map(drop)
 }
 

@@ -4,7 +4,7 @@ use super::dialogue::{Disk, Plan};
 use super::findings::{Findings, Topic};
 use super::sizing::State;
 use bytesize::ByteSize;
-use regrow_job::Description;
+use regrow_job::{Description, JobDir};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -46,10 +46,8 @@ pub fn mark_job_directory(
 ) -> Option<Mark> {
     let (shown, directory) = (path.display(), nearest_existing(path));
     findings.pass(Topic::Files);
-    if regrow_nfs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some()) {
-        let text =
-            format!("{shown} is not empty, so `regrow run` would refuse it. Name a new one with --job.");
-        findings.fatal(Topic::Files, text);
+    if let Err(refusal) = JobDir::check_place(path) {
+        findings.fatal(Topic::Files, refusal.to_string());
     }
     let (free, archive) = (free(directory), u64::from(job.ranks) * state.bytes);
     let needed =
@@ -110,6 +108,12 @@ pub fn try_store(
     findings: &mut Findings,
 ) -> Option<(Disk, Mark)> {
     let directory = nearest_existing(&job.store);
+    if directory == job.store
+        && let Err(refusal) = regrow_job::claim_store(directory)
+    {
+        findings.fatal(Topic::Store, refusal.to_string());
+        return None;
+    }
     let attempt = || {
         let mark = Mark::leave(directory, job.id, &format!("store-{name}"), computer)?;
         let (free, mut file) = (free(directory), tempfile::tempfile_in(directory)?);
