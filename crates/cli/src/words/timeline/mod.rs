@@ -292,6 +292,19 @@ impl Timeline {
         (self.signalled, self.last_signal_ms) = Default::default();
         self.legs.push(Leg { began_ms: at, ended_ms: at, end: None, undone_ms: None });
         self.machines.push((at, machines));
+        self.count_absentees(at);
+    }
+
+    /// Those that never came are the last events before a leg's start.
+    fn count_absentees(&mut self, at: u64) {
+        let is_loss = |event: &mut Event| matches!(event.what, What::MachineLost { .. });
+        while let Some(Event { what: What::MachineLost { machine, rack, reason, .. }, .. }) =
+            self.others.pop_if(is_loss)
+        {
+            let failure = self.fail(at, 0, Some(&reason), true);
+            failure.machines.insert(machine, rack);
+            (failure.losses, failure.repaired_ms) = (failure.losses + 1, Some(at));
+        }
     }
 
     /// A leg that was stopped does nothing after the cut of its last archive.

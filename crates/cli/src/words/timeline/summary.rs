@@ -122,6 +122,20 @@ mod tests {
     }
 
     #[test]
+    fn machines_that_never_came_count_as_one_failure() {
+        let mut story = Story::start(8);
+        let start = story.events.remove(0).what;
+        for machine in ["m8", "m9"].map(String::from) {
+            let (rack, reason) = (String::new(), "it never started".into());
+            story.tell(What::MachineLost { machine, rack, reason, silent_ms: 0 });
+        }
+        let timeline = Timeline::of(&story.tell(start).wait(2000).end(0).events, Present::Unknown);
+        assert_eq!(timeline.summary()[0], "summary: ran for 2.0 s, and survived 1 failure (2 machines lost)");
+        assert_eq!(timeline.failures[0].title(), "2 machines lost (m8, m9)");
+        assert_eq!(timeline.machines, [(START, 8)]);
+    }
+
+    #[test]
     fn what_fails_again_within_one_recovery_counts_again() {
         let toll = |then: fn(&mut Story) -> &mut Story| {
             Timeline::of(&then(Story::start(8).wait(20_000)).wait(9000).end(0).events, Present::Unknown)
