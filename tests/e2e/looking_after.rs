@@ -54,6 +54,21 @@ fn the_hook_gets_each_event_once_through_a_failure_and_a_resume() {
 }
 
 #[test]
+fn the_hook_gets_the_events_of_a_leg_that_never_had_a_console() {
+    let mut job = Job::init(
+        "-n 2 --machines 5 --on-event cat>>$REGROW_JOB.seen",
+        &Program::new("random_views.c", "10+"),
+    );
+    job.start_nodes(5)
+        .wait_until("the start", |status| status.ranks.first().is_some_and(|it| it.deliveries > 0));
+    job.order("stop job").ends_with(75);
+    job.wait_until_nothing_is_left().resume("").wait_for_progress();
+    let seen = job.stop().read("job.seen");
+    let numbers = seen.lines().map(|it| it.parse::<serde_json::Value>().unwrap()["number"].clone());
+    assert!(numbers.zip(1..).all(|(found, number)| found == number) && seen.contains("resumed"), "{seen}");
+}
+
+#[test]
 fn a_rehearsal_restarts_one_rank_and_says_that_it_passed() {
     let mut job = Job::run("-n 3 --machines 5 --rehearse", &Program::new("random_views.c", "10+"));
     job.wait("the rehearsal", |job| job.stderr().contains("rehearsal passed").then_some(()));

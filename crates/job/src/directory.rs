@@ -15,7 +15,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-const DESCRIPTION: &str = "job.json";
+pub(crate) const DESCRIPTION: &str = "job.json";
 pub(crate) const KEY: &str = "key";
 const CLAIMS: &str = "claims";
 const CODE: &str = "code";

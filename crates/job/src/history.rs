@@ -2,7 +2,8 @@
 //!
 //! Lines are only ever appended, and may repeat or be torn. Reading puts that right.
 
-use crate::JobDir;
+use crate::directory::DESCRIPTION;
+use crate::{Description, JobDir};
 use regrow_control::{Event, What};
 use regrow_nfs::OpenFresh;
 use std::fs::OpenOptions;
@@ -29,11 +30,25 @@ impl JobDir {
         OpenOptions::new().append(true).create(true).mode(0o600).open_fresh(path)?.write_all(&lines)
     }
 
-    /// The number of the last event that was handed to the command of `--on-event`, or that came before this leg.
+    /// The number of the last event that was handed to the command of `--on-event`, or that came before the job had one.
     pub fn last_hooked_event(&self) -> u64 {
-        let noted =
-            regrow_nfs::read_to_string(self.leg_path().join(HOOKED)).ok().and_then(|it| it.parse().ok());
-        noted.or_else(|| Some(self.description().resumed.as_ref()?.past.events.last()?.number)).unwrap_or(0)
+        // A leg numbers its events from the end of the history that it found.
+        let mut inherited = u64::MAX;
+        for leg in (0..=self.leg()).rev().map(|leg| self.path_of_leg(leg)) {
+            if let Some(noted) =
+                regrow_nfs::read_to_string(leg.join(HOOKED)).ok().and_then(|it| it.parse().ok())
+            {
+                return inherited.min(noted);
+            }
+            let description = regrow_nfs::read(leg.join(DESCRIPTION)).unwrap_or_default();
+            let description = serde_json::from_slice::<Description>(&description).ok();
+            let description =
+                if inherited == u64::MAX { Some(self.description()) } else { description.as_ref() };
+            let Some(Description { on_event: Some(_), resumed, .. }) = description else { break };
+            let last = resumed.as_ref().and_then(|it| it.past.events.last());
+            inherited = inherited.min(last.map_or(0, |event| event.number));
+        }
+        inherited
     }
 
     pub fn note_hooked_event(&self, number: u64) -> io::Result<()> {

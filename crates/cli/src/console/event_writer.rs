@@ -11,8 +11,6 @@ use regrow_job::JobDir;
 use regrow_protocol::roster::End;
 use std::time::Duration;
 
-const FRESH_MS: u64 = 60_000;
-
 #[derive(Default)]
 pub struct EventWriter {
     /// The numbers of the last event that has been written, and of the last that has been tried.
@@ -61,8 +59,7 @@ impl EventWriter {
             self.follow(job, &view);
         }
         // A job may be over before its console has seen it run.
-        let is_fresh = view.events.last().is_some_and(|last| now_ms() < last.unix_ms + FRESH_MS);
-        if let Some(mut hook) = self.hook.take().or_else(|| is_fresh.then(|| Hook::start(job))?) {
+        if let Some(mut hook) = self.hook.take().or_else(|| Hook::start(job)) {
             hook.follow(&view.events);
             hook.finish();
         }

@@ -1,6 +1,6 @@
 //! Runs the command of `--on-event` for each event, in order, on a thread of its own.
 //!
-//! The job directory has the number of the last event that was handed over, so the next console goes on from there.
+//! The job directory has the number of the last event that was handed over, so the next console goes on from there, even in another leg.
 
 use crate::words::{event_json, say};
 use regrow_control::Event;
@@ -8,17 +8,22 @@ use regrow_job::{EventHook, JobDir};
 use std::io::{self, Write};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A command that takes longer runs on, and holds up neither the next one nor the console's exit.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// The same once the console has waited that long to exit. Commands then still start in order, and none is left out.
+const HURRIED_WAIT: Duration = Duration::from_millis(100);
 
 pub struct Hook {
     events: Sender<Event>,
-    /// It is closed when the thread has had all events.
+    /// It gets a word for each command that is started, and is closed when the thread has had all events.
     done: Receiver<()>,
     queued: u64,
+    /// When the console wants to have left, once it is leaving.
+    deadline: Arc<OnceLock<Instant>>,
 }
 
 impl Hook {
@@ -26,6 +31,8 @@ impl Hook {
         let (hook, job) = (job.description().on_event.clone()?, job.clone());
         let ((events, queue), (working, done)) = (mpsc::channel::<Event>(), mpsc::channel());
         let queued = job.last_hooked_event();
+        let deadline = Arc::<OnceLock<Instant>>::default();
+        let leaving_by = deadline.clone();
         thread::spawn(move || {
             for event in queue.iter().filter(|event| event.number > job.last_hooked_event()) {
                 // At worst another console runs the command again.
@@ -40,11 +47,12 @@ impl Hook {
                     }
                     drop(running);
                 });
-                let _ = ended.recv_timeout(LONGEST_WAIT);
+                let _ = working.send(());
+                let left = leaving_by.get().map(|at| at.saturating_duration_since(Instant::now()));
+                let _ = ended.recv_timeout(left.unwrap_or(LONGEST_WAIT).max(HURRIED_WAIT));
             }
-            drop(working);
         });
-        Some(Hook { events, done, queued })
+        Some(Hook { events, done, queued, deadline })
     }
 
     pub fn follow(&mut self, events: &[Event]) {
@@ -56,7 +64,9 @@ impl Hook {
 
     pub fn finish(self) {
         drop(self.events);
-        let _ = self.done.recv_timeout(LONGEST_WAIT);
+        self.deadline.get_or_init(|| Instant::now() + LONGEST_WAIT);
+        // Only a job directory that hangs keeps the thread silent for longer.
+        while self.done.recv_timeout(LONGEST_WAIT + 10 * HURRIED_WAIT).is_ok() {}
     }
 }
 
