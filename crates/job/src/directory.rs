@@ -1,6 +1,7 @@
 //! Making and opening a job directory, and the marks that daemons leave in it as they start.
 
 use crate::exit_record::END_MARK;
+use crate::history::HEARTBEAT;
 use crate::input::INPUT;
 use crate::{Description, Error, FORMAT, files, legs, ownership};
 use regrow_control::{Event, What};
@@ -258,7 +259,8 @@ impl JobDir {
                 let is_harmless = match &*entry.file_name().to_string_lossy() {
                     STARTED | legs::LEGS => regrow_nfs::read_dir(entry.path())?.next().is_none(),
                     name => {
-                        [KEY, INPUT, END_MARK, legs::LOCK].contains(&name) || name.starts_with(legs::DRAFT)
+                        [KEY, INPUT, END_MARK, HEARTBEAT, legs::LOCK].contains(&name)
+                            || name.starts_with(legs::DRAFT)
                     }
                 };
                 if !is_harmless {
@@ -360,7 +362,9 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
     // The description goes last, so that whoever sees it finds the key too.
     files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
     files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
-    files::publish(path, END_MARK, b"").map_err(Error::io("write in", path))?;
+    for name in [END_MARK, HEARTBEAT] {
+        files::publish(path, name, b"").map_err(Error::io("write in", path))?;
+    }
     Ok(key)
 }
 

@@ -9,10 +9,12 @@ use regrow_nfs::OpenFresh;
 use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::time::SystemTime;
 
 const HISTORY: &str = "history.jsonl";
 const HOOKED: &str = "hooked";
 const SIGN_OF_LIFE: &str = "sign-of-life";
+pub(crate) const HEARTBEAT: &str = "heartbeat";
 
 impl JobDir {
     /// Adds `events`, some of which may be there already.
@@ -60,6 +62,21 @@ impl JobDir {
         self.overwrite(SIGN_OF_LIFE, sign)
     }
 
+    /// Shows a command that cannot reach the job that it is running. The file is never made here, since the job may be being deleted.
+    pub fn give_heartbeat(&self) -> io::Result<()> {
+        self.require_own()?;
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let mut file = OpenOptions::new().write(true).open_fresh(self.leg_path().join(HEARTBEAT))?;
+        file.write_all(format!("{unix_ms} {}\n", this_network()).as_bytes())
+    }
+
+    /// When the latest was given, and on which computer. `None` if that was on this network, where a refused call says more.
+    pub fn heartbeat_from_elsewhere(&self) -> Option<(u64, String)> {
+        let text = regrow_nfs::read_to_string(self.leg_path().join(HEARTBEAT)).ok()?;
+        let (unix_ms, network) = text.lines().next()?.split_once(' ').filter(|it| it.1 != this_network())?;
+        Some((unix_ms.parse().ok()?, network.split_once(' ')?.1.into()))
+    }
+
     /// The file is never empty in between.
     fn overwrite(&self, name: &str, text: &str) -> io::Result<()> {
         if self.is_replaced() {
@@ -105,4 +122,10 @@ impl JobDir {
         events.dedup();
         events
     }
+}
+
+/// The namespace, and the computer's name.
+fn this_network() -> String {
+    let namespace = regrow_nfs::read_link("/proc/self/ns/net").unwrap_or_default();
+    format!("{} {}", namespace.display(), rustix::system::uname().nodename().to_string_lossy())
 }

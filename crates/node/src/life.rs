@@ -168,6 +168,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
             return Ok(Parting::Superseded);
         }
         lookout.count_marks(&event_loop.state, &event_loop.view);
+        lookout.give_heartbeat(&event_loop.state, &event_loop.view);
         lookout.tell_of_losses(&event_loop.state, &event_loop.view, &event_loop.clients.mesh);
         lookout.give_sign_of_life(&event_loop.state, &event_loop.view, &event_loop.clients.mesh);
         if let Some(end) = lookout.poll(&event_loop.state, event_loop.view.has_quorum) {

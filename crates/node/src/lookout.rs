@@ -1,5 +1,5 @@
 //! Looks whether the job has ended without this machine, or another has taken its directory.
-//! It also leaves word there for machines that are cut off.
+//! It also leaves word there for machines and commands that are cut off.
 
 use crate::blocking::Pending;
 use crate::daemon_state::DaemonState;
@@ -23,6 +23,8 @@ pub struct Lookout {
     telling: Option<Pending<u64>>,
     signed: Instant,
     signing: Option<Pending<()>>,
+    next_heartbeat: Instant,
+    heartbeat: Option<Pending<()>>,
     /// `None` once the marks of most founders have been found.
     counted: Option<Instant>,
     counting: Option<Pending<bool>>,
@@ -39,6 +41,8 @@ impl Lookout {
             telling: None,
             signed: Instant::now(),
             signing: None,
+            next_heartbeat: Instant::now(),
+            heartbeat: None,
             counted: Some(Instant::now()),
             counting: None,
         }
@@ -115,6 +119,21 @@ impl Lookout {
                     .workers
                     .run("history", move |blocking| job.directory(blocking).give_sign_of_life(&sign)),
             );
+        }
+    }
+
+    /// k machines give it, so that it goes on through any failure that the job survives.
+    pub fn give_heartbeat(&mut self, state: &DaemonState, view: &View) {
+        self.heartbeat.take_if(|writing| writing.poll().is_some());
+        if self.heartbeat.is_some() || Instant::now() < self.next_heartbeat || view.roster.version == 0 {
+            return;
+        }
+        self.next_heartbeat = Instant::now() + LOOK_EVERY;
+        let live = view.roster.machines.iter().filter(|(_, machine)| !machine.lost);
+        if live.take(state.job.description().k as usize).any(|(&id, _)| id == state.me) {
+            let job = state.job.clone();
+            self.heartbeat =
+                Some(state.workers.run("lookout", move |blocking| job.directory(blocking).give_heartbeat()));
         }
     }
 

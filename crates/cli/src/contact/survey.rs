@@ -24,6 +24,10 @@ const FOR_FIRST_VIEW: u32 = 5;
 const HEAD_START: Duration = Duration::from_millis(400);
 /// Once the end is on disk, daemons that are still leaving add only their counters. A large job's are not asked.
 const PATIENCE_AFTER_END: Duration = Duration::from_millis(300);
+/// A job that runs gives two heartbeats in this time.
+const WATCH_HEARTBEAT: Duration = Duration::from_secs(5);
+/// An older one is not worth watching, even if the clocks differ somewhat.
+const OLDEST_HEARTBEAT_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub struct Survey {
@@ -115,6 +119,16 @@ impl Survey {
         }
 
         let all_refuse = addresses.iter().all(|address| survey.failed.get(address) == Some(&true));
+        let seems_gone = had_started
+            && (all_refuse || survey.end.as_ref().is_some_and(|end| end.halted))
+            && survey.answered.is_empty()
+            && survey.view.roster.end.is_none();
+        if let Some(computer) = seems_gone.then(|| where_it_still_runs(job)).flatten() {
+            return Err(refusal!(
+                "the job in {} is running, but cannot be reached from here. Nothing was done. Ask on {computer}.",
+                job.path().display()
+            ));
+        }
         survey.view.state = match &survey.end {
             Some(_) if survey.view.roster.end.is_some() => survey.view.state,
             Some(end) if end.halted => JobState::Halted,
@@ -300,6 +314,21 @@ impl Survey {
             |report: &RankReport| IncarnationId { rank: report.rank, incarnation: report.incarnation };
         self.reports.extend(reports.into_iter().map(|report| (incarnation_id(&report), report)));
     }
+}
+
+/// A refused call proves little: a job of one computer listens only there, and a firewall may refuse for any other.
+fn where_it_still_runs(job: &JobDir) -> Option<String> {
+    let is_recent = |&(unix_ms, _): &(u64, _)| {
+        crate::words::units::now_ms().saturating_sub(unix_ms) < OLDEST_HEARTBEAT_MS
+    };
+    let (first, since) = (job.heartbeat_from_elsewhere().filter(is_recent)?, Instant::now());
+    while since.elapsed() < WATCH_HEARTBEAT {
+        std::thread::sleep(Duration::from_millis(100));
+        if let Some((_, computer)) = job.heartbeat_from_elsewhere().filter(|it| *it != first) {
+            return Some(computer);
+        }
+    }
+    None
 }
 
 /// Spread over the racks, with this machine's own daemon, which no network can delay. The last is called first.
