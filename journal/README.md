@@ -565,3 +565,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Archives that were given up spoilt the last good one](bugs/failed-archives-spoil-the-last-good-one.md) | a resume missed the bytes of a later file |
 | [A late append lands at the new end of its file](bugs/late-append-lands-at-the-new-end.md) | only the old end is watched; open |
 | [By default, a job's traffic could be read and altered](bugs/nothing-encrypted-by-default.md) | encryption was an option |
+| [Gossip and greetings could be played back](bugs/gossip-could-be-played-back.md) | a packet proved only that the job had once made it |
+| [`status` called a running job halted](bugs/status-calls-a-running-job-halted.md) | a refused call was taken for proof |
+| [`--on-event` missed events](bugs/on-event-skips-events.md) | its queue was given up, and a leg forgot the last one's |
+| [`doctor` passed directories that `run` refuses](bugs/doctor-passes-a-store-that-run-refuses.md) | it had checks of its own |
+| [The summary left out a machine that died at the start](bugs/summary-leaves-out-a-machine-that-died-at-the-start.md) | its loss came before the leg |

@@ -21,7 +21,10 @@ unmaintained crates at any depth.
 - In 2.28, `skip_group` does not call itself: a group inside a group is an error.
   `groups_nested_a_million_deep_do_not_overflow_the_stack` holds that.
 
-`raft`'s other codec, `prost`, was not tried.
+So the faulty code cannot be reached. The advisory names `CodedInputStream::skip_group`, which 2.28 does not have. Its `rt::skip_group` calls `skip_field` and so `read_unknown`, which refuses a group.
+
+`raft`'s other codec, `prost`, would not help, since `raft` 0.7 depends on `protobuf` 2 with either.
+With these two allowed in `deny.toml`, `cargo deny --offline check` (0.22.3) passes against that database, also since `ring` has been in the library that ranks load.
 
 ## What the tools for watching and checking cost
 
