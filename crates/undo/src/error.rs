@@ -67,8 +67,8 @@ pub enum Error {
     )]
     Unproven(PathBuf),
     #[error(
-        "the job directory has no room to set aside what is about to be written over in {0}. Make room, and resume again. \
-         If nobody but the job has written to that file since the archive, --accept-wrong-files does without."
+        "the job directory has no room to set aside what is about to be written over in {0}, which something else seems \
+         to have changed. Make room, and resume again. If nobody but the job has written to that file since the archive, --accept-wrong-files does without."
     )]
     NoRoom(PathBuf),
     #[error("the job's files can no longer be put back as at archive {0}. Resume from a later archive.")]

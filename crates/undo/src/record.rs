@@ -73,6 +73,19 @@ pub enum Record {
     Mounted(Vec<u8>),
     /// Like `Stray`, in a job of one computer, whose name it has. A roll-back on that computer can reach it.
     OnComputer(Vec<u8>, Vec<u8>),
+    /// These old bytes of the file were about to be written over, or cut off.
+    Written(Id, Vec<Run>),
+    /// Marks say the same of bytes in this block. A power cut of the computer with this digest of its boot id may lose some.
+    Marked(Id, u64, Option<Key>),
+}
+
+/// `count` pieces of `len` bytes, which begin `stride` bytes apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub start: u64,
+    pub len: u64,
+    pub stride: u64,
+    pub count: u64,
 }
 
 /// Those of a directory at the cut.

@@ -223,17 +223,16 @@ impl UndoLog {
 
     /// Nobody may be adding to the undo log. Its tallies go first, since they must never say too much.
     pub fn remove_records(&self, keys: &[Key]) -> std::result::Result<(), Error> {
+        let mut others = self.keys()?;
+        let keys = Vec::from_iter(keys.iter().filter(|key| others.remove(key)));
         if keys.is_empty() {
             return Ok(());
         }
-        let mut others = self.keys()?;
-        keys.iter().for_each(|key| _ = others.remove(key));
-        let mut paths = self.tallies().into_iter().chain(keys.iter().map(|&key| self.path_of(key)));
-        let remove = |path: PathBuf| {
-            crate::unless_gone(std::fs::remove_file(&path))?;
-            crate::sync(path.parent().unwrap_or(&path))
-        };
-        paths.try_for_each(remove).map_err(Error::io("remove", &self.path))?;
+        let remove = |path: &Path| crate::unless_gone(std::fs::remove_file(path));
+        let remove_tally = |it: &PathBuf| remove(it).and_then(|()| crate::sync(it.parent().unwrap_or(it)));
+        (self.tallies().iter().filter(|it| regrow_nfs::exists(it)).try_for_each(remove_tally))
+            .and_then(|()| keys.iter().try_for_each(|&&key| remove(&self.path_of(key))))
+            .map_err(Error::io("remove", &self.path))?;
         self.sync(&Vec::from_iter(others)).map_err(Error::io("write in", &self.path))
     }
 

@@ -53,14 +53,17 @@ impl UndoRecorder {
             let volume = *self.volumes.get(&device)?;
             let id = volume.identify(file).ok()?;
             let has = |record: Record| self.present.contains(&record.key());
-            let len = if volume.reach == Reach::Needless { 0 } else { self.files.get(&id)?.unwrap_or(0) };
-            let mut blocks = blocks_in(&range, len);
+            let len = if volume.reach == Reach::Needless { None } else { *self.files.get(&id)? };
+            let mut blocks = blocks_in(&range, len.unwrap_or(0));
+            let old = len.map(|len| range.start..range.end.min(len));
             let has_bytes =
                 blocks.is_empty() || has(Record::Whole(id)) || blocks.all(|it| has(Record::Block(id, it)));
             let may_cut = matches!(length, Length::Exactly(_));
             Some(
                 has_bytes
                     && !may_cut
+                    && old
+                        .is_none_or(|old| self.has_records_for(id, &old) && self.note_range(id, old).is_ok())
                     && self.add_to_share(id, file, range.start, length, !volume.outlasts_marks),
             )
         };
@@ -150,6 +153,12 @@ impl UndoRecorder {
             self.files.insert(id, len);
         }
         let Some(len) = self.files[&id] else { return Ok(None) };
+        self.keep_blocks(seen, id, len, range.clone())?;
+        self.note_range(id, range.start..range.end.min(len)).map(|()| Some(id))
+    }
+
+    /// The file had `len` bytes at the cut.
+    fn keep_blocks(&mut self, seen: &Seen, id: Id, len: u64, range: Range<u64>) -> Result<()> {
         let (blocks, all) = (blocks_in(&range, len), len.div_ceil(BLOCK));
         let mut now = seen.status()?.map_or(len, |status| status.stx_size);
         if now < len {
@@ -157,22 +166,22 @@ impl UndoRecorder {
             super::refresh(&self.undo_log.path)?;
         }
         if (now < len || range == ALL || !blocks.is_empty()) && self.has(&Record::Whole(id))? {
-            return Ok(Some(id));
+            return Ok(());
         }
         for index in blocks_in(&(now..len), len) {
             if !self.has(&Record::Block(id, index))? {
-                return self.note_unseen(cut_short(&seen.path())).map(|()| Some(id));
+                return self.note_unseen(cut_short(&seen.path()));
             }
         }
         if blocks.is_empty() && range != ALL {
-            return Ok(Some(id));
+            return Ok(());
         }
         let file = match open_unnoticed(&through(seen.file.as_fd())) {
             Err(Errno::ACCESS) => {
                 let path = seen.path();
                 let what =
                     format!("the job changed {}, which it was not allowed to read", as_path(&path).display());
-                return self.note_unseen(what).map(|()| Some(id));
+                return self.note_unseen(what);
             }
             file => file?,
         };
@@ -183,14 +192,14 @@ impl UndoRecorder {
             // No record of bytes makes sense without the file's.
             self.sync()?;
             self.put(&Record::Whole(id), (0..all).map(read))?;
-            return Ok(Some(id));
+            return Ok(());
         }
         for index in blocks {
             if !self.has(&Record::Block(id, index))? {
                 self.put(&Record::Block(id, index), [read(index)])?;
             }
         }
-        Ok(Some(id))
+        Ok(())
     }
 
     /// Returns the length that it had at the cut, if it was there. Whoever gives an old file a new name records it

@@ -11,6 +11,7 @@ mod contents;
 mod looking;
 mod meeting;
 mod names;
+pub(crate) mod ranges;
 pub(crate) mod shares;
 
 pub(crate) use contents::{cut_short, is_hidden};
@@ -19,7 +20,7 @@ pub(crate) use looking::{Seen, found, glance, look, refresh, through};
 pub use names::Move;
 pub use shares::Length;
 
-use crate::record::{Id, Key, Record, Was};
+use crate::record::{Id, Key, Record, Was, digest};
 use crate::undo_log::UndoLog;
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -49,6 +50,9 @@ pub struct UndoRecorder {
     files: BTreeMap<Id, Option<u64>>,
     /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
     shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
+    writes: BTreeMap<Id, ranges::Writes>,
+    /// A digest of this computer's boot id, unless a mark is on a server's disk as soon as it is made.
+    marks_cached_by: Option<Key>,
     /// How many truncations it has marked.
     cuts: usize,
     /// Records whose presence is all that matters.
@@ -106,12 +110,16 @@ impl UndoRecorder {
             > MOST_REMEMBERED
         {
             (self.names, self.files, self.present, self.marked, self.shares) = Default::default();
+            self.writes.clear();
         }
         self.thread = rustix::thread::gettid().as_raw_pid();
         apart::run(|| {
             self.in_own_directory(|recorder| {
                 if recorder.common_logs.is_none() {
                     recorder.undo_log.create()?;
+                    if fs::statfs(&recorder.undo_log.path)?.f_type != libc::NFS_SUPER_MAGIC {
+                        recorder.marks_cached_by = Some(digest(&crate::boot_id()?));
+                    }
                     let job = recorder.undo_log.path.ancestors().nth(2).unwrap_or(&recorder.undo_log.path);
                     recorder.common_logs = Some(crate::common_logs::listed_in(job)?);
                 }

@@ -165,7 +165,11 @@ pub fn key_of_share(file: FileId) -> Key {
 
 /// Processes that see one state make one mark, so each cut counts once. A file that still has it has not been cut.
 pub fn state(status: &fs::Statx) -> Key {
-    digest(&(status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
+    state_of(status.stx_size, (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec))
+}
+
+pub fn state_of(len: u64, modified: crate::attributes::Time) -> Key {
+    digest(&(len, modified))
 }
 
 /// The mark of this process for a regular file as it is now.

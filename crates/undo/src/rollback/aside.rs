@@ -35,21 +35,15 @@ impl Aside {
         self.place_for(path).and_then(|place| carry(path, &place)).map_err(Error::io("set aside", path))
     }
 
-    pub fn copy(&mut self, path: &Path) -> Result<(), Error> {
-        match self.place_for(path).and_then(|place| regrow_nfs::copy(path, &place).and_then(|_| sync(&place)))
-        {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
-            copied => copied.map_err(Error::io("set aside a copy of", path)),
-        }
+    /// Like the next two, it says whether there was room.
+    pub fn copy(&mut self, path: &Path) -> Result<bool, Error> {
+        self.save(path, "", |place| regrow_nfs::copy(path, place).map(drop))
     }
 
     /// Copies what the file has from `start` on. Holes stay holes.
-    pub fn copy_end(&mut self, path: &Path, start: u64) -> Result<(), Error> {
-        let mut copy = || {
-            let from = regrow_nfs::open(path)?;
-            let mut name = path.as_os_str().to_owned();
-            name.push(format!(".from-byte-{start}"));
-            let to = File::create_new(self.place_for(name.as_ref())?)?;
+    pub fn copy_end(&mut self, path: &Path, start: u64) -> Result<bool, Error> {
+        self.save(path, &format!(".from-byte-{start}"), |place| {
+            let (from, to) = (regrow_nfs::open(path)?, File::create_new(place)?);
             let (mut at, len) = (start, from.metadata()?.len());
             while at < len {
                 at = match rustix::fs::seek(&from, SeekFrom::Data(at)) {
@@ -59,34 +53,38 @@ impl Aside {
                 to.write_all_at(&read_at(&from, at, BLOCK)?, at - start)?;
                 at += BLOCK;
             }
-            to.set_len(len.saturating_sub(start)).and_then(|()| to.sync_all())
-        };
-        match copy() {
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
-            copied => copied.map_err(Error::io("set aside the end of", path)),
-        }
+            to.set_len(len.saturating_sub(start))
+        })
     }
 
-    /// Copies these blocks to the same places in a file that has holes elsewhere. Somebody else may have written in them too.
-    /// Says whether there was room.
-    pub fn copy_blocks(&mut self, path: &Path, blocks: Vec<u64>) -> Result<bool, Error> {
-        let mut copy = || {
-            let from = regrow_nfs::open(path)?;
-            let mut name = path.as_os_str().to_owned();
-            name.push(".changed-parts");
-            let place = self.place_for(name.as_ref())?;
-            let to = File::create_new(&place)?;
-            let copy_block =
-                |index: &u64| to.write_all_at(&read_at(&from, index * BLOCK, BLOCK)?, index * BLOCK);
-            let copied = blocks.iter().try_for_each(copy_block).and_then(|()| to.sync_all());
-            copied.inspect_err(|_| _ = fs::remove_file(&place))
-        };
-        match if blocks.is_empty() { Ok(()) } else { copy() } {
+    /// Copies these blocks to the same places in a file that has holes elsewhere.
+    pub fn copy_blocks(&mut self, path: &Path, blocks: &[u64]) -> Result<bool, Error> {
+        if blocks.is_empty() {
+            return Ok(true);
+        }
+        self.save(path, ".changed-parts", |place| {
+            let (from, to) = (regrow_nfs::open(path)?, File::create_new(place)?);
+            blocks.iter().try_for_each(|it| to.write_all_at(&read_at(&from, it * BLOCK, BLOCK)?, it * BLOCK))
+        })
+    }
+
+    fn save(
+        &mut self,
+        path: &Path,
+        ending: &str,
+        copy: impl Fn(&Path) -> io::Result<()>,
+    ) -> Result<bool, Error> {
+        let mut name = path.as_os_str().to_owned();
+        name.push(ending);
+        let saved = self.place_for(name.as_ref()).and_then(|place| {
+            copy(&place).and_then(|()| sync(&place)).inspect_err(|_| _ = fs::remove_file(&place))
+        });
+        match saved {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(true),
             Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                 Ok(false)
             }
-            copied => copied.map(|()| true).map_err(Error::io("set aside the changed parts of", path)),
+            saved => saved.map(|()| true).map_err(Error::io("set aside a copy of", path)),
         }
     }
 

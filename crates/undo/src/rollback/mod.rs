@@ -13,6 +13,7 @@ mod doubts;
 mod holding;
 mod names;
 pub(crate) mod past;
+mod ranges;
 mod report;
 mod search;
 mod shares;
@@ -76,6 +77,7 @@ impl Undo {
             let doubts = past.check(self, on_doubt)?;
             report = Report { doubts, spared: past.spared.clone(), ..Rolling::run(self, &past, on_doubt)? };
             past.undo_logs[1..].iter().rev().try_for_each(crate::undo_log::UndoLog::remove)?;
+            past.forget_writes(&report.edited)?;
             // Those who left them are gone. One that stays costs only a needless copy.
             let _ = std::fs::remove_dir_all(past.undo_logs[0].marks());
             past.mark_remade()?;

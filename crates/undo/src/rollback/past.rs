@@ -2,9 +2,11 @@
 //!
 //! What has no record at one cut was unchanged until the next. So of all the records of a thing, the earliest counts.
 
+use super::ranges::Overwritten;
 use super::shares::Shares;
 use crate::identity::FileId;
-use crate::record::{BLOCK, Id, Key, Original, Record, Times, Was, ancestors, key_of_file, key_of_name};
+use crate::record::{BLOCK, Id, Key, Original, Record, Run, Times, Was, ancestors, key_of_file, key_of_name};
+use crate::recording::shares::key_of_share;
 use crate::undo_log::UndoLog;
 use crate::{Error, Undo, as_path};
 use rustix::fs::FileType;
@@ -26,6 +28,7 @@ pub struct File {
     pub whole: Option<usize>,
     /// The first that has each block, up to that one.
     pub blocks: BTreeMap<u64, usize>,
+    pub overwritten: Overwritten,
     /// Its names at the cut, as far as they are known.
     pub names: BTreeSet<Vec<u8>>,
     /// Its names now, as far as they are known. While records are read, those that it may have.
@@ -87,6 +90,11 @@ impl File {
 
     pub fn has_block(&self, index: u64) -> bool {
         self.whole.is_some() || self.blocks.contains_key(&index)
+    }
+
+    /// The same for a block that it may have gained only by a later cut.
+    pub fn has_old_block(&self, index: u64) -> bool {
+        self.blocks_from(0).contains(&index) && self.has_block(index)
     }
 }
 
@@ -153,7 +161,7 @@ impl Past {
 
     fn add(&mut self, index: usize) -> Result<(), Error> {
         let undo_log = self.undo_logs[index].clone();
-        self.shares.read(&undo_log.marks())?;
+        let this_boot = crate::boot_id().ok().map(|it| crate::record::digest(&it));
         let (mut records, mut damaged) = (Vec::new(), None);
         for key in undo_log.keys()? {
             match undo_log.open(key).and_then(|stored| stored.ok_or(Errno::BADMSG)?.verify()) {
@@ -162,6 +170,12 @@ impl Past {
                 Err(errno) => return Err(Error::io("read", undo_log.path_of(key))(errno)),
             }
         }
+        for record in &records {
+            if let Record::File(original) = record {
+                self.shares.forget_unmade_cut(original);
+            }
+        }
+        self.shares.read(&undo_log.marks())?;
         // Directories come before what is in them, and names and files before what is said of them.
         records.sort_by_cached_key(|record| match record {
             Record::Modified(path, _) => (0, 2 * path.len()),
@@ -170,7 +184,20 @@ impl Past {
             _ => (2, 0),
         });
         for record in records {
+            if let (Record::Written(id, _) | Record::Marked(id, ..), 0) = (&record, index) {
+                self.files.get_mut(id).into_iter().for_each(|file| file.overwritten.keys.push(record.key()));
+            }
             match record {
+                Record::Written(id, runs) => {
+                    let Some(file) = self.files.get_mut(&id) else { continue };
+                    file.overwritten.surely.extend(runs.into_iter().flat_map(Run::pieces));
+                }
+                Record::Marked(id, block, cached_by) => {
+                    let has_marks = self.shares.dates.contains_key(&key_of_share(id.file))
+                        && (cached_by.is_none() || cached_by == this_boot);
+                    let file = self.files.get_mut(&id).filter(|_| !has_marks);
+                    file.map(|file| file.overwritten.perhaps.insert(block));
+                }
                 Record::Modified(path, _) if !self.is_untouched(&path) => {}
                 Record::Modified(path, times) => _ = self.modified.entry(path).or_insert(times),
                 Record::Name(path, _) if self.is_doomed(&path) => {}
@@ -186,6 +213,7 @@ impl Past {
                         blocks,
                         names,
                         places,
+                        overwritten: Overwritten::default(),
                         is_cut_short: false,
                     });
                     file.is_cut_short |= !file.can_grow_from(len);
@@ -209,6 +237,12 @@ impl Past {
                 Record::OnComputer(path, computer) => _ = self.remote.insert((path, computer)),
                 Record::Unseen(what) => _ = self.unseen.insert(what),
             }
+        }
+        let (runs, dates) = (std::mem::take(&mut self.shares.runs), std::mem::take(&mut self.shares.dates));
+        for (id, File { overwritten, .. }) in &mut self.files {
+            let key = key_of_share(id.file);
+            overwritten.surely.extend(runs.get(&key).into_iter().flatten().copied().flat_map(Run::pieces));
+            overwritten.date = overwritten.date.max(dates.get(&key).copied());
         }
         damaged.map_or(Ok(()), |key| Err(self.damage(index, key)))
     }

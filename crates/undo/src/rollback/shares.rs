@@ -3,8 +3,11 @@
 use super::past::{Past, identify};
 use crate::common_logs::{APPENDS, Append, own_output};
 use crate::identity::FileId;
-use crate::record::{Key, Was, key_of_name};
-use crate::recording::shares::{BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state};
+use crate::record::{Key, Original, Run, Was, key_of_name};
+use crate::recording::ranges::{DATED, RUN};
+use crate::recording::shares::{
+    BROUGHT, CUT, LOADING, MADE, REMADE, SHARE, Share, key_of_share, state, state_of,
+};
 use crate::{Error, as_path, directory};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +37,9 @@ pub struct Shares {
     appends: BTreeMap<Key, Vec<Append>>,
     made: BTreeSet<Key>,
     brought: BTreeSet<Key>,
+    /// These two are of one undo log, and are taken before the next is read.
+    pub runs: BTreeMap<Key, Vec<Run>>,
+    pub dates: BTreeMap<Key, std::time::SystemTime>,
     /// A roll-back has been cut short, so a file may be partly put back.
     pub is_interrupted: bool,
 }
@@ -63,11 +69,24 @@ impl Shares {
                 let mut bytes = regrow_nfs::read(marks.join(as_path(name))).ok()?;
                 self.appends.entry(key).or_default().extend(crate::frames::frames::<Append>(&mut bytes));
             }
+            [start, len, stride, count, RUN] => {
+                self.runs.entry(key).or_default().push(Run::parse([start, len, stride, count])?);
+            }
+            [DATED] => {
+                let mark = regrow_nfs::symlink_metadata(marks.join(as_path(name))).ok()?;
+                self.dates.insert(key, mark.modified().ok()?);
+            }
             [MADE] => _ = self.made.insert(key),
             [BROUGHT] => _ = self.brought.insert(key),
             _ => {}
         }
         Some(())
+    }
+
+    /// A truncation that an earlier undo log has marked was never made, if the file still had that state at a later cut.
+    pub fn forget_unmade_cut(&mut self, later: &Original) {
+        let cuts = self.cuts.get_mut(&key_of_share(later.id.file));
+        cuts.map(|it| it.remove(&state_of(later.len, later.attributes.modified)));
     }
 
     /// `None` unless they are all that the job has done to the file's length.

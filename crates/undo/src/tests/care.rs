@@ -631,17 +631,3 @@ fn cuts_without_an_archive_are_thinned_out_and_the_files_still_go_back() {
     world.roll_back(1).unwrap();
     assert_eq!(world.listing(), before);
 }
-
-/// A known issue. Old bytes go back a block at a time.
-#[test]
-#[should_panic(expected = "the edit is left only in set-aside")]
-fn known_issue_an_edit_beside_the_jobs_bytes_is_taken_out_of_the_file() {
-    let (mut world, _) = model(false);
-    world.run(&[Write("b", 0, 2)]);
-    OpenOptions::new().write(true).open(world.path("b")).unwrap().write_all_at(b"edit", 4).unwrap();
-    world.roll_back(1).unwrap();
-    assert!(
-        regrow_nfs::read(world.path("b")).unwrap()[4..8] == *b"edit",
-        "the edit is left only in set-aside"
-    );
-}

@@ -100,12 +100,12 @@ fn play(is_apart: bool, events: Vec<Event>) -> Option<()> {
     archives.iter().rev().step_by(2).try_for_each(|archive| resume(&mut world, archive, &[]))
 }
 
-/// A known issue. By reading, the truncation counts as made.
 #[test]
-#[should_panic(expected = "seems to have appended")]
-fn known_issue_a_file_is_taken_back_that_was_resized_after_a_crash_in_its_truncation() {
+fn a_file_is_taken_back_that_was_resized_after_a_crash_in_its_truncation() {
     let resize = |len, steps| Event::Change(0, Resize("d/e/a", len), steps);
-    play(false, vec![Event::Cut, resize(0, Some(9)), Event::Cut, resize(100, None), Event::Cut]);
+    for steps in 0..20 {
+        play(false, vec![Event::Cut, resize(0, Some(steps)), Event::Cut, resize(100, None), Event::Cut]);
+    }
 }
 
 proptest! {

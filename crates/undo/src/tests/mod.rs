@@ -2,6 +2,7 @@
 
 mod care;
 mod crashes;
+mod edits;
 mod identity;
 pub mod power;
 
