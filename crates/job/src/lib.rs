@@ -14,7 +14,7 @@
 //!   end-mark           renamed if the job has finished, and those cannot be written
 //!   left-output/       output that no console had collected when its rank exited
 //!   crash/             the core file of a rank whose crash has ended the job
-//!   output.journal     output that a console has collected
+//!   output.journal     output that a console has collected, with a second copy in `.spare`
 //!   console.lock       held by the console that collects; on NFS there may be later ones, numbered
 //!   legs/N/            after the N-th resume: its own of all the above. The rest is common to all legs
 //!   legs/N/unseen      no console has collected since that resume

@@ -8,6 +8,8 @@
 //! Nothing is ever cut off, because a record that a crash has torn looks like one that was damaged later.
 //! Readers pass over both, to the next sound record with the job's tag. Each record says where in its stream it
 //! belongs, so they can tell whether anything is missing, and drop what they have had.
+//!
+//! There are two copies, since the daemons free what the journal has. A reader takes from the second what the first lacks.
 
 use super::lock::Lock;
 use super::streams::{Entry, StreamId};
@@ -21,7 +23,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const JOURNAL: &str = "output.journal";
+const COPIES: [&str; 2] = ["output.journal", "output.journal.spare"];
 const DRAFT: &str = ".journal-";
 /// There from a resume until a console begins to collect.
 const UNSEEN: &str = "unseen";
@@ -48,6 +50,15 @@ pub struct Item<'a> {
 }
 
 pub struct Reader {
+    copies: [Cursor; 2],
+    /// How far each stream has been given out.
+    reached: BTreeMap<StreamId, u64>,
+    /// How long a record must stay unsound to be passed over. A file server may show a later one first.
+    pub patience: Duration,
+}
+
+/// A place in one copy.
+struct Cursor {
     path: PathBuf,
     tag: u32,
     file: Option<BufReader<File>>,
@@ -57,62 +68,70 @@ pub struct Reader {
     /// Where the next record should be.
     offset: u64,
     record: Vec<u8>,
-    /// How far each stream has been given out.
-    reached: BTreeMap<StreamId, u64>,
-    /// How long a record must stay unsound to be passed over. A file server may show a later one first.
-    pub patience: Duration,
     unsound_since: Option<Instant>,
 }
 
 impl Reader {
     /// The journal need not exist yet. `id` is the job's.
     pub fn new(job: &Path, id: u64) -> Reader {
-        Reader {
-            path: job.join(JOURNAL),
+        let cursor = |name| Cursor {
+            path: job.join(name),
             tag: id as u32,
             file: None,
             inode: 0,
             is_stale: true,
             offset: 0,
             record: Vec::new(),
-            reached: BTreeMap::new(),
-            patience: Duration::ZERO,
             unsound_since: None,
-        }
+        };
+        Reader { copies: COPIES.map(cursor), reached: BTreeMap::new(), patience: Duration::ZERO }
     }
 
     /// What comes next in some stream. `None` at the present end of the journal. A later call may find more.
     pub fn next(&mut self) -> io::Result<Option<Item<'_>>> {
-        while self.find_record()? {
-            let (Header { stream, at, is_carried }, bytes) =
-                postcard::take_from_bytes(&self.record).map_err(io::Error::other)?;
-            let reached = self.reached.entry(stream).or_insert(ORIGIN);
-            if at.position > *reached {
-                // The next call reads the record again, for its bytes.
-                (*reached, self.is_stale) = (at.position, true);
-                return Ok(Some(Item { stream, entry: Entry::Gap(at), is_carried }));
-            }
-            self.offset += (PREFIX + self.record.len()) as u64;
-            let new = (bytes.len() as u64).saturating_sub(*reached - at.position);
-            if new > 0 {
-                *reached += new;
-                let entry = Entry::Bytes(&self.record[self.record.len() - new as usize..]);
-                return Ok(Some(Item { stream, entry, is_carried }));
+        let mut gap: Option<Header> = None;
+        for index in 0..self.copies.len() {
+            while self.copies[index].find_record(self.patience)? {
+                let copy = &mut self.copies[index];
+                let (header @ Header { stream, at, is_carried }, bytes) =
+                    postcard::take_from_bytes(&copy.record).map_err(io::Error::other)?;
+                let reached = self.reached.entry(stream).or_insert(ORIGIN);
+                if at.position > *reached {
+                    // A later call reads the record again, for its bytes.
+                    copy.is_stale = true;
+                    gap = gap
+                        .filter(|it| it.stream != stream || it.at.position <= at.position)
+                        .or(Some(header));
+                    break;
+                }
+                copy.offset += (PREFIX + copy.record.len()) as u64;
+                let new = (bytes.len() as u64).saturating_sub(*reached - at.position);
+                if new > 0 {
+                    *reached += new;
+                    let record = &self.copies[index].record;
+                    let entry = Entry::Bytes(&record[record.len() - new as usize..]);
+                    return Ok(Some(Item { stream, entry, is_carried }));
+                }
             }
         }
-        Ok(None)
+        Ok(gap.map(|Header { stream, at, is_carried }| {
+            self.reached.insert(stream, at.position);
+            Item { stream, entry: Entry::Gap(at), is_carried }
+        }))
     }
+}
 
-    fn find_record(&mut self) -> io::Result<bool> {
+impl Cursor {
+    fn find_record(&mut self, patience: Duration) -> io::Result<bool> {
         let was_stale = std::mem::replace(&mut self.is_stale, true);
-        let is_found = !was_stale && self.read_record()? || self.look_again()?;
+        let is_found = !was_stale && self.read_record()? || self.look_again(patience)?;
         if is_found {
             (self.is_stale, self.unsound_since) = (false, None);
         }
         Ok(is_found)
     }
 
-    fn look_again(&mut self) -> io::Result<bool> {
+    fn look_again(&mut self, patience: Duration) -> io::Result<bool> {
         // A new console may have moved it. A journal that has been removed is still written, by whoever has it open.
         match regrow_nfs::open(&self.path) {
             Ok(file) => {
@@ -135,9 +154,7 @@ impl Reader {
         if self.read_record_at(self.offset)? {
             return Ok(true);
         }
-        if length == self.offset
-            || self.unsound_since.get_or_insert_with(Instant::now).elapsed() < self.patience
-        {
+        if length == self.offset || self.unsound_since.get_or_insert_with(Instant::now).elapsed() < patience {
             return Ok(false);
         }
         self.unsound_since = None;
@@ -189,8 +206,8 @@ impl Reader {
 }
 
 pub struct Writer {
-    file: BufWriter<File>,
-    /// Declared after `file`, so that it is released only once that has been flushed.
+    files: Vec<BufWriter<File>>,
+    /// Declared after `files`, so that it is released only once those have been flushed.
     pub lock: Lock,
     tag: u32,
     /// Where each stream ends.
@@ -203,12 +220,15 @@ impl Writer {
     /// `None` while another console is the writer. Otherwise `recall` is shown every entry so far.
     pub fn open(job: &Path, id: u64, mut recall: impl FnMut(StreamId, Entry)) -> io::Result<Option<Writer>> {
         let Some(lock) = Lock::take(job)? else { return Ok(None) };
-        let open = || OpenOptions::new().create(true).append(true).mode(0o600).open_fresh(job.join(JOURNAL));
-        if lock.has_predecessor() {
-            open()?;
-            move_journal(job, &lock)?;
+        let open = |name| OpenOptions::new().create(true).append(true).mode(0o600).open_fresh(job.join(name));
+        let mut files = Vec::new();
+        for name in COPIES {
+            if lock.has_predecessor() {
+                open(name)?;
+                move_journal(job, name, &lock)?;
+            }
+            files.push(BufWriter::with_capacity(BUFFER, open(name)?));
         }
-        let file = BufWriter::with_capacity(BUFFER, open()?);
         // Otherwise that may be the file of a later console.
         lock.confirm()?;
         let (mut reader, mut ends) = (Reader::new(job, id), BTreeMap::new());
@@ -221,7 +241,7 @@ impl Writer {
         let _ = std::fs::remove_file(job.join(UNSEEN));
         // Not every file system can sync a directory, and those that cannot have no need to.
         let _ = regrow_nfs::open(job).and_then(|directory| directory.sync_all());
-        Ok(Some(Writer { file, lock, tag: reader.tag, ends, is_carrying: false }))
+        Ok(Some(Writer { files, lock, tag: id as u32, ends, is_carrying: false }))
     }
 
     pub fn append(&mut self, stream: StreamId, entry: Entry) -> io::Result<()> {
@@ -234,8 +254,8 @@ impl Writer {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.file.flush()?;
-        self.file.get_ref().sync_data()?;
+        self.files.iter_mut().try_for_each(BufWriter::flush)?;
+        self.files.iter().try_for_each(|file| file.get_ref().sync_data())?;
         self.lock.confirm()
     }
 
@@ -249,12 +269,13 @@ impl Writer {
         crc.update(bytes);
         let words = [self.tag, (header.len() + bytes.len()) as u32, crc.finalize()].map(u32::to_le_bytes);
         // In one piece, so that a second writer cannot come between its parts.
-        self.file.write_all(&[words.as_flattened(), header, bytes].concat())
+        let record = [words.as_flattened(), header, bytes].concat();
+        self.files.iter_mut().try_for_each(|file| file.write_all(&record))
     }
 }
 
 /// An earlier console's append may land through NFS at any time. It goes to the old file, and this one's to a copy.
-fn move_journal(job: &Path, lock: &Lock) -> io::Result<()> {
+fn move_journal(job: &Path, name: &str, lock: &Lock) -> io::Result<()> {
     let mut copy = tempfile::NamedTempFile::with_prefix_in(DRAFT, job)?;
     let names = regrow_nfs::read_dir(job)?.collect::<io::Result<Vec<_>>>()?;
     // So may its rename, which fails once the draft has gone. A later console is sure to find this draft in turn.
@@ -267,9 +288,9 @@ fn move_journal(job: &Path, lock: &Lock) -> io::Result<()> {
             return Err(error);
         }
     }
-    io::copy(&mut regrow_nfs::open(job.join(JOURNAL))?, copy.as_file_mut())?;
+    io::copy(&mut regrow_nfs::open(job.join(name))?, copy.as_file_mut())?;
     copy.as_file().sync_data()?;
-    copy.persist(job.join(JOURNAL))?;
+    copy.persist(job.join(name))?;
     Ok(())
 }
 
@@ -284,7 +305,7 @@ pub fn is_unseen(job: &Path) -> io::Result<bool> {
 
 /// For a leg whose output has been carried over. If that fails, it only takes up room.
 pub fn remove_journal(job: &Path) {
-    let _ = std::fs::remove_file(job.join(JOURNAL));
+    COPIES.iter().for_each(|name| _ = std::fs::remove_file(job.join(name)));
 }
 
 #[cfg(test)]
@@ -325,12 +346,14 @@ mod tests {
         for torn in 1..=24 {
             let job = tempfile::tempdir().unwrap();
             write(job.path(), &[Entry::Bytes(b"whole"), Entry::Bytes(b"torn")]);
-            let file = OpenOptions::new().write(true).open(job.path().join(JOURNAL)).unwrap();
-            let length = file.metadata().unwrap().len();
-            file.set_len(length - torn).unwrap();
-            if torn % 2 == 0 {
-                // After a power cut, a file may have its length but not its bytes.
-                file.set_len(length).unwrap();
+            for name in COPIES {
+                let file = OpenOptions::new().write(true).open(job.path().join(name)).unwrap();
+                let length = file.metadata().unwrap().len();
+                file.set_len(length - torn).unwrap();
+                if torn % 2 == 0 {
+                    // After a power cut, a file may have its length but not its bytes.
+                    file.set_len(length).unwrap();
+                }
             }
             let mut reader = Reader::new(job.path(), ID);
             assert_eq!(next(&mut reader), Some((STREAM, Entry::Bytes(b"whole"))));
@@ -341,9 +364,9 @@ mod tests {
     }
 
     #[test]
-    fn any_wrong_bit_costs_its_own_record_and_no_more() {
+    fn any_wrong_bit_costs_nothing_in_one_copy_and_only_its_own_record_in_both() {
         let job = tempfile::tempdir().unwrap();
-        let path = job.path().join(JOURNAL);
+        let [path, spare] = COPIES.map(|name| job.path().join(name));
         let ends = [b"one", b"two", b"six"].map(|bytes| {
             write(job.path(), &[Entry::Bytes(bytes)]);
             path.metadata().unwrap().len() as usize
@@ -352,12 +375,15 @@ mod tests {
         for bit in 8 * ends[0]..8 * ends[1] {
             let mut bytes = sound.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            std::fs::write(&path, &bytes).unwrap();
-            let mut reader = Reader::new(job.path(), ID);
-            for entry in
-                [Entry::Bytes(b"one"), Entry::Gap(Mark::START.after(b"onetwo")), Entry::Bytes(b"six")]
+            let (two, gap) = (Entry::Bytes(b"two"), Entry::Gap(Mark::START.after(b"onetwo")));
+            for (first, second, middle) in
+                [(&bytes, &sound, two), (&sound, &bytes, two), (&bytes, &bytes, gap)]
             {
-                assert_eq!(next(&mut reader), Some((STREAM, entry)));
+                std::fs::write(&path, first).and(std::fs::write(&spare, second)).unwrap();
+                let mut reader = Reader::new(job.path(), ID);
+                for entry in [Entry::Bytes(b"one"), middle, Entry::Bytes(b"six")] {
+                    assert_eq!(next(&mut reader), Some((STREAM, entry)));
+                }
             }
         }
     }

@@ -296,6 +296,8 @@ fn a_damaged_journal_is_reported_and_kept() {
     let at = journal.windows(4).position(|bytes| bytes == b"two\n").unwrap();
     journal[at] ^= 1;
     std::fs::write(&path, &journal).unwrap();
+    assert_eq!(sandbox.run("regrow attach job").code, Some(0));
+    std::fs::write(sandbox.path("job/output.journal.spare"), &journal).unwrap();
     assert_lacks(&sandbox.run("regrow attach job"), "one\nsix\n", 4);
     assert_eq!(std::fs::read(&path).unwrap(), journal);
 }
