@@ -316,10 +316,8 @@ fn the_launcher_of_a_job_that_had_finished_unseen_cannot_harm_the_resumed_one() 
     job.resume("--machines 5").end_leg(0);
 }
 
-/// A known issue. The launcher does not ask for that lock.
 #[test]
-#[should_panic(expected = "the records that the resume needs are gone")]
-fn known_issue_a_launcher_that_ends_frees_the_records_of_a_resume_that_has_yet_to_begin() {
+fn a_launcher_that_ends_keeps_the_records_of_a_resume_that_has_yet_to_begin() {
     let mut job = Job::run(ARCHIVED, &Program::new("files.c", "0"));
     job.wait_for_file("out/shared").wait_for_archive();
     // Records that outlive every archive of this test.

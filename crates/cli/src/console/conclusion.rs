@@ -80,7 +80,10 @@ impl Console {
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
+            // A resume that has not seen this end may be about to begin a leg.
+            let lock = self.job.lock_for_resuming();
             match self.job.is_superseded() {
+                Ok(false) if matches!(lock, Ok(None)) => {}
                 Ok(false) => _ = regrow_undo::Undo::in_job(self.job.path()).forget_all(),
                 Ok(true) => {
                     let path = self.job.path().display();
