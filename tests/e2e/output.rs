@@ -247,3 +247,17 @@ fn stderr_lacks_no_line_of_successors_whose_predecessors_wrote_other_lines_and_l
         assert_eq!(stderr.matches("backtrace, frame").count(), 20, "{stderr}");
     }
 }
+
+#[test]
+fn what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay() {
+    let mut job = Job::init("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("last_complaint.c", ""));
+    job.tell("gate").start_nodes(5).wait_for_file("heard");
+    std::fs::remove_file(job.path("gate")).unwrap();
+    let (aborter, machine) = (job.process_of(0), job.status().ranks[1].machine.clone().unwrap());
+    job.kill_machines(&[&machine]).wait_to_see("the restart", |it| it.ranks[1].incarnation > 0);
+    job.tell("abort").wait("the abort", |_| (!aborter.is_alive()).then_some(()));
+    // Time for the job to end too soon.
+    job.comes_within(4, |job| job.has_ended());
+    job.tell("gate").attach();
+    assert_eq!(job.end_leg(3)[0], "the tide has blown up\n");
+}
