@@ -99,6 +99,8 @@ pub enum Kind {
 struct Name {
     kind: Kind,
     disk: u32,
+    /// The computer that changed it.
+    host: u32,
     /// The job has made it, and has had it on no other disk. So its removal leaves nothing to remember.
     is_new: bool,
     /// The leg and the stamp.
@@ -319,14 +321,20 @@ impl Lists {
             return Ok(());
         }
         self.keep_through_reboot(computer, first_cut, is_users)?;
-        if is_users { Ok(()) } else { self.list_what_is_gone(first_cut) }
+        if !is_users {
+            // A batch system may clear a computer's disks between allocations.
+            return self.list_what_is_gone(first_cut, |name| name.disk == self.viewer.host);
+        }
+        // The job directory may have come from another computer without all that was beside it.
+        self.list_what_is_gone(first_cut, |name| {
+            name.disk == BESIDE_JOB && self.computers.get(&name.host).is_some_and(|&it| it != computer)
+        })
     }
 
-    /// A batch system may clear a computer's disks between allocations.
-    fn list_what_is_gone(&self, cut: u64) -> Result<()> {
-        let Viewer { leg, host, .. } = self.viewer;
+    fn list_what_is_gone(&self, cut: u64, is_missed: impl Fn(&Name) -> bool) -> Result<()> {
+        let leg = self.viewer.leg;
         let left =
-            self.own.iter().filter(|(_, it)| it.disk == host && it.order.0 < leg && it.kind != Kind::Removed);
+            self.own.iter().filter(|(_, it)| is_missed(it) && it.order.0 < leg && it.kind != Kind::Removed);
         left.filter(|(path, _)| !exists(path)).try_for_each(|(path, _)| self.list(path, Change::Gone, cut))
     }
 
@@ -446,7 +454,7 @@ impl Lists {
                     |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
                 let disk =
                     if disk == BESIDE_JOB && self.mounts.values().any(is_unshared) { host } else { disk };
-                let name = Name { kind: Kind::File, disk, is_new: false, order, seconds };
+                let name = Name { kind: Kind::File, disk, host, is_new: false, order, seconds };
                 let (other, is_here) =
                     (if is_own { &mut self.foreign } else { &mut self.own }, host == self.viewer.host);
                 let mut is_mixed = false;

@@ -328,10 +328,7 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
 }
 
 fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) -> Result<()> {
-    // On loopback, all that is beside the job directory is taken to go wherever that goes.
-    for (path, change) in
-        changes.into_iter().filter(|(path, _)| board.has_real_address() || !viewer(board).is_beside_job(path))
-    {
+    for (path, change) in changes {
         super::require_own_directory()?;
         board.note_own_disk_in_use();
         with_lists(board, |lists| {
