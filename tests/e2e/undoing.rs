@@ -390,7 +390,7 @@ fn another_jobs_line_is_still_noticed_after_a_command_that_was_not_found() {
 }
 
 #[test]
-fn a_log_that_ranks_share_with_the_resume_loses_no_line() {
+fn a_log_that_ranks_share_with_the_resume_loses_only_their_later_lines() {
     let job = cut_after_command("echo own >>data");
     let mut log = fs::OpenOptions::new().append(true).open(job.path("data")).unwrap();
     log.write_all(b"the scheduler's\n").unwrap();
@@ -398,7 +398,7 @@ fn a_log_that_ranks_share_with_the_resume_loses_no_line() {
     resume.args(["resume", "--no-start"]).arg(job.path("job")).stderr(log);
     assert!(resume.status().unwrap().success());
     let log = fs::read_to_string(job.path("data")).unwrap();
-    assert!(log.starts_with("old\nown\nthe scheduler's\n") && log.contains("data whole"), "{log}");
+    assert!(log.starts_with("old\nthe scheduler's\nregrow: ") && !log.contains("\nown\n"), "{log}");
 }
 
 /// `after_archive.c` has been stopped before it is told to `go`. Its `data` is 16 MiB of zeroes.

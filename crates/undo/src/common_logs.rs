@@ -32,12 +32,17 @@ pub(crate) struct Append {
     after: u64,
     pub len: usize,
     first: Option<u8>,
-    digest: u64,
+    /// `None` if the bytes are not known, but begin just there.
+    digest: Option<u64>,
 }
 
 impl Append {
     pub fn of(bytes: &[u8], after: u64) -> Append {
-        Append { after, len: bytes.len(), first: bytes.first().copied(), digest: xxh3_64(bytes) }
+        Append { after, len: bytes.len(), first: bytes.first().copied(), digest: Some(xxh3_64(bytes)) }
+    }
+
+    pub fn at(range: std::ops::Range<u64>) -> Append {
+        Append { after: range.start, len: (range.end - range.start) as usize, first: None, digest: None }
     }
 }
 
@@ -78,7 +83,18 @@ pub(crate) fn take_out(path: &Path, start: u64, appends: &[Append]) -> io::Resul
     let (mut is_jobs, mut appends) = (vec![false; end.len()], appends.to_vec());
     // A stable sort keeps the order of one process's appends, if the length that it saw was stale.
     appends.sort_by_key(|it| it.after);
+    // The last of a run may never have been made. What others have printed in its place would seldom end just there.
+    let mut next = end.len();
+    for placed in appends.iter().rev().filter(|it| it.digest.is_none()) {
+        let [from, to] =
+            [placed.after, placed.after + placed.len as u64].map(|it| it.saturating_sub(start) as usize);
+        if to == next || end.get(..to).is_some_and(|it| it.ends_with(b"\n")) {
+            is_jobs[from..to].fill(true);
+            next = from;
+        }
+    }
     for Append { after, len, first, digest } in appends {
+        let Some(digest) = digest else { continue };
         let mut places = (after.saturating_sub(start) as usize..(end.len() + 1).saturating_sub(len))
             .map(|at| at..at + len);
         let place = places.find(|it| {

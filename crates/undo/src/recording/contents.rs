@@ -49,6 +49,9 @@ impl UndoRecorder {
 
     /// The bytes in `range` are about to change or go, with this effect on the `length`.
     pub fn before_changing(&mut self, file: BorrowedFd, range: Range<u64>, length: Length) -> Result<()> {
+        if length == Length::AtLeast(range.end) && !range.is_empty() {
+            self.note_in_log(file, |_| crate::common_logs::Append::at(range.clone()))?;
+        }
         let mut is_kept = |device| {
             let volume = *self.volumes.get(&device)?;
             let id = volume.identify(file).ok()?;

@@ -1,7 +1,7 @@
 //! Tells the job's share of a file's length, or of a new directory, from what somebody else has added.
 //!
 //! ```text
-//! SHELF/marks/FILE.TOKEN.120.0.0.9.false.true.share one process's [`Share`]. It renames this before it adds to that
+//! SHELF/marks/FILE.TOKEN.120.0.0.9.129.false.true.share one process's [`Share`]. It renames this before it adds to that
 //! SHELF/marks/FILE.STATE.cut                   a link to how many bytes are cut off the file, which has this [`state`]
 //! SHELF/marks/FILE.120.remade                  a roll-back has made the file again, with 120 bytes
 //! SHELF/marks/FILE.PID.120.loading             the dynamic loader may have written to it, unseen, since it had 120 bytes
@@ -66,6 +66,8 @@ pub struct Share {
     reach: u64,
     /// The least length that it saw.
     least: u64,
+    /// Where the file ended after its latest addition, by the length that it saw.
+    end: u64,
     has_truncated: bool,
     /// Each write began at the length that it saw. Otherwise that may have been stale, and `grown` misses what was refilled.
     is_in_order: bool,
@@ -80,6 +82,7 @@ impl Default for Share {
             grown: 0,
             reach: 0,
             least: u64::MAX,
+            end: 0,
             has_truncated: false,
             is_in_order: true,
             cut_to: None,
@@ -98,7 +101,9 @@ impl Share {
         }
         match length {
             Length::Same => {}
-            Length::Plus(more) => self.appended = self.appended.saturating_add(more),
+            Length::Plus(more) => {
+                (self.appended, self.end) = (self.appended.saturating_add(more), seen.saturating_add(more));
+            }
             // Rounding spares a large file that is rewritten in place a mark for each write.
             Length::AtLeast(end) if (BLOCK..=seen).contains(&end) && end > self.reach => {
                 self.reach = end.next_power_of_two().min(seen);
@@ -106,6 +111,7 @@ impl Share {
             Length::AtLeast(end) | Length::Exactly(end) => {
                 self.grown = self.grown.saturating_add(end.saturating_sub(seen));
                 self.reach = self.reach.max(end);
+                self.end = self.end.max(if end > seen { end } else { 0 });
                 self.cut_to = (length == Length::Exactly(end)).then_some(end);
                 self.has_truncated |= self.cut_to.is_some();
             }
@@ -118,6 +124,7 @@ impl Share {
         self.grown = self.grown.saturating_add(other.grown);
         self.reach = self.reach.max(other.reach);
         self.least = self.least.min(other.least);
+        self.end = self.end.max(other.end);
         self.has_truncated |= other.has_truncated;
         self.is_in_order &= other.is_in_order;
     }
@@ -134,23 +141,31 @@ impl Share {
     }
 
     pub fn is_within_appends(self, len: u64) -> bool {
-        self.appended <= len && self.grown == 0 && !self.has_truncated
+        self.appended.saturating_add(self.grown) <= len && !self.has_truncated
+    }
+
+    /// All that the job has added to a file of `old` bytes, if nobody else's came before or between.
+    pub fn unbroken(self, old: u64) -> Option<Range<u64>> {
+        let added = self.appended.saturating_add(self.grown);
+        (!self.has_truncated && old.saturating_add(added) == self.end).then_some(old..self.end)
     }
 
     fn name(self, token: Key) -> String {
-        let Share { appended, grown, reach, least, has_truncated, is_in_order, .. } = self;
-        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{has_truncated}.{is_in_order}.{SHARE}")
+        let Share { appended, grown, reach, least, end, has_truncated, is_in_order, .. } = self;
+        format!("{token:032x}.{appended}.{grown}.{reach}.{least}.{end}.{has_truncated}.{is_in_order}.{SHARE}")
     }
 
     pub fn parse(fields: &[&str]) -> Option<Share> {
-        let &[appended, grown, reach, least, has_truncated, is_in_order] = fields else { return None };
-        let [appended, grown, reach, least] = [appended, grown, reach, least].map(|it| it.parse().ok());
+        let &[appended, grown, reach, least, end, has_truncated, is_in_order] = fields else { return None };
+        let [appended, grown, reach, least, end] =
+            [appended, grown, reach, least, end].map(|it| it.parse().ok());
         let has_truncated = has_truncated.parse().ok()?;
         Some(Share {
             appended: appended?,
             grown: grown?,
             reach: reach?,
             least: least?,
+            end: end?,
             has_truncated,
             is_in_order: is_in_order.parse().ok()?,
             cut_to: None,
@@ -187,6 +202,11 @@ fn cached_len(file: BorrowedFd) -> Result<u64> {
 impl UndoRecorder {
     /// `bytes` are about to be appended. It comes before the other records of that, and matters for a [common log](crate::common_logs).
     pub fn before_logging(&mut self, file: BorrowedFd, bytes: impl FnOnce() -> Vec<u8>) -> Result<()> {
+        self.note_in_log(file, |len| Append::of(&bytes(), len))
+    }
+
+    /// `append` is given the file's length.
+    pub(super) fn note_in_log(&mut self, file: BorrowedFd, append: impl FnOnce(u64) -> Append) -> Result<()> {
         if self.common_logs.as_ref().is_some_and(|logs| logs.is_empty()) {
             return Ok(());
         }
@@ -198,7 +218,7 @@ impl UndoRecorder {
         let Some(&id) = logs.find(|&&it| it.inode == inode && FileId::of(file) == Ok(it)) else {
             return Ok(());
         };
-        let entry = frame(&Append::of(&bytes(), cached_len(file)?));
+        let entry = frame(&append(cached_len(file)?));
         self.durably(|recorder| {
             // Appends from two clients of NFS can overlap.
             let path = recorder

@@ -159,7 +159,7 @@ impl Past {
     }
 
     /// Sets the [common `logs`](crate::common_logs) apart that both the job and others have added to. One stays whole if
-    /// the job's part is not known, as when no launcher had printed there before this resume.
+    /// the job's part is not known: others' lines are among the job's, and no launcher had printed there before this resume.
     pub fn set_logs_apart(&mut self, logs: &BTreeSet<FileId>) {
         let is_log = |file: &super::past::File| {
             let (id, path) = (file.original.id.file, &file.original.path);
@@ -172,8 +172,13 @@ impl Past {
         for id in Vec::from_iter(self.files.values().filter(|it| is_log(it)).map(|it| it.original.id)) {
             let original = self.files.remove(&id).expect("it was listed").original;
             let path = as_path(&original.path).into();
-            match self.shares.appends_to(id.file) {
-                Some(appends) => _ = self.common_logs.insert(path, (original.len, appends.to_vec())),
+            let unbroken = || {
+                Some(vec![Append::at(
+                    self.shares.lengths.get(&key_of_share(id.file))?.unbroken(original.len)?,
+                )])
+            };
+            match self.shares.appends_to(id.file).map(Vec::from).or_else(unbroken) {
+                Some(appends) => _ = self.common_logs.insert(path, (original.len, appends)),
                 None => _ = self.spared.insert(path),
             }
         }
