@@ -94,6 +94,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Archives](archives.md) | what ranks do after their captures is held until all have captured; each resume is a leg with its own key |
 | [Absent ranks](absent-ranks.md) | a cut passes a rank that is computing, which is isolated until it captures; vaults keep long tails once |
 | [Undoing files](undoing-files.md) | the first record of how a thing was at the cut stands, so records need no order; and recording only reads, so no program can see it |
+| [Which bytes a resume puts back](the-jobs-own-bytes.md) | records for a few writes, and marks for runs of many |
 | [What a resume may remove](what-a-resume-may-remove.md) | only bytes that the job has counted; a copy only from a stop; older formats go to their kept build |
 | [Resuming under another kernel](kernel-upgrades.md) | the old vdso's functions lead to the new one's |
 | [Kept code](kept-code.md) | ranks map only copies in the job directory, and the kept loader asks the daemon for each |
@@ -531,6 +532,18 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A resume left write-protected inputs writable](bugs/resume-races-for-write-protected-inputs.md) | one rank took another's lifted mode for the true one |
 | [A backup that was unpacked over its job lost records](bugs/backup-unpacked-over-the-job-loses-records.md) | the later archive stayed beside the older files |
 | [Restored output never resumed](bugs/restored-output-never-resumes.md) | only a copy of the job directory made files count as copies |
+| [A resume took back an edit beside the job's bytes](bugs/resume-takes-back-an-edit-beside-the-jobs-bytes.md) | old bytes went back a MiB at a time |
+| [A plain resume needed room for a third copy](bugs/plain-resume-needs-room-for-a-third-copy.md) | any byte might have been an edit |
+| [A truncation that was never made was blamed on an outsider](bugs/unmade-truncation-is-blamed-on-an-outsider.md) | its mark outlived its cut |
+| [An outdated job directory passed for current](bugs/outdated-job-directory-passes-for-current.md) | only its own times showed its age |
+| [Absolute paths led into a sibling run](bugs/absolute-paths-lead-into-a-sibling-run.md) | only what was open followed a move |
+| [A resumed job had no TMPDIR if its first could not be made](bugs/tmpdir-that-cannot-be-made.md) | its path could lead nowhere else |
+| [A job with no hosts did not miss its files on another computer](bugs/job-with-no-hosts-misses-no-files.md) | changes beside the job directory were not listed |
+| [A cut-off resume's last call could land unnoticed](bugs/cut-off-resumes-last-call.md) | a resume left no trace of being at work |
+| [One damaged file lost printed lines](bugs/output-has-one-copy.md) | the journal had one copy |
+| [An abort during a recovery lost printed lines](bugs/abort-during-a-recovery-loses-lines.md) | the job ended before the replay |
+| [A stdin that had not come at a stop never came](bugs/late-stdin-never-comes-after-a-resume.md) | only the first launcher could store it |
+| [A resume repeated lines in its own log](bugs/resume-repeats-lines-in-its-own-log.md) | only appends to a launcher's log were noted |
 | [Another run passed for a copy](bugs/sibling-run-passes-for-a-copy.md) | names and lengths were taken as proof |
 | [A partial copy with subdirectories was passed over](bugs/partial-copy-with-subdirectories-writes-into-the-original.md) | only the top of the directory was looked at |
 | [A restore that had lacked a log never resumed](bugs/restore-that-lacked-a-log-never-resumes.md) | the first resume began a leg where it should have refused |

@@ -13,11 +13,11 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 
 ## There was no time
 
-- A job with no hosts that is resumed on another computer.
+- Lines that are lost with a machine just before an abort, a late stdin whose launcher dies, and a `TMPDIR` that only other computers cannot make.
 - Appends and mapped pages from several machines on NFS, a lost machine's lock on NFS 3, and the wait of 90 s on NFS 4. These need the emulated computer.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - A static program in a short outage.
-- The last call of a resume that is cut off, and a large output that is restored without the job directory.
+- An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
 - Packets that are played back, and metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.

@@ -17,10 +17,10 @@ It frees them only if it can see that there is no later leg. If there is one, it
 
 If the job directory cannot be read at that moment, the records stay and take up room.
 
-## Still open
+## A resume that has yet to begin
 
-A second independent tester paused a resume after it had judged the job, and before it had begun its leg. The old launcher then still deleted the records. The results stay whole, and its code of 0 is right, but the new leg can never start.
-Unaided, that moment lasts under 0.3 s. To leave the records while that lock is held would let the resume take back results that the launcher had reported, so that was not done. `archives::nor_can_it_harm_a_resume_that_has_yet_to_begin_its_leg` is expected to fail.
+A second independent tester paused a resume after it had judged the job, and before it had begun its leg. The old launcher still deleted the records, and the new leg could never start.
+It now waits up to 20 s for that resume's lock. If that stays held, it keeps the records and exits with 1, since the results that it would report may be taken back. `archives::a_launcher_that_ends_keeps_the_records_of_a_resume_that_has_yet_to_begin` shows that.
 
 ## Test
 

@@ -10,7 +10,7 @@ const COPY: &str = "mkdir original && mv job out original && cp -a original/job 
 const RESTORE: &str = "tar cf backup job out && rm -r job out && tar xf backup";
 const NOT_AT_ITS_PATH: &str = "had been renamed or replaced while the job had it open";
 
-fn shell(job: &Job, line: &str) {
+pub fn shell(job: &Job, line: &str) {
     succeed(Command::new("sh").args(["-c", line]).current_dir(job.path(".")));
 }
 
@@ -390,13 +390,20 @@ fn another_runs_directory_is_not_taken_for_one_that_is_gone() {
     assert_eq!(job.stop().read("out/run/mark"), "ended\n");
 }
 
-/// A known issue. Only the directory's times show that it has been away, and a new name in it hides that.
 #[test]
-#[should_panic(expected = "the outdated original passes its check")]
-fn known_issue_an_original_that_returns_after_its_copy_has_run_passes_once_it_has_been_reported_on() {
+fn an_original_that_returns_after_its_copy_has_run_is_refused_though_it_has_been_reported_on() {
     let mut job = resumed_after("mv job original && cp -a original job", &doing("own"));
     job.wait_for_growth("out/log1").stop_with_archive();
     shell(&job, "rm -r job && mv original job");
     job.regrow("report job");
-    assert!(job.command("resume job --check").0 == 2, "the outdated original passes its check");
+    job.assert_refuses("resume job --check", "older than the program's files");
+}
+
+#[test]
+fn an_original_may_return_with_its_files_after_its_copy_has_run_over_copies() {
+    let mut job = resumed_after(COPY, &doing("own"));
+    job.wait_for_growth("out/log1").stop_with_archive();
+    shell(&job, "rm -r job out && mv original/job original/out .");
+    job.resume("").wait_for_growth("out/log0");
+    end(job);
 }

@@ -214,11 +214,14 @@ fn give_up_stdin(job: &Job, reason: &str) {
 }
 
 #[test]
-#[should_panic(expected = "it reads its stdin, which is lost")]
-fn known_issue_stdin_that_had_not_come_at_a_stop_may_come_after_the_resume() {
+fn stdin_that_had_not_come_at_a_stop_may_come_after_the_resume_and_none_is_not_taken_for_it() {
     let (mut job, pipe) = Job::run_with_pipe(THREE, &Program::new("late_input.c", "itself"));
     job.wait_for_line("started").stop_with_archive();
     drop(pipe);
-    job.resume("--machines 3");
-    job.stop_or_report();
+    assert!(job.resume("").end_leg(70)[1].contains("the resume was given none"));
+    let (reader, mut pipe) = std::io::pipe().unwrap();
+    job.resume_with(|it| it.stdin(reader));
+    pipe.write_all(b"1 2 3\n").unwrap();
+    drop(pipe);
+    assert_eq!(job.finish().stdout, "sum 6\n");
 }

@@ -3,6 +3,7 @@
 mod absent;
 mod archives;
 mod batch;
+mod between_legs;
 mod binding;
 mod blocks;
 mod builds;

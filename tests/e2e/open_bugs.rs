@@ -8,9 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 use std::process::Command;
 
-const ONE: &str = "-n 1 --checkpoint-every 1h";
+pub const ONE: &str = "-n 1 --checkpoint-every 1h";
 
-fn after_errand(options: &str, errand: &str) -> Job {
+pub fn after_errand(options: &str, errand: &str) -> Job {
     let mut job = Job::run(options, &Program::new("errands.c", ""));
     give_errand(&job, 0, errand);
     job.wait_for_line("done 0");
@@ -18,7 +18,7 @@ fn after_errand(options: &str, errand: &str) -> Job {
 }
 
 /// Its archive was made between the two errands.
-fn crashed_after(archived: &str, later: &str, meanwhile: impl FnOnce(&Job)) -> Job {
+pub fn crashed_after(archived: &str, later: &str, meanwhile: impl FnOnce(&Job)) -> Job {
     let mut job = after_errand(ONE, archived);
     job.stop_with_archive();
     meanwhile(&job);
@@ -61,16 +61,6 @@ fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_
 }
 
 #[test]
-#[should_panic(expected = "output is missing here")]
-fn known_issue_output_outlives_the_loss_of_one_file() {
-    let mut job = after_errand("-n 1 --machines 5", "true");
-    job.stop_with_archive();
-    fs::remove_file(job.path("job/output.journal")).unwrap();
-    job.resume("").status();
-    assert_eq!(job.stop_or_report().with_whole_output().stdout, "done 0\n");
-}
-
-#[test]
 #[should_panic(expected = "anyone may swap the job's directory")]
 fn known_issue_a_job_directory_that_others_may_rename_is_refused() {
     let job = Job::init("-n 1", &Program::new("errands.c", ""));
@@ -95,22 +85,6 @@ fn known_issue_a_job_that_has_submitted_another_since_its_archive_can_be_resumed
     let (code, stderr) =
         crashed_after("cp /bin/true sbatch", "./sbatch", |_| ()).command("resume job --check");
     assert_eq!(code, 0, "{stderr}");
-}
-
-#[test]
-#[should_panic(expected = "the resumed job has no TMPDIR")]
-fn known_issue_a_resumed_job_has_a_tmpdir_though_its_first_cannot_be_made() {
-    let node = tempfile::tempdir().unwrap();
-    let allocation = node.path().join("allocation");
-    fs::create_dir_all(allocation.join("tmp")).unwrap();
-    let mut job =
-        after_errand(&format!("{ONE} --env TMPDIR={}/tmp", allocation.display()), "test -d $TMPDIR");
-    job.stop_with_archive();
-    fs::remove_dir_all(&allocation).unwrap();
-    fs::write(&allocation, "").unwrap();
-    give_errand(&job, 1, "test -d $TMPDIR || touch missing");
-    resume_past_its_errands(&mut job);
-    assert!(!job.stop().file("missing").exists(), "the resumed job has no TMPDIR");
 }
 
 #[test]

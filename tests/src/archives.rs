@@ -115,6 +115,13 @@ impl Job {
         self.resume_by(self.workspace.regrow(&format!("resume job {options}")))
     }
 
+    /// The same, with a command that is changed first.
+    pub fn resume_with(&mut self, change: impl FnOnce(&mut Command) -> &mut Command) -> &mut Job {
+        let mut resume = self.workspace.regrow("resume job");
+        change(&mut resume);
+        self.resume_by(resume)
+    }
+
     pub(crate) fn resume_by(&mut self, mut resume: Command) -> &mut Job {
         assert!(self.console.is_none(), "a console is attached already");
         // An old console may still have them open.

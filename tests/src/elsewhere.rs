@@ -11,6 +11,15 @@ impl Job {
         self.resume_by(command)
     }
 
+    /// Like `resume`, with another boot id and another name.
+    pub fn resume_on_another_computer(&mut self, options: &str) -> &mut Job {
+        let mut command = self.workspace.command(repository().join("tests/programs/elsewhere.sh"));
+        command.args(["0", "unshare", "--uts", "sh", "-c", r#"hostname other$$ && exec "$@""#, "sh"]);
+        command.arg(self.workspace.build.join("bin/regrow")).args(["resume", "job"]);
+        command.args(options.split_whitespace());
+        self.resume_by(command)
+    }
+
     /// Like `resume`, as if the kernel had been upgraded: every process has a vdso that lacks this alias.
     pub fn resume_after_upgrade(&mut self, alias: &str) -> &mut Job {
         let mut command = self.workspace.regrow("resume job");

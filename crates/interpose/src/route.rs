@@ -218,6 +218,8 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind, Kind::Variant) {
         return Routed::Answered(variants::answer(call));
     }
+    let mut moved_paths = Vec::new();
+    let call = undoing::moved::follow(call, &mut moved_paths);
     if let Some(result) = crate::last_words::before_call(call) {
         return Routed::Answered(result);
     }
@@ -309,7 +311,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if let Some(file_call) = file_call {
         result = Some(file_call.finish(result));
     }
-    if pass.is_some() {
+    if pass.is_some() || !moved_paths.is_empty() {
         result.get_or_insert_with(|| call.execute());
     }
     undoing::times::show_to_others(call, identity::finish(call, result))

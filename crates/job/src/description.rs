@@ -149,6 +149,19 @@ impl Description {
         self.environment.iter().chain(&program.variables).map(|(name, value)| (&**name, &**value)).collect()
     }
 
+    /// What the program's environment names for temporary files, each with the mark which shows that a rank has had it.
+    pub fn temporary_directories<'a>(
+        &'a self,
+        program: &'a Program,
+    ) -> impl Iterator<Item = (&'a std::path::Path, PathBuf)> {
+        self.environment_of(program).into_iter().filter_map(|(name, path)| {
+            let is_temporary = name.ends_with("TMPDIR") || matches!(name, "TMP" | "TEMP");
+            let home = self.home.as_ref().filter(|_| is_temporary && path.starts_with('/'))?;
+            let digest = xxhash_rust::xxh3::xxh3_64(path.as_bytes());
+            Some((path.as_ref(), home.join(format!("temporary/{digest:016x}"))))
+        })
+    }
+
     /// The first field that no command could have written.
     pub(crate) fn impossible_field(&self) -> Option<&'static str> {
         let is_time = |time: Duration| !time.is_zero() && time <= LONGEST_TIME;

@@ -18,6 +18,10 @@ pub(crate) const LEGS: &str = "legs";
 /// A leg has this file until the program's files have been put back.
 const UNREADY: &str = "unready";
 pub(crate) const LOCK: &str = "resume.lock";
+/// Begins the name of a leg's note that a resume on some computer is putting files back.
+const PUTTING_BACK: &str = "putting-back-on-";
+/// Has such a note, by that computer's name, once another resume has taken over.
+const CUT_OFF: &str = "cut-off-resumes";
 pub(crate) const DRAFT: &str = ".draft";
 
 /// What a leg after the first goes on from.
@@ -48,6 +52,17 @@ pub(crate) fn latest(job: &Path) -> io::Result<u32> {
 
 pub(crate) fn path(job: &Path, leg: u32) -> PathBuf {
     if leg == 0 { job.to_owned() } else { job.join(LEGS).join(leg.to_string()) }
+}
+
+fn this_computer() -> String {
+    String::from_utf8_lossy(&regrow_nfs::this_computer()).into()
+}
+
+fn names_in(directory: &Path) -> io::Result<Vec<String>> {
+    match regrow_nfs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+    }
 }
 
 /// Asks whether a leg is still the job's latest, without allocating. So a handler of a signal can use it.
@@ -98,6 +113,36 @@ impl JobDir {
         fs::remove_file(self.leg_path().join(UNREADY))
             .and_then(|()| files::sync_directory(self.leg_path()))
             .map_err(Error::io("write in", self.leg_path()))
+    }
+
+    /// Notes that this computer is about to put files back. Remove the note, whose path this gives, once no call is under way.
+    pub fn note_putting_back(&self) -> Result<PathBuf, Error> {
+        let name = format!("{PUTTING_BACK}{}", this_computer());
+        files::publish(self.leg_path(), &name, b"").map_err(Error::io("write in", self.leg_path()))?;
+        Ok(self.leg_path().join(name))
+    }
+
+    /// Call before the files are put back. An earlier resume that has left its note may have a call under way, which nothing
+    /// can fence. But one of this computer's would have arrived by now.
+    pub fn list_cut_off_resumes(&self) -> Result<(), Error> {
+        let list = self.path().join(CUT_OFF);
+        let gather = || {
+            for leg in 1..self.leg() {
+                for name in names_in(&self.path_of_leg(leg))? {
+                    let Some(computer) = name.strip_prefix(PUTTING_BACK) else { continue };
+                    files::publish(&list, computer, b"")?;
+                    let _ = fs::remove_file(self.path_of_leg(leg).join(name));
+                }
+            }
+            let _ = fs::remove_file(list.join(this_computer()));
+            io::Result::Ok(())
+        };
+        gather().map_err(Error::io("write in", self.path()))
+    }
+
+    /// The computers whose resumes may still change a file.
+    pub fn cut_off_resumes(&self) -> io::Result<Vec<String>> {
+        names_in(&self.path().join(CUT_OFF))
     }
 
     /// The directory of this leg or another.

@@ -7,21 +7,12 @@
 use crate::blocking::Blocking;
 use regrow_job::Description;
 use regrow_protocol::Rank;
+use regrow_undo::Undo;
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
-
-/// What the rank's environment names for temporary files, each with its mark.
-fn named(job: &Description, rank: Rank) -> impl Iterator<Item = (&Path, PathBuf)> {
-    job.environment_of(job.program_of(rank)).into_iter().filter_map(|(name, path)| {
-        let is_temporary = name.ends_with("TMPDIR") || matches!(name, "TMP" | "TEMP");
-        let home = job.home.as_ref().filter(|_| is_temporary && path.starts_with('/'))?;
-        Some((Path::new(path), home.join(format!("temporary/{:08x}", crc32fast::hash(path.as_bytes())))))
-    })
-}
 
 pub fn mark_directories(job: &Description, rank: Rank, _: &Blocking) {
-    for (path, mark) in named(job, rank).filter(|(path, _)| path.is_dir()) {
+    for (path, mark) in job.temporary_directories(job.program_of(rank)).filter(|(path, _)| path.is_dir()) {
         let _ = mark.parent().map(regrow_undo::directory::make);
         if let Err(cause) = File::create(mark) {
             tracing::warn!("cannot note that rank {rank} has had {}: {cause}", path.display());
@@ -30,7 +21,10 @@ pub fn mark_directories(job: &Description, rank: Rank, _: &Blocking) {
 }
 
 pub fn make_directories(job: &Description, rank: Rank, _: &Blocking) {
-    for (path, _) in named(job, rank).filter(|(path, mark)| !path.is_dir() && File::open(mark).is_ok()) {
+    let named = job.temporary_directories(job.program_of(rank));
+    for (path, _) in named.filter(|(path, mark)| !path.is_dir() && File::open(mark).is_ok()) {
+        let moves = job.home.as_ref().and_then(|home| Undo::in_job(home).moves().ok());
+        let path = &moves.unwrap_or_default().of(path);
         if let Err(cause) = DirBuilder::new().recursive(true).mode(0o700).create(path) {
             tracing::warn!("cannot make {} for the temporary files of rank {rank}: {cause}", path.display());
         }

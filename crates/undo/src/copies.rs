@@ -4,6 +4,8 @@
 //! a rank had open was at its path once all ranks stood still. A stop looks at that, and a resume of the copy then tells
 //! the ranks which file is whose.
 
+pub mod moved;
+pub(crate) mod outdated;
 mod restored;
 
 use crate::identity::FileId;
@@ -40,7 +42,10 @@ pub struct OpenFile {
     pub(crate) locks: Vec<HeldLock>,
     /// If the capture has just found it at that path: in which [`mount_namespace`].
     pub(crate) found_in: Option<u64>,
+    is_writable: bool,
     at_cut: AtCut,
+    /// If the job went on: what was seen soon after the cut.
+    after_cut: AtCut,
     /// The seconds of its time of modification at a stop.
     modified: Option<i64>,
     /// Of all that it held at a stop, if that was little.
@@ -83,12 +88,22 @@ impl OpenFile {
             found_in: None,
             modified: None,
             digest: None,
+            is_writable: false,
             at_cut: AtCut::Unknown,
+            after_cut: AtCut::Unknown,
         }
     }
 
     pub fn locked(self, locks: Vec<HeldLock>) -> OpenFile {
         OpenFile { locks, ..self }
+    }
+
+    pub fn writable(self, is_writable: bool) -> OpenFile {
+        OpenFile { is_writable, ..self }
+    }
+
+    fn is_output(&self) -> bool {
+        self.is_writable && self.needed.is_some_and(|it| it.input.is_none())
     }
 
     pub fn just_found(self, is: bool) -> OpenFile {
@@ -144,14 +159,19 @@ impl Undo {
         let status = |file: &OpenFile| {
             let Some(seen) = look(&file.path)? else { return Ok(None) };
             let is_same = self.stands_for(FileId::of(seen.file.as_fd())?, file.id);
-            let status = if seen.kind.is_file() { seen.true_status()? } else { seen.status()? };
+            let status = if seen.kind.is_file() && (stops || file.is_output()) {
+                seen.true_status()?
+            } else {
+                seen.status()?
+            };
             io::Result::Ok(status.filter(|_| is_same))
         };
         let look_at = |file: &OpenFile| {
             let path = as_path(&file.path);
             let path = path.strip_prefix(&job).unwrap_or(path).as_os_str().as_bytes().to_vec();
             if !stops {
-                return Ok(OpenFile { path, ..file.clone() });
+                let after_cut = status(file).ok().flatten().as_ref().map_or(AtCut::Unknown, AtCut::of);
+                return Ok(OpenFile { path, after_cut, ..file.clone() });
             }
             let status = status(file)?;
             let at_cut = status.as_ref().map_or(AtCut::Elsewhere, AtCut::of);
@@ -262,7 +282,9 @@ impl Undo {
         if !doubts.is_empty() {
             return Err(Error::Copy(doubts));
         }
-        // Others may add to a stopped job's logs. But while its directory was away, that may have been a copy of the job.
+        self.check_outputs(cut, &known)?;
+        // Others may add to a stopped job's logs. But while its directory was away, that may have been a copy of the job,
+        // on a file system that takes no stamps.
         if self.was_moved() && self.is_at_stop(cut, files, since)? {
             let others = self.find_copies(&known)?.0;
             known.retain(|it| {

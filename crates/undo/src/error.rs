@@ -45,9 +45,9 @@ pub enum Error {
     )]
     Copy(BTreeSet<String>),
     #[error(
-        "the job directory seems to have been moved, and {}. If a copy of the job has run since, a resumed job would give \
-         wrong results, so nothing has been touched. Resume that copy. Or make sure that the files are as the job needs \
-         them, and resume with --accept-wrong-files.",
+        "the job directory seems to be older than the program's files: {}. If it comes from a snapshot, or a copy of the job \
+         has run since, a resumed job would give wrong results, so nothing has been touched. Resume the newer one. Or make \
+         sure that the files are as the job needs them, and resume with --accept-wrong-files.",
         crate::rollback::some_of(.0, "; ")
     )]
     Outdated(BTreeSet<String>),

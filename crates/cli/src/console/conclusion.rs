@@ -80,15 +80,14 @@ impl Console {
         }
         // Such a job is never resumed, and the records keep files that it has deleted from giving up their room.
         if code == 0 && decided.is_some_and(|roster| !roster.has_ended_early()) && !self.job.is_replaced() {
-            // A resume that has not seen this end may be about to begin a leg.
-            let lock = self.job.lock_for_resuming();
-            match self.job.is_superseded() {
-                Ok(false) if matches!(lock, Ok(None)) => {}
+            let is_about_to_be = self.job.was_archived() && super::resume_lock::is_anothers(&self.job);
+            match self.job.is_superseded().map(|is| is || is_about_to_be) {
                 Ok(false) => _ = regrow_undo::Undo::in_job(self.job.path()).forget_all(),
                 Ok(true) => {
+                    let deed = if is_about_to_be { "may be about to take" } else { "has since taken" };
                     let path = self.job.path().display();
                     say(format_args!(
-                        "this run has ended with code 0, but a resume has since taken its files back. Watch that with: regrow attach {path}"
+                        "this run has ended with code 0, but a resume {deed} its files back. Watch that with: regrow attach {path}"
                     ));
                     return INCOMPLETE;
                 }

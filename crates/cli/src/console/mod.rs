@@ -22,6 +22,7 @@ mod lines;
 mod lock;
 mod printer;
 mod rehearsal;
+pub mod resume_lock;
 mod sources;
 mod streams;
 mod verdict;

@@ -2,7 +2,7 @@
 
 use crate::words::{Result, refusal, say};
 use bytesize::ByteSize;
-use regrow_job::{InputCheck, JobDir, RENEW_EVERY};
+use regrow_job::{InputCheck, JobDir, RENEW_EVERY, StoredInput};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FileType;
 use rustix::io::Errno;
@@ -19,6 +19,8 @@ pub enum Input {
     Whole(Vec<u8>),
     /// A terminal, or a pipe on which nothing has come yet.
     Late,
+    /// That of a resume, in the place of one that never came. It may hold the rest of a script, so it is left alone until it is wanted.
+    Substitute,
 }
 
 /// All of a file, or of a pipe that is not silent.
@@ -32,6 +34,12 @@ pub fn read() -> Result<Input> {
         Ok(_) | Err(Errno::BADF) => Ok(Input::Whole(Vec::new())),
         Err(cause) => Err(refusal!("cannot read stdin: {cause}.")),
     }
+}
+
+/// For a resume, before any daemon starts. If the job's stdin has never come, this command's takes its place.
+pub fn substitute(job: &JobDir) -> Result<Option<Receiver>> {
+    let Ok(StoredInput::Coming { .. } | StoredInput::Lost(_)) = job.read_input() else { return Ok(None) };
+    Input::Substitute.keep(job).map(|()| Input::Substitute.receive_rest(job))
 }
 
 fn is_ready(within: Duration) -> bool {
@@ -74,7 +82,7 @@ impl Input {
     pub fn check(&self) -> InputCheck {
         match self {
             Input::Whole(bytes) => InputCheck::of(bytes),
-            Input::Late => InputCheck::Late,
+            Input::Late | Input::Substitute => InputCheck::Late,
         }
     }
 
@@ -82,7 +90,7 @@ impl Input {
     pub fn keep(&self, job: &JobDir) -> Result<()> {
         match self {
             Input::Whole(bytes) => job.keep_input(Some(bytes))?,
-            Input::Late => job.keep_input(None)?,
+            Input::Late | Input::Substitute => job.keep_input(None)?,
         }
         Ok(())
     }
@@ -100,20 +108,25 @@ impl Input {
 
     /// Stores a late stdin when it has come, for as long as the result lives.
     pub fn receive_rest(self, job: &JobDir) -> Option<Receiver> {
-        let Input::Late = self else { return None };
+        let is_substitute = match self {
+            Input::Whole(_) => return None,
+            Input::Late => false,
+            Input::Substitute => true,
+        };
         let (receiver, job) = (Receiver(Arc::new(Mutex::new(Some(job.clone())))), job.clone());
         let shared = Receiver(receiver.0.clone());
         std::thread::spawn(move || {
             // What is typed may be meant for a pager, or for the shell afterwards.
-            let (is_terminal, mut is_wanted) = (stdin().is_terminal(), false);
+            let is_terminal = stdin().is_terminal();
+            let mut is_wanted = !is_terminal && !is_substitute;
             let may_read = || {
-                if is_terminal && !is_wanted && job.is_input_wanted() {
+                if !is_wanted && job.is_input_wanted() {
                     is_wanted = true;
-                    if job.description().protection {
+                    if is_terminal && job.description().protection {
                         say("rank 0 may read its stdin. It gets what you type when you end that with Ctrl-D");
                     }
                 }
-                let may_read = !is_terminal || is_wanted && may_read_terminal();
+                let may_read = is_wanted && (!is_terminal || may_read_terminal());
                 if !may_read {
                     std::thread::sleep(PATIENCE);
                 }
@@ -122,7 +135,11 @@ impl Input {
             let read = read_to_end(|| _ = job.renew_input(), may_read)
                 // A terminal that has been hung up reads as if it had ended, and is then no terminal.
                 .and_then(|bytes| {
-                    if is_terminal == stdin().is_terminal() {
+                    if is_substitute && !is_terminal && bytes.is_empty() {
+                        // A scheduler gives every command an empty one.
+                        Err("it had not come before the job was resumed, and the resume was given none"
+                            .into())
+                    } else if is_terminal == stdin().is_terminal() {
                         Ok(bytes)
                     } else {
                         Err("its terminal was hung up".into())

@@ -26,6 +26,9 @@ impl Outside {
         let mapped = mappings.values().filter(|it| !it.is_replayed).map(|it| it.file.at.id);
         let attached =
             BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id).chain(mapped));
+        let writable = table.descriptors().map(|fd| &table[fd].found).chain(self.script.needed_files());
+        let writable =
+            BTreeSet::from_iter(writable.filter(|it| it.flags & libc::O_ACCMODE != 0).map(|it| it.at.id));
         // Of those that have one file, the first knows best where it is.
         (open.map(|it| &it.found).chain(mappings.values().filter_map(|it| it.needed_file())).chain(of_script))
             .filter(|it| matches!(it.kind, Kind::Regular | Kind::Input | Kind::Directory))
@@ -42,6 +45,7 @@ impl Outside {
                 });
                 OpenFile::new(it.at.id, &it.at.path, it.at.host.is_some(), needed)
                     .locked(locks.collect())
+                    .writable(writable.contains(&it.at.id))
                     .just_found(attached.contains(&it.at.id))
                     .encode()
             })

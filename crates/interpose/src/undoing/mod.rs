@@ -5,6 +5,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 pub mod calls;
+pub mod moved;
 pub mod others;
 pub mod times;
 pub mod unsynced;

@@ -114,6 +114,15 @@ fn lost_at_end(
     }
 }
 
+fn doubt_about_resumes(job: &Job, blocking: &Blocking) -> Option<String> {
+    let job = Some(job.directory(blocking)).filter(|it| it.leg() > 1)?;
+    let computer = outlast(|| job.cut_off_resumes()).ok()?.pop()?;
+    Some(format!(
+        "has a file in danger: a resume on {computer} was putting files back when it fell silent. Unless that has ended, \
+         switch that computer off before it reaches the file server again"
+    ))
+}
+
 impl RankProcess {
     /// Proposes the rank's exit or abort, once its files will outlast a power cut.
     /// If any rank may have moved, a doubt about the files that were lost comes first.
@@ -138,7 +147,9 @@ impl RankProcess {
                     .map(|cause| format!("has ended, and its files could not all be stored: {cause}"));
                 let lost = (board.ranks_here() != 0)
                     .then(|| lost_at_end(&job, &board, &member.view().roster, is_abort, blocking));
-                for text in unsynced.into_iter().chain(lost.flatten()) {
+                for text in
+                    unsynced.into_iter().chain(lost.flatten()).chain(doubt_about_resumes(&job, blocking))
+                {
                     let doubt = Doubt { rank: board.rank(), text };
                     member.propose(Proposal::Doubt(doubt.clone()));
                     while member.view().roster.lacks(&doubt) && member.view().roster.end.is_none() {

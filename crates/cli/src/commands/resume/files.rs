@@ -9,10 +9,12 @@ use regrow_undo::copies::{OpenFile, Since};
 use regrow_undo::{OnDoubt, Undo};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Files that have passed their check.
 pub struct Files {
     pub(super) undo: Undo,
+    id: u64,
     cut: u64,
     on_doubt: OnDoubt,
     /// What the ranks had open.
@@ -22,7 +24,7 @@ pub struct Files {
 }
 
 impl Files {
-    /// It changes nothing. `hosts` are those of the next leg, if they are known.
+    /// It changes nothing. `hosts` are those of the next leg.
     pub fn check(
         job: &JobDir,
         choice: &Choice,
@@ -30,7 +32,7 @@ impl Files {
         since: Since,
         on_doubt: OnDoubt,
     ) -> Result<Files> {
-        let Description { programs, environment, hosts: last_hosts, home, id, .. } = job.description();
+        let Description { programs, environment, home, id, .. } = job.description();
         let are_remote = |hosts: &[Founder]| hosts.iter().any(|host| !address::is_local(host.address.ip()));
         let undo = programs.iter().fold(Undo::in_job(job.path()), |undo, program| {
             let temporary = program.variables.get("TMPDIR").or(environment.get("TMPDIR"));
@@ -43,8 +45,7 @@ impl Files {
                 undo.directory().display()
             )
         })?;
-        let next_hosts = if hosts.is_empty() { last_hosts } else { hosts };
-        let undo = undo.going_on_remotely(are_remote(next_hosts));
+        let undo = undo.going_on_remotely(are_remote(hosts));
         let open = Vec::from_iter(choice.labels.iter().flat_map(|it| it.state.open_files.clone()));
         let refused = |cause| refusal!("{cause}");
         if is_copy || undo.has_copied_files(cut, &open, since, on_doubt).map_err(refused)? {
@@ -60,15 +61,27 @@ impl Files {
                 ));
             }
             let copy = Some(undo.check_copy(cut, &open, since, on_doubt).map_err(refused)?);
-            return Ok(Files { undo, cut, on_doubt, open, copy });
+            return Files { undo, id: *id, cut, on_doubt, open, copy }.unless_ahead(choice);
         }
-        let undo = undo.going_on_remotely(are_remote(hosts));
         undo.check_original(cut, &open, since, on_doubt).map_err(refused)?;
-        Ok(Files { undo, cut, on_doubt, open, copy: None })
+        Files { undo, id: *id, cut, on_doubt, open, copy: None }.unless_ahead(choice)
+    }
+
+    fn unless_ahead(self, choice: &Choice) -> Result<Files> {
+        if self.on_doubt == OnDoubt::Refuse {
+            let time = UNIX_EPOCH + Duration::from_millis(choice.index.archived.unix_ms);
+            self.undo.check_stamps(self.id, time, &self.open).map_err(|cause| refusal!("{cause}"))?;
+        }
+        Ok(self)
     }
 
     pub fn are_copies(&self) -> bool {
         self.copy.is_some()
+    }
+
+    pub fn are_changed_on_server(&self) -> bool {
+        let records = rustix::fs::statfs(self.undo.directory().join(self.cut.to_string()));
+        records.is_ok_and(|it| !regrow_undo::identity::is_own_disk(it.f_type))
     }
 
     pub fn put_back(&self) -> Result<()> {
@@ -83,6 +96,11 @@ impl Files {
                 .and_then(|report| self.undo.take_up_late_copies(self.cut, &self.open).map(|()| report)),
         };
         report.map_err(|cause| refusal!("{cause}"))?.lines().iter().for_each(say);
+        let moves = self.undo.note_moves(self.cut, &self.open).map_err(|cause| refusal!("{cause}"))?;
+        for [from, to] in moves.iter().map(|it| it.each_ref().map(|it| it.display())) {
+            say(format_args!("{from} has been moved to {to}, so the job's paths to it now lead there"));
+        }
+        self.undo.stamp(self.id, &self.open).map_err(|cause| refusal!("{cause}"))?;
         self.undo.renew_token().map_err(|cause| {
             refusal!(
                 "cannot write in {}: {cause}. Repair that, and resume again.",

@@ -7,6 +7,7 @@
 use crate::words::{REFUSED, Result, line, refusal};
 use regrow_job::JobDir;
 use regrow_protocol::machine::LEASE;
+use std::ffi::CString;
 use std::io;
 
 /// Nothing else uses it, and one that comes late is ignored.
@@ -15,6 +16,8 @@ const SIGNAL: i32 = libc::SIGURG;
 pub struct Lease {
     timer: Timer,
     handler: signal_hook::SigId,
+    /// Tells a resume that takes over that a call of this one may be under way.
+    note: Option<CString>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +51,10 @@ impl Timer {
 
 impl Lease {
     /// Until it is dropped, this thread begins no call unless `job` was the latest leg a moment before.
-    pub fn take(job: &JobDir) -> Result<Lease> {
+    pub fn take(job: &JobDir, changes_shared_files: bool) -> Result<Lease> {
+        let note = changes_shared_files.then(|| job.note_putting_back()).transpose()?;
+        let note =
+            note.map(|it| CString::new(it.into_os_string().into_encoded_bytes()).expect("it is a path"));
         let (probe, path) = (job.probe(), job.path().display());
         let overtaken = line(format_args!(
             "another `regrow resume` has taken the job over, so this one ends. Watch it with: regrow attach {path}"
@@ -57,6 +63,7 @@ impl Lease {
             "cannot read {path}, so another resume may have taken the job over. Repair that, and resume again."
         ));
         let hold = |timer: Timer| {
+            let own_note = note.clone();
             let renew = move || {
                 // A lease runs from before the look.
                 timer.start();
@@ -65,12 +72,13 @@ impl Lease {
                     Ok(false) => &overtaken,
                     Err(_) => &unsure,
                 };
+                let _ = own_note.as_deref().map(rustix::fs::unlink);
                 let _ = rustix::io::write(rustix::stdio::stderr(), last_words.as_bytes());
                 signal_hook::low_level::exit(REFUSED)
             };
             // SAFETY: `renew` only makes system calls. It takes no lock, and allocates nothing.
             let handler = unsafe { signal_hook::low_level::register(SIGNAL, renew) }?;
-            signal_hook::low_level::raise(SIGNAL).map(|()| Lease { timer, handler })
+            signal_hook::low_level::raise(SIGNAL).map(|()| Lease { timer, handler, note })
         };
         Timer::for_this_thread()
             .and_then(hold)
@@ -80,6 +88,7 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
+        let _ = self.note.as_deref().map(rustix::fs::unlink);
         signal_hook::low_level::unregister(self.handler);
         // SAFETY: nothing else has the timer any more.
         unsafe { libc::timer_delete(self.timer.0 as libc::timer_t) };

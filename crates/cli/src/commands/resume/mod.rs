@@ -7,6 +7,7 @@ mod choice;
 mod files;
 mod inputs;
 mod lease;
+mod temporary;
 
 use crate::args::ResumeOptions;
 use crate::args::binding::{BindingOptions, Variables};
@@ -14,7 +15,7 @@ use crate::console;
 use crate::contact::address;
 use crate::contact::survey::Survey;
 use crate::launch::slurm::Allocation;
-use crate::launch::{Manner, binding, build, checks, describe, launch, machines};
+use crate::launch::{Manner, binding, build, checks, describe, input, launch, machines};
 use crate::random;
 use crate::signals::Signals;
 use crate::words::way_on::when;
@@ -43,11 +44,19 @@ const PORTS_FREED_WITHIN: Duration = Duration::from_secs(60);
 /// Why there is nothing to resume, and what `--check` then exits with.
 struct Nothing(i32, String);
 
+/// What the next leg is to be. To have one is to have passed every check that `--check` and the resume share.
+struct Plan {
+    choice: Choice,
+    description: Description,
+    files: Files,
+    /// What a rank would halt the job for, should the program use it again.
+    lack: Option<String>,
+}
+
 pub fn resume(options: &ResumeOptions) -> Result<i32> {
     build::become_regrow_of(&options.job)?;
-    let on_doubt = if options.accept_wrong_files { OnDoubt::GoOn } else { OnDoubt::Refuse };
     if options.check {
-        return check(&options.job, options.archive, on_doubt);
+        return check(options);
     }
     let path = options.job.display();
     let lock = JobDir::open(&options.job)?.lock_for_resuming()?;
@@ -58,15 +67,10 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     let last = JobDir::open(&options.job)?;
     let survey = Survey::take_among_other_jobs(&last)?;
     let surveyed = Instant::now();
-    let mut choice = judge(&last, &survey, options.archive)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
-    refuse_copy_beside_original(&last)?;
-    let description = Description { input: check_input(&last, on_doubt)?, ..describe(options, &last)? };
-    choice.check_build(&last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
-    let files = Files::check(&last, &choice, &description.hosts, since(&last, &survey, &choice), on_doubt)?;
-    choice.older.truncate(description.keep_archives as usize - 1);
-    inputs::finding(&last, &files, &choice)?.inspect(|finding| say(format_args!("warning: {finding}")));
+    let Plan { choice, description, files, lack } =
+        plan(options, &last, &survey)?.map_err(|Nothing(_, why)| refusal!("{why}"))?;
+    lack.inspect(|lack| say(format_args!("warning: {lack}")));
     if !options.no_start {
-        binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
         await_ports(&description, last.description())?;
         if is_from_stop(&survey, &choice) {
             inputs::await_locks(&last, &files, inputs::LOCKS_FREED_WITHIN)?;
@@ -81,10 +85,12 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
             None => LEASE * 5 / 4,
         },
     );
-    let lease = lease::Lease::take(&job)?;
+    let lease = lease::Lease::take(&job, files.are_changed_on_server())?;
+    job.list_cut_off_resumes()?;
     // A late call that has landed by now is taken back like any other.
     let _ = std::fs::remove_dir_all(job.path().join("late"));
     files.put_back()?;
+    temporary::replace_unmakeable(&job, &files)?;
     clear_up(&last, &job);
     job.mark_ready()?;
     drop(lease);
@@ -92,13 +98,50 @@ pub fn resume(options: &ResumeOptions) -> Result<i32> {
     if options.no_start {
         return Ok(0);
     }
+    let _receiver = input::substitute(&job)?;
     unlock_once_running(lock, job.clone());
     describe::warn_of_layout(job.description());
     launch(&job, &options.on, options.tag_output, Manner::Regrow, &Signals::catch()?)
 }
 
-fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
-    let job = match JobDir::open(path) {
+/// It changes nothing, and waits for nothing.
+fn plan(
+    options: &ResumeOptions,
+    last: &JobDir,
+    survey: &Survey,
+) -> Result<std::result::Result<Plan, Nothing>> {
+    let on_doubt = if options.accept_wrong_files { OnDoubt::GoOn } else { OnDoubt::Refuse };
+    let mut choice = match judge(last, survey, options.archive)? {
+        Ok(choice) => choice,
+        Err(nothing) => return Ok(Err(nothing)),
+    };
+    refuse_copy_beside_original(last)?;
+    let input = check_input(last, on_doubt)?;
+    let description = match describe(options, last) {
+        // A batch script may give the options that suit its allocation only to the resume itself.
+        Err(_)
+            if options.check
+                && !options.on.names_machines()
+                && options.k.is_none()
+                && options.ranks.is_none() =>
+        {
+            last.description().clone()
+        }
+        description => Description { input, ..description? },
+    };
+    choice.check_build(last, description.hosts.iter().any(|host| address::is_local(host.address.ip())))?;
+    let files = Files::check(last, &choice, &description.hosts, since(last, survey, &choice), on_doubt)?;
+    choice.older.truncate(description.keep_archives as usize - 1);
+    if !options.no_start {
+        binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
+        checks::system_if_used(&description)?;
+    }
+    let lack = inputs::finding(last, &files, &choice)?;
+    Ok(Ok(Plan { choice, description, files, lack }))
+}
+
+fn check(options: &ResumeOptions) -> Result<i32> {
+    let job = match JobDir::open(&options.job) {
         Err(regrow_job::Error::NotAJob(path)) if JobDir::is_unused(&path)? => {
             say(format_args!("no job has been started in {} yet", path.display()));
             return Ok(NO_ARCHIVE);
@@ -112,15 +155,9 @@ fn check(path: &Path, wanted: Option<u64>, on_doubt: OnDoubt) -> Result<i32> {
         job => job?,
     };
     let survey = Survey::take_among_other_jobs(&job)?;
-    match judge(&job, &survey, wanted)? {
-        Ok(choice) => {
-            refuse_copy_beside_original(&job)?;
-            check_input(&job, on_doubt)?;
-            choice.check_build(&job, false)?;
-            let files = Files::check(&job, &choice, &[], since(&job, &survey, &choice), on_doubt)?;
-            if let Some(finding) =
-                inputs::finding(&job, &files, &choice)?.filter(|_| matches!(on_doubt, OnDoubt::Refuse))
-            {
+    match plan(options, &job, &survey)? {
+        Ok(Plan { choice, files, lack, .. }) => {
+            if let Some(finding) = lack.filter(|_| !options.accept_wrong_files) {
                 return Err(refusal!(
                     "{finding}. If the program needs it no more, give --accept-wrong-files."
                 ));
@@ -258,7 +295,6 @@ fn await_ports(description: &Description, last: &Description) -> Result<()> {
         thread::sleep(Duration::from_millis(100));
     }
     checks::ports(description)?;
-    checks::system_if_used(description)?;
     if description.has_own_store { Ok(()) } else { checks::store(description) }
 }
 
@@ -312,10 +348,11 @@ fn clear_up(last: &JobDir, job: &JobDir) {
 
 /// From then on the daemons keep other resumes out. The lock would do so even if this machine fell silent.
 fn unlock_once_running(lock: File, job: JobDir) {
+    console::resume_lock::hold(Some(lock));
     thread::spawn(move || {
         while !Survey::take(&job).is_ok_and(|survey| !survey.answered.is_empty()) {
             thread::sleep(Duration::from_secs(1));
         }
-        drop(lock);
+        console::resume_lock::hold(None);
     });
 }

@@ -1,0 +1,134 @@
+//! A job directory may be older than the job's files: a snapshot has put it back, or its copy has run while it was away.
+//! Nothing within it can show that. So each resume *stamps* the directories in which the job works, and lists the stamp.
+//!
+//! ```text
+//! user.regrow.7     an extended attribute, with a `Stamp`. Jobs share a few names, so that those do not pile up
+//! JOB/undo/stamps   all that this job directory knows of
+//! ```
+
+use crate::copies::{AtCut, OpenFile};
+use crate::frames::{frame, frames};
+use crate::recording::found;
+use crate::rollback::past::identify;
+use crate::search::MOST_ENTRIES;
+use crate::{Changed, Error, Undo, as_path, directory, undo_log};
+use rustix::fs::{self, AtFlags, CWD, XattrFlags};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+pub(crate) const STAMP: &str = "user.regrow.";
+const NAMES: u64 = 16;
+const STAMPS: &str = "stamps";
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Stamp {
+    job: u64,
+    time: SystemTime,
+}
+
+fn name(job: u64) -> String {
+    format!("{STAMP}{}", job % NAMES)
+}
+
+impl Undo {
+    fn directories_of(&self, files: &[OpenFile]) -> BTreeSet<PathBuf> {
+        let used = files.iter().filter_map(|file| match file.needed {
+            None => Some(as_path(&file.path)),
+            Some(_) => as_path(&file.path).parent().filter(|_| file.is_output()),
+        });
+        let first = self.places.iter().filter(|(_, is_cwd)| *is_cwd).map(|(path, _)| path.as_path());
+        used.chain(first).filter(|it| it.is_absolute()).map(Into::into).collect()
+    }
+
+    fn stamps(&self) -> Result<Vec<u8>, Error> {
+        let path = self.directory.join(STAMPS);
+        let read = |file| undo_log::read_at(&file, 0, fs::fstat(&file)?.st_size as u64);
+        Ok(found(directory::open_unnoticed(&path).and_then(read))
+            .map_err(Error::io("read", path))?
+            .unwrap_or_default())
+    }
+
+    /// Call once the files are back. `job` is its id. A directory that takes no stamp goes without.
+    pub fn stamp(&self, job: u64, files: &[OpenFile]) -> Result<(), Error> {
+        let stamp = frame(&Stamp { job, time: SystemTime::now() });
+        self.replace(STAMPS, &[&self.stamps()?, &stamp[..]].concat())?;
+        let directories = self.directories_of(files);
+        let stamped = directories.iter().filter_map(|path| {
+            let before = fs::statx(CWD, path, AtFlags::STATX_FORCE_SYNC, Changed::FIELDS).ok()?;
+            fs::setxattr(path, name(job), &stamp, XattrFlags::empty()).ok()?;
+            Some((path.as_path(), Changed::of(&before)))
+        });
+        self.note_times(stamped).map_err(Error::io("write in", &self.directory))
+    }
+
+    /// Refuses if a leg that this job directory does not know has changed the files. Archive `cut` is of that `time`.
+    pub fn check_stamps(&self, job: u64, time: SystemTime, files: &[OpenFile]) -> Result<(), Error> {
+        let (known, directories) = (frames::<Stamp>(&mut self.stamps()?), self.directories_of(files));
+        let unknown = directories.iter().filter_map(|path| {
+            let mut value = [0; 64];
+            let len = fs::getxattr(path, name(job), &mut value).ok()?;
+            frames::<Stamp>(&mut value[..len]).pop().filter(|it| it.job == job && !known.contains(it))
+        });
+        let Some(began) = unknown.map(|it| it.time).min() else { return Ok(()) };
+        // That leg may have worked on copies, or the files may have been restored since. New ones may be anybody's.
+        let outputs =
+            BTreeSet::from_iter(files.iter().filter(|it| it.is_output()).map(|it| as_path(&it.path)));
+        let logs = self.common_logs()?;
+        for path in outputs.iter().map(PathBuf::from).chain(self.files_under(directories)) {
+            let Ok(status) = regrow_nfs::symlink_metadata(&path) else { continue };
+            if status.modified().is_ok_and(|it| it > began)
+                && (outputs.contains(&*path) || status.created().ok().is_none_or(|it| it <= time))
+                && identify(path.as_os_str().as_bytes())?.is_some_and(|(_, id)| !logs.contains(&id))
+            {
+                let finding =
+                    format!("{} has changed since a resume of which it knows nothing", path.display());
+                return Err(Error::Outdated([finding].into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The nearest come first. The job directory is left out, and so is any copy of it.
+    fn files_under(&self, tops: BTreeSet<PathBuf>) -> Vec<PathBuf> {
+        let (mut files, mut seen, mut left) = (Vec::new(), 0, VecDeque::from_iter(tops.iter().cloned()));
+        let is_job = |it: &Path| regrow_nfs::exists(it.join("undo").join(super::TOKEN));
+        while let Some(directory) = left.pop_front().filter(|_| seen < MOST_ENTRIES) {
+            for entry in regrow_nfs::read_dir(&directory).into_iter().flatten().flatten() {
+                seen += 1;
+                match (entry.file_type(), entry.path()) {
+                    (Ok(kind), path) if kind.is_file() => files.push(path),
+                    (Ok(kind), path) if kind.is_dir() && !tops.contains(&path) && !is_job(&path) => {
+                        left.push_back(path)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        files
+    }
+
+    /// Refuses if an open output has changed its length since archive `cut`, and there is no record of it.
+    pub(super) fn check_outputs(&self, cut: u64, files: &[OpenFile]) -> Result<(), Error> {
+        let (mut changed, logs) = (Vec::new(), self.common_logs()?);
+        for file in files.iter().filter(|it| it.is_output() && !logs.contains(&it.id)) {
+            let (AtCut::File { len }, path) = (file.after_cut, self.job.join(as_path(&file.path))) else {
+                continue;
+            };
+            if identify(path.as_os_str().as_bytes())?.is_some_and(|(_, id)| id == file.id)
+                && regrow_nfs::metadata(&path).is_ok_and(|it| it.len() != len)
+            {
+                changed.push((file.id, path));
+            }
+        }
+        if let Some(past) = if changed.is_empty() { None } else { self.past_at(cut)? } {
+            let recorded = BTreeSet::from_iter(past.files.keys().map(|it| it.file));
+            changed.retain(|(id, _)| !recorded.contains(id));
+        }
+        let finding =
+            |(_, path): &(_, PathBuf)| format!("it has no record of a change to {}", path.display());
+        if changed.is_empty() { Ok(()) } else { Err(Error::Outdated(changed.iter().map(finding).collect())) }
+    }
+}

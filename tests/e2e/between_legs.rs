@@ -1,0 +1,115 @@
+//! What a resume does if the job directory, the files or the computer have changed since the last leg.
+
+use crate::copied_jobs::shell;
+use crate::open_bugs::{ONE, after_errand, crashed_after};
+use crate::undoing::give_errand;
+use regrow_tests::{Job, Program};
+use std::fs;
+
+const OUTDATED: &str = "older than the program's files";
+/// Like a snapshot of the file system, this keeps the file by which a copy is known.
+const SNAPSHOT: &str = "cp -a job snapshot && ln -f job/undo/token snapshot/undo/token";
+
+/// Runs one leg with this errand.
+fn go_on(job: &mut Job, number: u32, errand: &str) {
+    give_errand(job, number, errand);
+    job.resume("").wait_for_line(&format!("done {number}")).stop_with_archive();
+}
+
+#[test]
+fn an_old_job_directory_is_refused_though_the_files_that_have_gone_on_were_not_open() {
+    for save in [SNAPSHOT, "cp -a job snapshot"] {
+        let mut job = after_errand(ONE, "mkdir out; echo 0 >out/series");
+        job.stop_with_archive();
+        shell(&job, &format!("{save} && cp -a out saved"));
+        go_on(&mut job, 1, "echo 1 >>out/series");
+        shell(&job, "rm -r job && mv snapshot job");
+        job.assert_refuses("resume job --check", OUTDATED).assert_refuses("resume job", "out/series");
+        shell(&job, "cp -a saved/series out/series");
+        job.resume("").wait_for_line("done 1");
+        assert_eq!(job.stop().read("out/series"), "0\n1\n");
+    }
+}
+
+#[test]
+fn a_job_directory_from_just_after_an_archive_is_refused_once_the_open_outputs_have_gone_on() {
+    let mut job = Job::run(ONE, &Program::new("copied.c", "own"));
+    job.wait_for_file("out/log0").regrow("archive job");
+    job.wait_for_growth("out/log0").cut_all_power();
+    shell(&job, "rm -r job/undo/[0-9]* job/tallies");
+    job.assert_refuses("resume job --check", OUTDATED);
+}
+
+#[test]
+fn absolute_paths_follow_a_directory_that_was_moved_though_another_run_has_its_path() {
+    let top = tempfile::tempdir().unwrap();
+    let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+    let make = |name: &str| fs::create_dir(at("run")).and_then(|()| fs::write(at("run/name"), name)).unwrap();
+    make("own\n");
+    let mut job = Job::run(&format!("{ONE} --cwd {}", at("run").display()), &Program::new("absolute.c", ""));
+    job.wait_for_line("round").stop_with_archive();
+    fs::rename(at("run"), at("first")).unwrap();
+    make("sibling\n");
+    job.resume("").wait_for_line("round").stop_with_archive();
+    fs::rename(at("first"), at("second")).unwrap();
+    job.resume("").wait_for_line("round");
+    fs::write(at("second/stop"), "").unwrap();
+    let rounds = job.finish().with_whole_output().stdout.lines().count();
+    for name in ["second/by-rank", "second/by-command"] {
+        assert_eq!(fs::read_to_string(at(name)).unwrap(), "own\n".repeat(rounds), "{name}");
+    }
+    assert_eq!(fs::read_dir(at("run")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_job_with_no_hosts_misses_on_another_computer_what_it_left_beside_its_directory() {
+    let mut job = after_errand(ONE, "echo 0 >series; echo 0 >taken-along");
+    job.stop_with_archive();
+    shell(&job, "rm series");
+    give_errand(&job, 1, "cat taken-along; echo 1 >>series");
+    job.resume_on_another_computer("").wait_for_line("done 1");
+    job.stop_with_doubt("series");
+}
+
+#[test]
+fn a_resume_that_was_cut_off_on_another_computer_leaves_a_doubt_until_its_note_is_deleted() {
+    for is_switched_off in [false, true] {
+        let mut job = crashed_after("true", "echo 1 >>series", |_| ());
+        fs::write(job.path("job/legs/1/putting-back-on-n017"), "").unwrap();
+        job.resume("").wait_for_line("done 1");
+        if is_switched_off {
+            fs::remove_file(job.path("job/cut-off-resumes/n017")).unwrap();
+            job.stop();
+        } else {
+            job.stop_with_doubt("a resume on n017");
+        }
+    }
+}
+
+#[test]
+fn output_outlives_the_loss_of_one_file() {
+    let mut job = after_errand("-n 1 --machines 5", "true");
+    job.stop_with_archive();
+    fs::remove_file(job.path("job/output.journal")).unwrap();
+    job.resume("").status();
+    assert_eq!(job.stop_or_report().with_whole_output().stdout, "done 0\n");
+}
+
+#[test]
+fn a_resumed_job_has_a_tmpdir_though_its_first_cannot_be_made() {
+    let node = tempfile::tempdir().unwrap();
+    let allocation = node.path().join("allocation");
+    fs::create_dir_all(allocation.join("tmp")).unwrap();
+    let mut job =
+        after_errand(&format!("{ONE} --env TMPDIR={}/tmp", allocation.display()), "test -d $TMPDIR");
+    job.stop_with_archive();
+    fs::remove_dir_all(&allocation).unwrap();
+    fs::write(&allocation, "").unwrap();
+    for (number, errand) in [(1, "echo kept >$(mktemp)"), (2, "cat $TMPDIR/* >found; rm $TMPDIR/*")] {
+        give_errand(&job, number, errand);
+        job.resume_with(|it| it.env("TMPDIR", node.path()));
+        job.wait_for_line(&format!("done {number}")).stop_with_archive();
+    }
+    job.resume("");
+    assert_eq!(job.stop().read("found"), "kept\n");
+}
