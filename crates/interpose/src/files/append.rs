@@ -4,6 +4,12 @@
 //! file, and synced at once. A successor in doubt looks beyond that size, at the bytes that no other rank claims,
 //! and that the launcher has not [printed](regrow_undo::printed).
 
+mod bound;
+mod turn;
+
+pub use bound::Bound;
+pub use turn::Appenders;
+
 use super::ask::Asked;
 use super::change::Intent;
 use super::claims::{Action, Claim, Rival, Stage, Tick};
@@ -49,46 +55,38 @@ impl Session<'_> {
         let action =
             |bytes: &[u8]| Action::Append { len: bytes.len() as u64, digest: crc32fast::hash(bytes) };
         let claim = Claim { key: found.at.key(), range: size..u64::MAX, action: action(bytes) };
-        let flag = (found.flags & libc::O_APPEND == 0).then_some(true);
         let mut is_replayed = true;
         let (result, end) = self.once(asked, in_doubt, std::slice::from_ref(&claim), |session| {
             is_replayed = false;
             // The launcher tells of each failure in its log, and takes no lock for that.
             let file = || Vec::from_iter(reopen(fd, OFlags::PATH));
             session.require_no_intruder_unless(file, |session| session.note_of_launcher(fd).is_some());
+            let needs_turn = session.appends_from_any_machine(fd);
+            if needs_turn {
+                session.take_turn_to_append(&claim, in_doubt);
+            }
             let made = if in_doubt { session.find_append(fd, bytes, &claim, since) } else { Copy::default() };
-            let (mut result, mut end) = (made.len as i64, made.start + made.len as u64);
             if in_doubt {
-                session.note_append_in_flight(fd, if made.len > 0 { made.start } else { size }, bytes, since);
+                session.note_append_in_flight(fd, (made.len > 0).then_some(made.start), &claim, bytes, since);
             }
-            if made.len < bytes.len() {
-                session.await_lease_to_append(fd, &bytes[made.len..]);
-                let files = &mut session.outside.files;
-                files.claims.subject.clone_from(&files.table[fd].found.at.path);
-                session.claim(Stage::Begun, vec![claim.clone()], None);
-                let written = session.write_leased(fd, &bytes[made.len..], None, flag);
-                if written < 0 && session.is_uncached(fd) && !session.is_deleted_on_server(fd) {
-                    session.halt_if_outage(fd, written);
-                }
-                let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
-                if made.len > 0 && (written < 0 || reached != end + written as u64) {
-                    let name = session.outside.files.table[fd].name();
-                    session.recorder.halt(format!(
-                        "it failed half way through appending to {name}, and the rest can no longer follow that"
-                    ));
-                }
-                (result, end) = (result + written, reached);
-            }
+            let (result, place) = session.finish_append(fd, bytes, made, &claim, needs_turn);
             session.sync(fd);
+            if needs_turn {
+                session.end_turn_to_append(claim.key);
+            }
             // An NFS client chooses the place itself. Others may not learn where their bytes landed, and claim only the bounds.
-            let knows_place = session.outside.files.table[fd].found.at.host.is_some() || system_of(borrow(fd)) == Ok(libc::NFS_SUPER_MAGIC);
+            let knows_place = session.outside.files.table[fd].found.at.host.is_some()
+                || system_of(borrow(fd)) == Ok(libc::NFS_SUPER_MAGIC);
             let range = match knows_place {
-                true => end.saturating_sub(result.max(0) as u64)..end,
+                true => place.clone(),
                 false => size..session.end_of_file(fd),
             };
             let landed = &bytes[..result.max(0) as usize];
             let action = if landed.len() == bytes.len() { claim.action } else { action(landed) };
-            ((result, end), Vec::from_iter((result > 0).then_some(Claim { key: claim.key, range, action })))
+            (
+                (result, place.end),
+                Vec::from_iter((result > 0).then_some(Claim { key: claim.key, range, action })),
+            )
         });
         if is_replayed {
             // Others may have appended, so the file may have reached any limit that there is.
@@ -105,8 +103,81 @@ impl Session<'_> {
         result
     }
 
-    /// An NFS client sends an append as a write at the end that it knows.
-    fn note_append_in_flight(&mut self, fd: RawFd, start: u64, bytes: &[u8], since: Tick) {
+    /// Whether the file is on NFS, and ranks on other machines may append to it too.
+    fn appends_from_any_machine(&self, fd: RawFd) -> bool {
+        let files = &self.outside.files;
+        files.own_disk.spans_hosts && files.claims.is_remote && self.is_uncached(fd)
+    }
+
+    /// Appends what follows the part that has been `made`. Gives the call's result, and the bounds of all its bytes.
+    fn finish_append(
+        &mut self,
+        fd: RawFd,
+        bytes: &[u8],
+        made: Copy,
+        claim: &Claim,
+        has_turn: bool,
+    ) -> (Returned, Range<u64>) {
+        let (mut done, mut place) = (made.len, made.start..made.start + made.len as u64);
+        if done == bytes.len() {
+            return (done as i64, place);
+        }
+        let end = self.begin_append(fd, &bytes[done..], claim, has_turn);
+        let flag = (self.outside.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
+        loop {
+            self.outside.files.bound = has_turn.then(|| self.bound_for(fd, end, bytes.len() - done));
+            let written = self.write_leased(fd, &bytes[done..], None, flag);
+            self.outside.files.bound = None;
+            if written < 0 && self.is_uncached(fd) && !self.is_deleted_on_server(fd) {
+                self.halt_if_outage(fd, written);
+            }
+            let reached = rustix::fs::tell(borrow(fd)).unwrap_or(0);
+            if made.len > 0 && (written < 0 || reached != place.end + written as u64) {
+                let name = self.outside.files.table[fd].name();
+                self.recorder.halt(format!(
+                    "it failed half way through appending to {name}, and the rest can no longer follow that"
+                ));
+            }
+            if done == 0 {
+                place.start = reached.saturating_sub(written.max(0) as u64);
+            }
+            (done, place.end) = (done + written.max(0) as usize, reached);
+            // Only its bound may have cut it short without the program's own call being so.
+            if written <= 0 || done == bytes.len() || !has_turn || crate::limits::is_too_long(reached + 1) {
+                return (if done > 0 { done as i64 } else { written }, place);
+            }
+        }
+    }
+
+    /// Claims the append, and returns where the file is known to have reached.
+    fn begin_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, has_turn: bool) -> u64 {
+        self.await_lease_to_append(fd, bytes);
+        let files = &mut self.outside.files;
+        files.claims.subject.clone_from(&files.table[fd].found.at.path);
+        loop {
+            let has_waited = has_turn && self.outside.files.appenders.is_shared(claim.key);
+            let end = if has_waited { self.end_of_file(fd) } else { claim.range.start };
+            self.claim(Stage::Begun, vec![Claim { range: end..u64::MAX, ..claim.clone() }], None);
+            if !has_turn || self.confirm_turn(claim) {
+                return end;
+            }
+        }
+    }
+
+    /// An NFS client sends an append as a write at the end that it knows: where it was `found`, or else was claimed.
+    fn note_append_in_flight(
+        &mut self,
+        fd: RawFd,
+        found: Option<u64>,
+        own: &Claim,
+        bytes: &[u8],
+        since: Tick,
+    ) {
+        let start = found.unwrap_or_else(|| {
+            let unended = self.in_job_directory(|log| log.unended(log.incarnation));
+            let claims = unended.iter().flat_map(|it| &it.claims).filter(|it| it.key == own.key);
+            claims.map(|it| it.range.start).fold(own.range.start, u64::max)
+        });
         let (at, end) = (self.outside.files.table[fd].found.at.clone(), start + bytes.len() as u64);
         let claim = Claim { key: at.key(), range: start..end, action: Action::Write };
         if self.note_call_since(Some(since), &at, &claim, State::Bytes(start, bytes.into())) {

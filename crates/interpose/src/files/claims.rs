@@ -501,6 +501,15 @@ impl Log {
         Ok(all)
     }
 
+    /// The append to `file` that a rank has under way.
+    pub(super) fn unended_append(&self, rank: u32, file: Key) -> Result<Option<(Stage, Action)>> {
+        let parts = self.parts()?.remove(&rank).unwrap_or_default();
+        let latest = self.entries_left(rank, &parts, Tick::MAX)?.0.into_iter().next();
+        let is_meant = |it: &&Claim| it.key == file && matches!(it.action, Action::Append { .. });
+        let unended = latest.filter(|it| it.stage != Stage::Ended);
+        Ok(unended.and_then(|it| Some((it.stage, it.claims.iter().find(is_meant)?.action))))
+    }
+
     /// Whether one of these `ranks` has finished changing `what` at `since` or later. `None` if that may have been dropped.
     pub(super) fn has_ended(
         &self,

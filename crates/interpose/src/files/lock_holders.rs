@@ -18,7 +18,7 @@ use regrow_shm::{Board, clock, fd};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::{Errno, Result};
 use rustix::process::{Flock, FlockType, PidfdFlags, Signal};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 /// A process that is ending does not lose all its locks at one instant.
@@ -135,18 +135,14 @@ pub fn is_replaced_one_alive(own: &Log) -> Result<bool> {
     Ok(!replaced(own)?.is_empty())
 }
 
-/// Whether a process's locks on the two files end together.
-fn have_one_keeper(files: [RawFd; 2]) -> Result<bool> {
-    let [one, other] =
-        [rustix::fs::fstat(borrow(files[0]))?.st_dev, rustix::fs::fstat(borrow(files[1]))?.st_dev];
+/// Whether a process's locks on `file` last as long as that on its `holder`. On an own disk, that shows that it still runs.
+fn outlast(file: RawFd, holder: BorrowedFd) -> Result<bool> {
+    let [one, other] = [rustix::fs::fstat(borrow(file))?.st_dev, rustix::fs::fstat(holder)?.st_dev];
     let is_nfs_3 = |device| {
-        let number = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
-        let mounts = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-        super::show(&mounts)
-            .lines()
-            .any(|line| line.split(' ').nth(2) == Some(&number) && line.contains(" - nfs "))
+        let is_nfs_3 = |fields: &[Vec<u8>]| fields.windows(2).any(|it| it == [&b"-"[..], b"nfs"]);
+        super::writing_through::mounts().iter().any(|it| it.0 == device && is_nfs_3(&it.1))
     };
-    Ok(one == other || is_nfs_3(one) && is_nfs_3(other))
+    Ok(one == other || regrow_undo::is_on_own_disk(holder) || is_nfs_3(one) && is_nfs_3(other))
 }
 
 /// The abandoned locks on the file that stand in the way of `wanted`.
@@ -157,7 +153,7 @@ pub fn abandoned(own: &Log, fd: RawFd, file: Key, wanted: &Lock) -> Result<Vec<L
         rustix::io::pread(&holder, &mut bytes[..], 0)?;
         let listed =
             postcard::from_bytes::<(Key, Vec<(Key, Lock)>)>(&bytes).ok().filter(|it| it.0 == key(&it.1));
-        if have_one_keeper([fd, holder.as_raw_fd()])? {
+        if outlast(fd, holder.as_fd())? {
             let on_file = listed.unwrap_or_default().1.into_iter().filter(|it| it.0 == file);
             found.extend(on_file.map(|it| it.1).filter(|lock| lock.excludes(wanted)));
         }

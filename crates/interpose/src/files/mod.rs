@@ -109,6 +109,9 @@ pub const MOST_RECORDED: usize = 128 << 10;
 pub struct Files {
     table: Table,
     run: write::Run,
+    appenders: append::Appenders,
+    /// For the next call that is made under the lease.
+    pub(crate) bound: Option<append::Bound>,
     windows: read_ahead::Windows,
     rewritten_blocks: rewritten_blocks::RewrittenBlocks,
     kept_reads: kept_reads::KeptReads,
@@ -140,6 +143,8 @@ impl Files {
         Files {
             table: Table::default(),
             run: write::Run::default(),
+            appenders: append::Appenders::default(),
+            bound: None,
             windows: read_ahead::Windows::default(),
             rewritten_blocks: rewritten_blocks::RewrittenBlocks::default(),
             kept_reads: kept_reads::KeptReads::default(),

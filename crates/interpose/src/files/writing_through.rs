@@ -37,9 +37,9 @@ pub fn note_system(board: &Board<BorrowedFd>, call: Syscall) {
     status.into_iter().flatten().for_each(|status| board.note_changed_system(status.st_dev));
 }
 
-/// Where the file systems that have been noted are mounted, other than that of the device `except`.
-pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> Vec<Vec<u8>> {
-    let (is_changed, mut table, mut piece) = (board.changed_systems(), Vec::new(), vec![0; 1 << 16]);
+/// Each mount's device, and the fields that follow it in the kernel's table.
+pub(super) fn mounts() -> Vec<(u64, Vec<Vec<u8>>)> {
+    let (mut table, mut piece) = (Vec::new(), vec![0; 1 << 16]);
     if let Ok(file) = rustix::fs::open(c"/proc/thread-self/mountinfo", OFlags::CLOEXEC, Mode::empty()) {
         while let Ok(len @ 1..) = rustix::io::retry_on_intr(|| rustix::io::read(&file, &mut piece[..])) {
             table.extend_from_slice(&piece[..len]);
@@ -48,10 +48,16 @@ pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> 
     let mount = |line: &[u8]| {
         let mut fields = line.split(|&byte| byte == b' ');
         let (major, minor) = str::from_utf8(fields.nth(2)?).ok()?.split_once(':')?;
-        let device = makedev(major.parse().ok()?, minor.parse().ok()?);
-        fields.nth(1).filter(|_| is_changed(device) && Some(device) != except).map(unescape)
+        Some((makedev(major.parse().ok()?, minor.parse().ok()?), fields.map(Vec::from).collect()))
     };
     table.split(|&byte| byte == b'\n').filter_map(mount).collect()
+}
+
+/// Where the file systems that have been noted are mounted, other than that of the device `except`.
+pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> Vec<Vec<u8>> {
+    let is_changed = board.changed_systems();
+    let changed = mounts().into_iter().filter(|it| is_changed(it.0) && Some(it.0) != except);
+    changed.filter_map(|(_, fields)| Some(unescape(fields.get(1)?))).collect()
 }
 
 /// The kernel writes a space or a backslash as three octal digits.
