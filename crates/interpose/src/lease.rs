@@ -222,6 +222,7 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     let mut is_slow = false;
     while !is_indirect && crate::script::may_change(call, crate::route::place_of(call)) {
         crate::undoing::others::await_lease(board, call);
+        crate::files::note_helpers_change(board, call);
         if let Some(result) = execute_before(board.lease(), form, &mut None, None, &mut is_slow) {
             if result >= 0 && clock() >= board.lease() {
                 crate::files::note_late_call(board, call);

@@ -19,7 +19,7 @@ mod std_fs;
 
 pub use heard::{Heard, this_computer};
 pub use nameless::create_nameless;
-pub use names::{forget_devices, is_regular, refresh, refresh_at};
+pub use names::{forget_devices, is_at, is_regular, refresh, refresh_at};
 pub use pages::{bypass_cache, drop_mapped_pages, drop_pages, flush_stores, with_flags};
 pub use std_fs::{
     OpenFresh, copy, exists, metadata, open, read, read_dir, read_link, read_to_string, symlink_metadata,

@@ -25,7 +25,11 @@ const ITSELF: AtFlags = AtFlags::EMPTY_PATH.union(AtFlags::SYMLINK_NOFOLLOW).uni
 
 /// The kind of file, and whether it is a regular file or a directory on NFS.
 fn glance(directory: BorrowedFd, path: &[u8]) -> Result<(FileType, bool)> {
-    let it = fs::statx(directory, path, ITSELF | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
+    glance_with(directory, path, ITSELF)
+}
+
+fn glance_with(directory: BorrowedFd, path: &[u8], flags: AtFlags) -> Result<(FileType, bool)> {
+    let it = fs::statx(directory, path, flags | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
     let kind = FileType::from_raw_mode(it.stx_mode.into());
     if it.stx_dev_major != 0 || !matches!(kind, FileType::RegularFile | FileType::Directory) {
         return Ok((kind, false));
@@ -53,6 +57,13 @@ fn glance(directory: BorrowedFd, path: &[u8]) -> Result<(FileType, bool)> {
 /// Whether `file` is a regular file on NFS.
 pub fn is_regular(file: BorrowedFd) -> Result<bool> {
     glance(file, b"").map(|it| it == (FileType::RegularFile, true))
+}
+
+/// Whether a regular file or a directory on NFS is at `path`, or would be if it were made.
+pub fn is_at(directory: BorrowedFd, path: &[u8]) -> bool {
+    let above = &path[..path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1)];
+    let look = |path| glance_with(directory, path, ITSELF - AtFlags::SYMLINK_NOFOLLOW);
+    look(path).or_else(|_| look(above)).is_ok_and(|(_, is_nfs)| is_nfs)
 }
 
 /// After this, `path` leads where it does on the server, and that file's attributes are the server's. An empty one means

@@ -15,6 +15,7 @@
 //! | `inputs` | knows the files that the job only reads by their contents |
 //! | `locks` | tries the locks that ranks held at an archive |
 //! | `unsynced` | lists what must be synced on own disks before an archive or the job's end |
+//! | `fence` | puts a copy in the place of a file on NFS that a lost machine could still change, as the job ends |
 //! | `search` | looks for files that have been moved |
 //! | `record`, `attributes` | what a record says |
 //! | `undo_log` | the records of one cut, in the job directory |
@@ -32,6 +33,7 @@ mod common_logs;
 pub mod copies;
 pub mod directory;
 mod error;
+pub mod fence;
 pub mod frames;
 pub mod identity;
 pub mod inputs;

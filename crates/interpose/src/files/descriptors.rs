@@ -111,6 +111,8 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
                 borrow(call.int(4)),
                 &session.outside.files.table[call.int(4)].found.clone(),
             );
+            let files = &mut session.outside.files;
+            files.remade.reads.note_mapping(files.table[call.int(4)].found.at.id);
             session.map(call)
         }),
         SYS_lseek => {
@@ -139,7 +141,13 @@ pub fn bytes_written_by(call: Syscall) -> Vec<u8> {
 fn read(fd: RawFd, buffer: &mut [u8], at: Option<u64>) -> Option<Returned> {
     let mut done = 0;
     loop {
-        match transfer(fd, |session| session.read(fd, &mut buffer[done..], at.map(|at| at + done as u64))) {
+        let read = |session: &mut Session| {
+            let (rest, at) = (&mut buffer[done..], at.map(|at| at + done as u64));
+            let answer = session.read(fd, rest, at);
+            session.outside.files.note_read(fd, at, rest.len(), answer.0);
+            answer
+        };
+        match transfer(fd, read) {
             Some(Ok((len, true))) => done += len as usize,
             Some(Ok((len @ 0.., false))) => return Some(done as Returned + len),
             failed if done == 0 => return failed.map(|it| it.map_or_else(|error| error, |(error, _)| error)),

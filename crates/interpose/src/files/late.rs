@@ -15,7 +15,11 @@
 //! A call that another computer has sent to an NFS server is left to `in_flight`.
 
 pub mod effects;
+mod helpers;
 mod in_flight;
+mod reads;
+
+pub use helpers::{end_helpers_change, note_helpers_change};
 
 use super::change::TIMES;
 use super::claims::{Action, Claim, Log, Tick, frame, frames, key};
@@ -56,6 +60,7 @@ pub struct Remade {
     watched: Vec<Watched>,
     doubted: Vec<Doubted>,
     in_flight: Vec<in_flight::Watch>,
+    pub(super) reads: reads::Reads,
     /// Whether the rank has ever changed a file.
     has_changed: bool,
 }

@@ -130,6 +130,7 @@ impl Session<'_> {
     /// `lent` is `None` if an earlier incarnation ran the child.
     pub(crate) fn take_back_files(&mut self, question: Question, lent: Option<&Lent>) {
         self.outside.has_had_helpers = true;
+        self.outside.files.remade.reads.note_anything();
         let mut is_live = false;
         let (used, locks, has_descendants, root, stdin_offset): (Vec<(RawFd, Extent)>, Vec<_>, bool, _, _) =
             self.remember(question, |session| {

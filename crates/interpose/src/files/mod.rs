@@ -81,7 +81,7 @@ pub use descriptors::{
     bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
 };
 pub use kernel_locks::{is_lock_call, locks_shown_by};
-pub use late::{note_late_call, note_unseen_reads};
+pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
 pub use leg::{await_resumed_ranks, check_of_directory, require_own_directory};
 pub use lending::{Lent, sync_for_others};
 pub use location::{path_of, reopen};

@@ -273,6 +273,7 @@ impl Session<'_> {
         }
         let result = match recalled {
             Recalled::Live if !self.outside.files.run.is_in_doubt => {
+                self.look_before_writing(fd, start..start + bytes.len() as u64);
                 self.claim_for_writing(fd, start..start + bytes.len() as u64);
                 self.await_lease_in_run(fd, start..start + bytes.len() as u64);
                 let write = |session: &mut Self| session.write_leased(fd, bytes, at, flag);

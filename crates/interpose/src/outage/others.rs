@@ -168,6 +168,7 @@ impl FileCall {
 
     /// Comes before the checks of any call.
     pub fn begin(call: Syscall) -> Option<FileCall> {
+        crate::files::end_helpers_change(call);
         let this = FileCall::of(call)?;
         if nfs::prepare_for_others(call).is_err() && this.is_served() {
             this.wait_out(|| nfs::prepare_for_others(call));

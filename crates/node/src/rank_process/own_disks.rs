@@ -7,6 +7,7 @@ use crate::unsynced::has_unlisted;
 use regrow_protocol::MachineId;
 use regrow_protocol::roster::{Doubt, Proposal, Roster};
 use regrow_shm::Board;
+use regrow_undo::fence;
 use regrow_undo::outage::outlast;
 use regrow_undo::own_disks::{self, Lists, Viewer};
 use std::fs::{self, File};
@@ -123,6 +124,30 @@ fn doubt_about_resumes(job: &Job, blocking: &Blocking) -> Option<String> {
     ))
 }
 
+/// The last rank to end fences the calls that lost machines may still have on their way to an NFS server.
+fn doubts_after_fencing(
+    job: &Job,
+    board: &Board<File>,
+    member: &Member,
+    is_abort: bool,
+    blocking: &Blocking,
+) -> Vec<String> {
+    let have_exited = || {
+        let ranks = &member.view().roster.ranks;
+        (0..ranks.len()).map(|rank| ranks[rank].exit.is_some()).collect()
+    };
+    let fenced = outlast(|| {
+        let job = job.directory(blocking);
+        if !regrow_nfs::is_at(rustix::fs::CWD, job.path().as_os_str().as_encoded_bytes()) {
+            return Ok(Vec::new());
+        }
+        job.require_own()?;
+        let is_last = is_abort || fence::end(job.path(), board.leg(), board.rank(), have_exited)?;
+        if is_last { fence::set_all(job.path(), is_abort) } else { Ok(Vec::new()) }
+    });
+    fenced.unwrap_or_else(|error| vec![format!("cannot tell whether it has a file in danger: {error}")])
+}
+
 impl RankProcess {
     /// Proposes the rank's exit or abort, once its files will outlast a power cut.
     /// If any rank may have moved, a doubt about the files that were lost comes first.
@@ -133,7 +158,8 @@ impl RankProcess {
         let is_untouched =
             board.has_real_address() && board.incarnation() == 0 && !board.is_own_disk_in_use();
         let needs_sync = job.description().protection && (!is_untouched || has_unlisted(board));
-        if board.ranks_here() == 0 && !needs_sync {
+        let may_have_lost_any = job.description().protection && (board.ranks_here() != 0 || board.leg() > 0);
+        if board.ranks_here() == 0 && !needs_sync && !may_have_lost_any {
             return member.propose(exit);
         }
         let (job, member, board) = (job.clone(), member.clone(), self.board.0.try_clone().map(Board));
@@ -147,8 +173,13 @@ impl RankProcess {
                     .map(|cause| format!("has ended, and its files could not all be stored: {cause}"));
                 let lost = (board.ranks_here() != 0)
                     .then(|| lost_at_end(&job, &board, &member.view().roster, is_abort, blocking));
-                for text in
-                    unsynced.into_iter().chain(lost.flatten()).chain(doubt_about_resumes(&job, blocking))
+                let unfenced = may_have_lost_any
+                    .then(|| doubts_after_fencing(&job, &board, &member, is_abort, blocking));
+                for text in unsynced
+                    .into_iter()
+                    .chain(lost.flatten())
+                    .chain(doubt_about_resumes(&job, blocking))
+                    .chain(unfenced.unwrap_or_default())
                 {
                     let doubt = Doubt { rank: board.rank(), text };
                     member.propose(Proposal::Doubt(doubt.clone()));

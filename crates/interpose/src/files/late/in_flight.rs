@@ -1,17 +1,20 @@
-//! The last call of a computer that was cut off from an NFS server lands whenever the link heals, and nothing can fence it.
+//! The last call of a computer that was cut off from an NFS server lands whenever the link heals.
 //! If only the reply was lost, it may be made a second time.
 //!
 //! ```text
 //! JOB/in-flight/n017.7.1f3a    a call that rank 7 may have had under way on n017. It outlasts failures and legs
 //! ```
 //!
-//! The rank's successors look at that file before each capture and as they end, until the computer is heard of again
-//! (`regrow_nfs::Heard`), or the user deletes the record. A write that has landed over later ones is undone if nobody has
-//! read the file since. Any other harm halts the job. One that could still be done when the rank ends is a doubt.
+//! The rank's successors look at that file before they change the same part, before each capture and as they end, until the
+//! computer is heard of again (`regrow_nfs::Heard`), or the user deletes the record. A write that has landed over later ones is
+//! undone if nobody has read the file since. Any other harm halts the job. One that could still be done when the rank ends is
+//! left to `ending`.
+
+mod ending;
 
 use super::effects::{Effect, State};
 use super::{BRIEF, last_read, read_list};
-use crate::files::claims::{Claim, Log, Tick, Unended, frames, key};
+use crate::files::claims::{Action, Claim, Log, Tick, Unended, frames, key};
 use crate::files::file_times::calendar;
 use crate::files::location::{Location, THOROUGH, reopen};
 use crate::files::{Files, join, parent, show, sleep};
@@ -19,9 +22,11 @@ use crate::syscall::borrow;
 use crate::{Session, doubt};
 use regrow_nfs::Heard;
 use regrow_shm::{Board, fd};
+use regrow_undo::fence::doubt_about_past;
 use rustix::fs::{OFlags, Timespec};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
@@ -50,6 +55,8 @@ pub struct Watch {
     unread: Option<(u64, Timespec)>,
     /// It has been seen changed, and not by this rank.
     has_company: bool,
+    /// It can no longer land, but whether any rank has read it is known only at the end.
+    is_over: bool,
 }
 
 /// What is known of a call's computer.
@@ -99,6 +106,7 @@ impl Watch {
             record,
             unread: None,
             has_company: false,
+            is_over: false,
         }
     }
 
@@ -151,13 +159,6 @@ impl Watch {
             "has a file in danger: {computer} was changing {} when it was lost, and the job has changed that since",
             show(&path)
         )
-    }
-
-    fn doubt_future(&self) {
-        doubt::note(&format!(
-            "{}. Switch that machine off before it reaches the file server again, and then check the file",
-            self.story()
-        ));
     }
 }
 
@@ -223,11 +224,18 @@ impl Session<'_> {
     /// Call in a new leg. A rank that got no successor in the last has left only its claim.
     pub(super) fn note_calls_of_last_leg(&mut self) {
         let mut leg = Log::new((self.outside.files.claims.rank, 0));
-        leg.directory = match Board(borrow(fd::BOARD)).leg() {
-            ..=1 => join(&job(), b"claims"),
-            this => join(&job(), format!("legs/{}/claims", this - 1).as_bytes()),
-        };
-        for by in self.in_job_directory(|_| leg.unended(u32::MAX)) {
+        let mut unended = Vec::new();
+        for earlier in (0..Board(borrow(fd::BOARD)).leg().max(1)).rev() {
+            let name = if earlier == 0 { "claims".into() } else { format!("legs/{earlier}/claims") };
+            leg.directory = join(&job(), name.as_bytes());
+            unended.extend(self.in_job_directory(|_| leg.unended(u32::MAX)));
+            unended.extend(self.in_job_directory(|_| leg.unended_of_helpers()));
+            // It has then taken up those of the legs before.
+            if self.in_job_directory(|_| leg.parts()).contains_key(&leg.rank) {
+                break;
+            }
+        }
+        for by in unended {
             let at = Location { path: by.origin.path.clone(), ..Location::default() };
             let is_on_nfs =
                 rustix::fs::statfs(parent(&at.path)).is_ok_and(|it| it.f_type == libc::NFS_SUPER_MAGIC);
@@ -260,9 +268,33 @@ impl Session<'_> {
     pub(in crate::files) fn check_read(&mut self, fd: RawFd, start: u64, bytes: &[u8]) {
         let files = &self.outside.files;
         let shows = |it: &Watch| {
-            it.record.at.id == files.table[fd].found.at.id && !it.effect.lost_in(start, bytes).is_empty()
+            it.record.at.id == files.table[fd].found.at.id
+                && it.effect.may_show_in_read(start, bytes, borrow(fd))
         };
         if files.remade.in_flight.iter().any(|it| !it.has_company && shows(it)) {
+            self.review_calls_in_flight(false);
+        }
+    }
+
+    /// Live. Another rank may have read what a late write has put there, and afterwards nothing would show that.
+    pub(in crate::files) fn look_before_writing(&mut self, fd: RawFd, range: Range<u64>) {
+        if self.outside.files.remade.in_flight.is_empty() {
+            return;
+        }
+        self.require(fd);
+        let (written, mut may_have_landed) =
+            (Claim { key: self.key_of(fd), range, action: Action::Write }, false);
+        for watch in &mut self.outside.files.remade.in_flight {
+            if !watch.has_company && written.overlaps(&watch.record.claim) {
+                let _lifted = crate::lift_limits();
+                let unread =
+                    watch.unread.filter(|it| watch.effect.is_mendable() && Some(it.1) == last_read(fd));
+                may_have_landed |=
+                    watch.effect.may_be_hidden_by(written.range.clone(), borrow(fd)) != Ok(false);
+                watch.unread = unread.and_then(|(cut, _)| Some((cut, last_read(fd)?)));
+            }
+        }
+        if may_have_landed {
             self.review_calls_in_flight(false);
         }
     }
@@ -277,14 +309,15 @@ impl Session<'_> {
         }
         let _lifted = crate::lift_limits();
         for mut watch in std::mem::take(&mut self.outside.files.remade.in_flight) {
-            // To close the file would drop such a lock.
-            if !is_ending && self.has_process_lock(&watch.record.at) || self.review(&mut watch, is_ending) {
+            if !is_ending && watch.is_over || self.review(&mut watch, is_ending) {
                 self.outside.files.remade.in_flight.push(watch);
             } else {
                 let _ = rustix::fs::unlink(directory().path(watch.name.as_bytes()));
             }
         }
-        if is_ending && self.outside.files.remade.has_changed && self.outside.files.claims.is_remote {
+        let files = &self.outside.files;
+        if is_ending && (files.remade.has_changed || !files.remade.reads.is_empty()) && files.claims.is_remote
+        {
             self.review_calls_of_others();
         }
     }
@@ -292,7 +325,7 @@ impl Session<'_> {
     /// Says whether the call may yet land.
     fn review(&mut self, watch: &mut Watch, is_ending: bool) -> bool {
         let fate = self.in_job_directory(|log| watch.fate(log));
-        if fate == Fate::Returned {
+        if fate == Fate::Returned && !watch.is_over {
             sleep(TRAIL);
         }
         let doing = format!("look at {}", show(&watch.path()));
@@ -308,9 +341,10 @@ impl Session<'_> {
             }
         };
         let (shows, would_harm) = (watch.effect.shows_in(&found), watch.effect.would_harm(&found));
-        watch.has_company |= would_harm && !watch.effect.is_overtaken();
+        watch.has_company |=
+            would_harm && !watch.effect.is_overtaken() || !shows && watch.effect.is_foreign(&found);
         // This reads every rank's claims.
-        if shows || !would_harm && (is_ending || fate != Fate::Unheard) {
+        if shows || is_ending || fate != Fate::Unheard {
             let claimed = self.in_job_directory(|log| {
                 log.has_ended(|rank| rank != log.rank, &watch.record.claim, watch.since(log))
             });
@@ -327,19 +361,17 @@ impl Session<'_> {
         let is_untold = found == State::Opaque && would_harm && fate == Fate::Returned;
         let may_show = watch.has_company && (shows || !would_harm) && fate != Fate::Gone;
         if may_be_read || is_untold || may_show && (is_ending || fate != Fate::Unheard) {
-            doubt::note(&format!(
-                "{}. That machine's change may have come last. Check the file",
-                watch.story()
-            ));
-        } else if fate == Fate::Unheard && would_harm && is_ending {
-            watch.doubt_future();
-        } else if fate == Fate::Unheard && would_harm {
+            doubt::note(&doubt_about_past(&watch.story()));
+        } else if is_ending && fate != Fate::Gone {
+            self.leave_to_last_rank(watch, fate, &found);
+        } else if fate == Fate::Unheard && would_harm && (watch.has_company || !watch.can_be_fenced()) {
             self.warn_once("in flight", || {
-                format!("{}. Switch that machine off and delete JOB/in-flight/{}, or the job will end with a doubt", watch.story(), watch.name)
+                format!("{}. Switch that machine off and delete JOB/in-flight/{}, or the job may end with a doubt", watch.story(), watch.name)
             });
         }
         watch.unread = file.and_then(|file| Some((self.recorder.cut(), last_read(file.as_raw_fd())?)));
-        fate == Fate::Unheard
+        watch.is_over = fate != Fate::Unheard;
+        fate == Fate::Unheard || fate != Fate::Gone && watch.has_company && watch.can_be_fenced()
     }
 
     /// Writes the rank's own bytes again, if it is proved that nobody has read the late ones.
@@ -352,25 +384,5 @@ impl Session<'_> {
         let (lost, read) = (watch.effect.lost_in(*start, bytes), last_read(file.as_raw_fd())?);
         watch.unread = Some((cut, self.mend(&file, &watch.record.claim, &lost, read)?));
         Some(())
-    }
-
-    /// The rank that a call was of may end before this one changes the same bytes.
-    fn review_calls_of_others(&mut self) {
-        for watch in self.in_job_directory(|log| records(|name| !is_of(log.rank, name))) {
-            let is_concerned = self.in_job_directory(|log| {
-                let has_changed =
-                    log.has_ended(|rank| rank == log.rank, &watch.record.claim, watch.since(log))?;
-                Ok(has_changed == Some(true) && watch.fate(log)? == Fate::Unheard)
-            });
-            let would_harm = |file: OwnedFd| {
-                watch
-                    .effect
-                    .look(file.as_fd())
-                    .map_or(true, |found| found == State::Opaque || watch.effect.would_harm(&found))
-            };
-            if is_concerned && watch.record.at.find(BRIEF).is_some_and(would_harm) {
-                watch.doubt_future();
-            }
-        }
     }
 }
