@@ -37,7 +37,7 @@ impl Heard {
 
     pub fn read(job: &[u8], computer: &[u8]) -> Result<Option<Heard>> {
         let (path, mut line) = ([job, b"/heard/", computer].concat(), [0; 31]);
-        let open = |()| fs::open(&path[..], OFlags::CLOEXEC, Mode::empty());
+        let open = |()| crate::open_undelegated(&path, OFlags::CLOEXEC, Mode::empty());
         let file = match crate::refresh_at(fs::CWD, &path).and_then(open) {
             Err(Errno::NOENT) => return Ok(None),
             file => file?,

@@ -61,9 +61,19 @@ pub fn is_regular(file: BorrowedFd) -> Result<bool> {
 
 /// Whether a regular file or a directory on NFS is at `path`, or would be if it were made.
 pub fn is_at(directory: BorrowedFd, path: &[u8]) -> bool {
+    kind_at(directory, path).is_some()
+}
+
+/// The same for a regular file alone.
+pub fn is_regular_at(directory: BorrowedFd, path: &[u8]) -> bool {
+    kind_at(directory, path) == Some(FileType::RegularFile)
+}
+
+fn kind_at(directory: BorrowedFd, path: &[u8]) -> Option<FileType> {
     let above = &path[..path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1)];
     let look = |path| glance_with(directory, path, ITSELF - AtFlags::SYMLINK_NOFOLLOW);
-    look(path).or_else(|_| look(above)).is_ok_and(|(_, is_nfs)| is_nfs)
+    let (kind, is_nfs) = look(path).or_else(|_| look(above).map(|it| (FileType::RegularFile, it.1))).ok()?;
+    is_nfs.then_some(kind)
 }
 
 /// After this, `path` leads where it does on the server, and that file's attributes are the server's. An empty one means

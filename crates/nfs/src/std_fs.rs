@@ -1,5 +1,6 @@
 //! What Regrow's own code calls in place of `std::fs`. `clippy.toml` in this crate's `lint` holds others to that.
 
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::{self, File, Metadata, OpenOptions, ReadDir};
 use std::io::{Read, Result};
@@ -29,7 +30,10 @@ impl OpenFresh for OpenOptions {
 }
 
 pub fn open(path: impl AsRef<Path>) -> Result<File> {
-    File::options().read(true).open_fresh(path)
+    let path = fresh(&path)?.as_os_str().as_encoded_bytes();
+    let file = rustix::io::retry_on_intr(|| crate::open_undelegated(path, OFlags::CLOEXEC, Mode::empty()))?;
+    crate::bypass_cache(file.as_fd())?;
+    Ok(file.into())
 }
 
 pub fn read(path: impl AsRef<Path>) -> Result<Vec<u8>> {

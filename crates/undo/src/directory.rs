@@ -44,8 +44,10 @@ pub(crate) fn list(path: &Path) -> Result<Vec<Vec<u8>>> {
 
 /// Opens for reading, and leaves the time of last access alone. Only a file's owner may ask for that.
 pub(crate) fn open_unnoticed(path: &Path) -> Result<OwnedFd> {
-    match fs::open(path, OFlags::NOATIME | OFlags::CLOEXEC, Mode::empty()) {
-        Err(Errno::PERM) => fs::open(path, OFlags::CLOEXEC, Mode::empty()),
+    let open =
+        |flags| regrow_nfs::open_undelegated(path.as_os_str().as_encoded_bytes(), flags, Mode::empty());
+    match open(OFlags::NOATIME | OFlags::CLOEXEC) {
+        Err(Errno::PERM) => open(OFlags::CLOEXEC),
         opened => opened,
     }
 }

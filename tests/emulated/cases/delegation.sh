@@ -1,5 +1,5 @@
-# A lost machine has a delegation of a file that another rank then rewrites. That waits for the server's lease, which is
-# shown and counted.
+# Another program has got a machine a delegation of a file. That machine is lost, and a rank rewrites the file. That waits for the
+# server's lease, which is shown and counted.
 
 versions=(4.2) computer=(-m 4) is_long=1
 
@@ -10,6 +10,7 @@ check() {
     on login 'echo old >notice'
     start job "regrow run -k 2 --hosts hosts --failure-timeout 15s --job job -- tallies notice"
     until_said '^holding'
+    on m1 'cat notice'
     power_off m1
     until_said 'recovered'
     on m0 touch go stop

@@ -313,7 +313,7 @@ impl Session<'_> {
         if flags.contains(OFlags::PATH) {
             return Ok(file);
         }
-        // See `nfs::with_exact_appends`.
+        // See `nfs::with_flags_for_nfs`.
         if flags.contains(OFlags::APPEND) && regrow_nfs::is_regular(file.as_fd()) == Ok(true) {
             flags |= OFlags::from_bits_retain(libc::O_DSYNC as u32);
         }

@@ -194,7 +194,7 @@ impl Log {
             super::require_own_directory()?;
         }
         let (path, mode) = (self.path(name), Mode::RUSR | Mode::WUSR);
-        let open = || rustix::fs::open(&path[..], flags | OFlags::CLOEXEC, mode);
+        let open = || regrow_nfs::open_undelegated(&path, flags | OFlags::CLOEXEC, mode);
         // NFS asks its server about a file that it opens, but not about an absence that it has cached.
         let first = open().or_else(|errno| match errno {
             Errno::NOENT if !flags.contains(OFlags::CREATE) => {

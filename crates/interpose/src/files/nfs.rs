@@ -3,7 +3,6 @@
 use super::change::at;
 use super::location::open_path;
 use super::table::{File, Found, Kind, State};
-use super::writing_through::{system_at, system_for};
 use super::{Place, second_place, show};
 use crate::Session;
 use crate::outage::is_outage;
@@ -102,7 +101,7 @@ pub fn prepare_for_others(call: Syscall) -> Result<()> {
 pub fn answer_for_others(call: Syscall) -> Option<Returned> {
     let is_read = matches!(call.number, SYS_read | SYS_pread64) && call.int(0) >= 0 && call.args[1] != 0;
     if !is_read || is_regular(borrow(call.int(0))) != Ok(true) {
-        return set_appending(call);
+        return set_appending(call).or_else(|| open_undelegated(call));
     }
     // The kernel may zero bytes beyond the count.
     let mut own = vec![0; call.args[2].min(i32::MAX as usize)];
@@ -110,6 +109,17 @@ pub fn answer_for_others(call: Syscall) -> Option<Returned> {
     // SAFETY: the kernel would have filled this much of the buffer.
     let given = unsafe { crate::syscall::buffer(call.args[1], result.max(0) as usize) };
     given.copy_from_slice(&own[..given.len()]);
+    Some(result)
+}
+
+/// Makes an opening for reading.
+fn open_undelegated(call: Syscall) -> Option<Returned> {
+    let place = place_of(call)?;
+    let flags = super::flags_of(call, place).filter(|&flags| !super::open::is_change(flags))?;
+    let asked = OFlags::from_bits_retain(flags as u32);
+    regrow_nfs::may_be_delegated(at(place.directory), call.path(place.argument), asked).then_some(())?;
+    let result = call.with(place.argument + 1, (flags | O_DIRECT) as usize).execute();
+    let _ = for_descriptor(result as RawFd, |file| fcntl_setfl(file, asked));
     Some(result)
 }
 
@@ -123,14 +133,17 @@ fn set_appending(call: Syscall) -> Option<Returned> {
 }
 
 /// Live. Adds `O_DSYNC` to an `openat` for appending on NFS. That keeps an append from being widened to its page.
-pub(super) fn with_exact_appends(call: Syscall) -> Syscall {
-    let (directory, path) = (at(call.int(0)), call.path(1));
-    let is_on_nfs = || system_for(path, |path| system_at(directory, path)) == Ok(NFS_SUPER_MAGIC);
-    if call.int(2) & O_APPEND != 0 && is_on_nfs() {
-        call.with(2, call.args[2] | O_DSYNC as usize)
-    } else {
-        call
-    }
+/// Any other gets `O_DIRECT`, and so no delegation.
+pub(super) fn with_flags_for_nfs(call: Syscall) -> Syscall {
+    let (directory, path, flags) = (at(call.int(0)), call.path(1), call.int(2));
+    let added = match flags & O_APPEND {
+        0 if regrow_nfs::may_be_delegated(directory, path, OFlags::from_bits_retain(flags as u32)) => {
+            O_DIRECT
+        }
+        O_APPEND if regrow_nfs::is_at(directory, path) => O_DSYNC,
+        _ => 0,
+    };
+    call.with(2, call.args[2] | added as usize)
 }
 
 /// Makes an `openat`. Ranks create files with `O_EXCL`, and on NFS 3 such a file has the mode 0 until a second request.

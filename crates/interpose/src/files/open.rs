@@ -6,7 +6,7 @@ use super::claims::{Action, Claim};
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
-use super::nfs::{open_despite_creation, with_exact_appends};
+use super::nfs::{open_despite_creation, with_flags_for_nfs};
 use super::paths::Place;
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
@@ -146,7 +146,7 @@ impl Session<'_> {
                     session.require_all(asked);
                     session.refuse_if_missed(call);
                     session.list_in_inventory(call);
-                    let call = with_exact_appends(call);
+                    let call = with_flags_for_nfs(call);
                     let result = session.look_for_program(|| call.path(1), || open_despite_creation(call));
                     session.opened(result, &mut inode)
                 });
@@ -171,7 +171,11 @@ impl Session<'_> {
             });
             return result;
         };
-        found.flags &= flags | !O_DSYNC;
+        let was_direct = found.flags & O_DIRECT != 0;
+        found.flags &= flags | !(O_DSYNC | O_DIRECT);
+        if was_direct && found.kind == Kind::Input && inode.is_some() {
+            let _ = rustix::fs::fcntl_setfl(borrow(fd), OFlags::from_bits_retain(found.flags as u32));
+        }
         if let Kind::Pipe(other) = found.kind {
             if inode.is_none() {
                 let pipe = reopen(other, OFlags::from_bits_retain(found.flags as u32));
@@ -250,7 +254,7 @@ impl Session<'_> {
             // A directory is refused to a call that could create a file.
             let call = call
                 .with(2, (if is_new || is_directory() { made_with } else { made_with & !O_CREAT }) as usize);
-            let call = with_exact_appends(call);
+            let call = with_flags_for_nfs(call);
             let result = match &target {
                 Target::New(name, _)
                     if in_doubt && session.was_made(name, Effect::Make, since, flags & O_EXCL != 0) =>

@@ -21,7 +21,7 @@ pub fn reopen(fd: RawFd, flags: OFlags) -> Result<OwnedFd> {
     if !flags.contains(OFlags::PATH) && !regrow_undo::is_recorders_thread() {
         MAY_HAVE_DROPPED.store(true, Relaxed);
     }
-    rustix::fs::open(proc_path(fd), flags | OFlags::CLOEXEC, Mode::empty())
+    regrow_nfs::open_undelegated(proc_path(fd).as_bytes(), flags | OFlags::CLOEXEC, Mode::empty())
 }
 
 /// Gives `action` such a description, whose closing drops no lock. It can use no other descriptor.
