@@ -18,7 +18,7 @@ and halted the job, and so did every resume. A paused machine did the same on an
 ## The choice
 
 A process that asks for a lock keeps a file in `JOB/holders` locked, and now lists there what it has in the kernel: after it is granted, and before it is released.
-While that file is locked the listed locks stand too, if one server keeps both. A rank that is refused then *borrows* them. It takes the parts of its range that they do not cover in the usual way.
+While that file is locked the listed locks stand too, if one server keeps both, or the file is on an own disk. A rank that is refused then *borrows* them. It takes the parts of its range that they do not cover in the usual way.
 
 The old lock keeps outsiders away. Ranks are kept apart by their records alone: each writes its record, looks for another's, and steps back for a random time if it finds one.
 A borrower asks the kernel again before it uses a file, at most ten times a second, and treats the end of the old lock as [a gap](lock-gaps.md).
