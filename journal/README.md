@@ -123,6 +123,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
 | [What the fixes after 0.2.0 cost](cost-of-fixes.md) | checkpoints, files and clocks, timed against the release |
 | [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, since nothing can fence them |
+| [Appends on NFS](nfs-appends.md) | ranks take turns, and a limit on the size stops a late one |
 
 ## Scripts, commands and signals
 
@@ -519,6 +520,13 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A rename was lost in a short outage](bugs/rename-is-lost-in-a-short-outage.md) | the program got the error |
 | [The next console erased output](bugs/next-console-erases-output.md) | it appended through a stale page |
 | [A returning console erased output](bugs/returning-console-erases-output.md) | the server had dropped its lock |
+| [A late append landed at the new end](bugs/late-append-lands-at-the-new-end.md) | the client asked for the end from within the call |
+| [Appends of parted ranks erased each other](bugs/appends-of-parted-ranks-erase-each-other.md) | only one client keeps them apart |
+| [A power loss in a rewrite left a doubt](bugs/power-loss-in-a-rewrite-ends-with-a-doubt.md) | nothing fenced the write |
+| [A late write was read, and then hidden](bugs/late-write-is-read-and-written-over.md) | it was looked for only at checkpoints |
+| [A child's late write landed after a resume](bugs/childs-late-write-lands-after-a-resume.md) | nobody knew of it |
+| [A paused machine's lock on another disk stalled the job](bugs/paused-machines-lock-on-scratch-stalls-the-job.md) | it was not borrowed |
+| [A change waited 90 s for a lost reader](bugs/no-delegation.md) | `O_DIRECT` was set after the opening |
 | [The job's own write was taken for an outsider's](bugs/own-write-is-taken-for-an-outsiders.md) | its claim ended before it was stored |
 | [A healed link erased later records](bugs/healed-link-erases-later-records.md) | a whole page landed late |
 | [A healed link halted the job](bugs/healed-link-halts-the-job.md) | no repair was tried on NFS |
@@ -576,7 +584,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A drain gave up surviving a rack's loss, and said nothing](bugs/drain-gives-up-a-racks-loss-unasked.md) | it counted racks, and not their machines |
 | [Three passing faults ended a rank that was getting further](bugs/three-passing-faults-end-a-rank-that-gets-further.md) | only messages counted as progress |
 | [Archives that were given up spoilt the last good one](bugs/failed-archives-spoil-the-last-good-one.md) | a resume missed the bytes of a later file |
-| [A late append lands at the new end of its file](bugs/late-append-lands-at-the-new-end.md) | only the old end is watched; open |
 | [By default, a job's traffic could be read and altered](bugs/nothing-encrypted-by-default.md) | encryption was an option |
 | [Gossip and greetings could be played back](bugs/gossip-could-be-played-back.md) | a packet proved only that the job had once made it |
 | [`status` called a running job halted](bugs/status-calls-a-running-job-halted.md) | a refused call was taken for proof |

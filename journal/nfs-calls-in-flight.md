@@ -16,7 +16,7 @@ Nobody can tell such a machine from one that has lost its power.
 
 ## The decision
 
-With [no cache](nfs-one-rule.md), a rank has one request under way at most, and it has only its own bytes. Each write gets a receipt when it returns, unless it extends its file, which then shows that. So a successor knows of one or two calls that may be in flight, and keeps them in `JOB/in-flight`.
+With [no cache](nfs-one-rule.md), a rank has one request under way at most, and it has only its own bytes. Each write gets a receipt when it returns. So a successor knows of one or two calls that may be in flight, and keeps them in `JOB/in-flight`.
 They can do harm only once the job has changed those bytes or that name again.
 
 | Then | Outcome |

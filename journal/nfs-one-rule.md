@@ -49,7 +49,13 @@ Requests to an NFS 4.2 server, by `tests/emulated/run build costs`, once each. E
 | netCDF-4 | 32 | 101 |
 | Python imports 100 modules, three directories deep | 394 | 2,521 |
 
-In an independent test in the emulator, 2,000 flushed records of 80 bytes took 72 s in place of 1.3 s.
+In an independent test in the emulator, 2,000 flushed records of 80 bytes took 72 s in place of 1.3 s. No cheaper form was found that is as right:
+
+| Option | Result |
+|---|---|
+| No receipt for a write that extends its file | 39 s against 34 s, once each on a loaded computer, so it was dropped. `dd oflag=direct` took 22 to 24 s for the same writes |
+| Such writes through the cache | Not built. The client would widen the last page over a neighbour's bytes |
+| Gathering them in the rank | Not built. A rank that flushes a sign and then computes would hide it for as long |
 
 On a local disk each part of a path is still looked at, to learn whether it is on NFS. These are the seconds of one rank on an idle AMD EPYC, in three alternating runs. The later commit has other fixes too.
 
