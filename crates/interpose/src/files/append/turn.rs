@@ -210,16 +210,15 @@ mod tests {
     fn a_turn_passes_to_a_successor_and_late_calls_neither_end_it_nor_take_it() {
         let home = tempfile::tempdir().unwrap();
         let [old, new, other] = [(1, 0), (1, 1), (2, 0)].map(|(rank, it)| log(&home, rank, it));
+        // The first makes the token.
+        let try_twice = |it: &Log| it.try_for_turn(7).and_then(|_| it.try_for_turn(7));
         assert_eq!((old.join_appenders(7), old.has_other_appenders(7)), (Ok(Some(1)), Ok(false)));
         assert_eq!((other.join_appenders(7), old.has_other_appenders(7)), (Ok(Some(1)), Ok(true)));
-        assert_eq!(
-            [&old, &other].map(|it| it.try_for_turn(7).and_then(|_| it.try_for_turn(7))),
-            [Ok(true), Ok(false)]
-        );
+        assert_eq!([&old, &other].map(try_twice), [Ok(true), Ok(false)]);
 
         new.remove_earlier_tokens().unwrap();
         assert_eq!(old.end_turn(7), Err(Errno::NOENT));
-        assert_eq!([&other, &new].map(|it| it.try_for_turn(7)), [Ok(false), Ok(true)]);
+        assert_eq!([&other, &new].map(try_twice), [Ok(false), Ok(true)]);
         new.end_turn(7).unwrap();
         assert_eq!(fs::link(old.appenders_path(0, "token"), old.turn_path(7)), Err(Errno::NOENT));
         assert_eq!(other.try_for_turn(7), Ok(true));
