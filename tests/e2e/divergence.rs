@@ -1,13 +1,25 @@
-//! A replay that skips or changes a message, or a change to a file, halts before it does anything new.
+//! A replay that skips or changes a message, a line or a change to a file, halts before it does anything new.
 
 use regrow_tests::{Job, Program, succeed};
 use std::process::Command;
 
-fn diverge(arguments: &str, victims: &[&str]) {
-    let mut job = Job::run("-n 3 --machines 7 --checkpoint-every 1h", &Program::new("skips.c", arguments));
+fn strike(arguments: &str, victims: &[&str]) -> Job {
+    let ranks = if arguments.starts_with("relayed") { 4 } else { 3 };
+    let log = if arguments.starts_with("flood") { "--log-memory 8MiB --log-spill 0" } else { "" };
+    let options = format!("-n {ranks} --machines 7 --checkpoint-every 1h {log}");
+    let mut job = Job::run(&options, &Program::new("skips.c", arguments));
     let pid = job.wait_for_line("ready").process_of(0).pid.to_string();
     succeed(Command::new("renice").args(["-n", "19", "-p", &pid]));
-    job.tell("go").wait_for_file("first").kill_machines(victims);
+    job.tell("go");
+    job.wait("the first deed", |job| {
+        (job.path("first").exists() || job.stdout().contains("first")).then_some(())
+    });
+    job.kill_machines(victims);
+    job
+}
+
+fn diverge(arguments: &str, victims: &[&str]) {
+    let mut job = strike(arguments, victims);
     job.wait("the halt", |job| {
         let has_halted = job.stderr().contains("halted");
         for name in ["survivor", "own"] {
@@ -29,9 +41,31 @@ fn a_replay_that_skips_a_change_to_a_file_reaches_no_survivor() {
 }
 
 #[test]
-#[should_panic(expected = "has reached the file `survivor`")]
-fn known_issue_a_replay_that_skips_a_message_to_a_rank_that_failed_with_it_reaches_no_survivor() {
+fn a_replay_that_skips_a_message_to_a_rank_that_failed_with_it_reaches_no_survivor() {
     diverge("message 60", &["m0", "m1"]);
+}
+
+#[test]
+fn a_replay_that_skips_a_message_reaches_no_survivor_through_a_rank_that_failed_with_it() {
+    diverge("relayed 3", &["m0", "m3"]);
+}
+
+#[test]
+fn a_replay_that_skips_a_line_reaches_no_survivor_and_no_file() {
+    diverge("line 0", &["m0"]);
+}
+
+#[test]
+fn a_replay_that_only_flushes_a_line_later_goes_on() {
+    let mut job = strike("flush 3", &["m0"]);
+    job.wait_for_file("survivor").wait_for_file("own");
+}
+
+/// A known issue. A faithful replay may fill a smaller log in the same way.
+#[test]
+#[should_panic(expected = "has reached the file `survivor`")]
+fn known_issue_a_replay_that_skips_a_message_and_fills_its_log_reaches_no_survivor() {
+    diverge("flood 1", &["m0"]);
 }
 
 #[test]

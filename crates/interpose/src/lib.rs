@@ -52,6 +52,7 @@ mod syscall;
 mod threads;
 mod time;
 mod undoing;
+mod unplaced_output;
 mod unwatched;
 
 pub use canary::main_stack;
@@ -70,6 +71,7 @@ pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread, thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
+pub use unplaced_output::{excuse_buffered_output, note_acting_thread};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
@@ -284,6 +286,7 @@ impl Session<'_> {
         time::thaw(is_restored);
         if is_restored {
             gate::note_process();
+            unplaced_output::forget();
             identity::tell_commands();
             // It knows file systems by the device numbers of the machine that it was on.
             self.outside.undo_recorder = None;

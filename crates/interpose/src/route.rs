@@ -202,6 +202,7 @@ const fn kind(number: i64) -> Option<Kind> {
 /// `stack` is the program's stack pointer, which matters only to a call that starts a child.
 pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind(call.number), Some(Kind::Start)) && !children::starts_thread(call) {
+        crate::unplaced_output::note();
         threads::expect_child();
     }
     if children::rehearsal::is_copy() {
@@ -214,6 +215,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     // That thread has descriptors of its own, whose numbers would be taken for the program's.
     if regrow_undo::is_recorders_thread() {
         return Routed::Unwatched;
+    }
+    if matches!(kind, Kind::Descriptor | Kind::Path { .. }) && call.number != SYS_mmap {
+        crate::note_acting_thread();
     }
     if matches!(kind, Kind::Variant) {
         return Routed::Answered(variants::answer(call));

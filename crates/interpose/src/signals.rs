@@ -153,6 +153,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     if signal == SIGCHLD && children::reap_in_place_of(handler) {
         return;
     }
+    crate::unplaced_output::note();
     let may_end = signal == SIGTERM || DUMPING.contains(&signal);
     let is_held = may_end && sender.is_some() && threads::is_rank();
     if is_held {

@@ -169,6 +169,25 @@ pub enum Message {
     /// Tries a link, or keeps it in use. It is answered at once, and neither takes a detour.
     Ping,
     Pong,
+
+    /// Asks a partner to say when its replay has been compared. Until then `by` withholds all that is new.
+    AskCompared {
+        by: IncarnationId,
+        of: IncarnationId,
+    },
+    Compared {
+        by: IncarnationId,
+        of: IncarnationId,
+        comparison: Comparison,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    /// Its own replay has been compared. Those of these ranks may not have been.
+    Done { partners: Vec<IncarnationId> },
+    /// Its replay stands still for a full log.
+    Stuck,
 }
 
 /// From a sender: the state of its stream. Always answered with a [`Ack`].

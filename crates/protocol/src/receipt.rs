@@ -59,6 +59,14 @@ pub enum Receipt {
     Short(Short),
     /// The rank has begun to send to this one. The daemon makes this receipt, so that a successor knows whom to ask.
     Receiver(Rank),
+    /// A digest of all that the rank had put in its streams at some earlier moment. The daemon makes this receipt now and then.
+    /// A successor that comes to the same digest has sent nothing new so far.
+    Wrote(u64),
+    /// The daemon's too. The [`Printed`](Receipt::Printed) that follows has a place among the rank's calls, so replay cannot end
+    /// before it, unless it ends by `pass`. That is the latest call that was passed and had no receipt yet, or zero.
+    Placed {
+        pass: Call,
+    },
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.
@@ -100,9 +108,13 @@ pub struct Tally {
     pub digest: u16,
 }
 
+#[inline]
+pub(crate) fn mix(hash: u64, word: u64) -> u64 {
+    (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
+}
+
 impl Tally {
     pub fn add(&mut self, words: [u64; 4]) {
-        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         let hash = mix(words.into_iter().fold(self.digest.into(), mix), 0);
         (self.count, self.digest) = (self.count + 1, hash as u16);
     }
@@ -131,7 +143,7 @@ impl Receipt {
 
     /// Whether it records an outcome that the program may already have acted on.
     pub fn holds_sends(&self) -> bool {
-        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_))
+        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_) | Receipt::Wrote(_))
     }
 
     /// The same receipt, in full if it was short. `base` is as for [`Short::expand`].

@@ -111,8 +111,16 @@ impl Port for Link {
 
     fn report(&mut self, report: Report) {
         if let Link::Daemon(daemon) = self {
+            if matches!(report, Report::NewGround) {
+                regrow_interpose::excuse_buffered_output();
+            }
             daemon.report(report);
         }
+    }
+
+    #[inline]
+    fn wrote(&mut self, digest: u64) {
+        self.daemon().into_iter().for_each(|daemon| daemon.note_written(digest));
     }
 
     fn missed(&mut self, call: u64) {

@@ -147,10 +147,14 @@ fn start_in(empty: &mut Option<Runtime>) -> &mut Runtime {
 #[inline]
 fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
     crate::stack::apart(|| {
+        regrow_interpose::note_acting_thread();
         let result = action(runtime);
         runtime.report_handlers();
         if let Some(daemon) = runtime.link.daemon() {
             daemon.leave();
+            if !daemon.is_muted() {
+                daemon.note_pass(runtime.engine.unrecorded_pass());
+            }
         }
         result
     })

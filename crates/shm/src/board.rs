@@ -49,6 +49,7 @@ struct Layout {
     is_terminated: u32,
     ending_signals: u32,
     has_finalized: u32,
+    is_output_unplaced: u32,
     is_script_lost: u32,
     has_unseen_writes: u32,
     is_script_signalled: u32,
@@ -254,6 +255,15 @@ impl<F: AsFd> Board<F> {
     /// Whether the rank has passed `MPI_Finalize`, so that other ranks' scripts may be past their programs.
     pub fn has_finalized(&self) -> bool {
         self.word(at!(has_finalized)) != 0
+    }
+
+    /// Whether timing may decide where among the rank's calls its stdout is written.
+    pub fn is_output_unplaced(&self) -> bool {
+        self.word(at!(is_output_unplaced)) != 0 || self.has_script()
+    }
+
+    pub fn note_unplaced_output(&self) {
+        self.set_word(at!(is_output_unplaced), 1);
     }
 
     pub fn note_finalized(&self) {

@@ -327,6 +327,15 @@ impl DaemonEnd {
         self.header().from_rank.missed.load(Acquire)
     }
 
+    /// The latest call that was passed and has no receipt in the outbox, or zero.
+    pub fn pass(&self) -> u64 {
+        self.header().from_rank.pass.load(Acquire)
+    }
+
+    pub fn wrote(&self) -> u64 {
+        self.header().from_rank.wrote.load(Relaxed)
+    }
+
     pub fn progress(&self) -> u64 {
         self.header().from_rank.progress.load(Relaxed)
     }

@@ -50,7 +50,7 @@ const ASIDE: usize = 0x2400 << 32;
 const ASIDE_SPAN: usize = 0x1000 << 32;
 
 /// Changes with the layout or the records, so that a daemon and a library from different builds part at once.
-pub const VERSION: u64 = u64::from_le_bytes(*b"regrow25");
+pub const VERSION: u64 = u64::from_le_bytes(*b"regrow26");
 
 /// What the daemon tells a rank before it starts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -116,6 +116,10 @@ pub struct FromDaemon {
 pub struct FromRank {
     /// The latest poll that missed.
     pub missed: AtomicU64,
+    /// The latest call that was passed, if it has no receipt yet. Otherwise zero.
+    pub pass: AtomicU64,
+    /// A digest of all its messages.
+    pub wrote: AtomicU64,
     /// Counts the program's sends and receives. It tells one crash from another.
     pub progress: AtomicU64,
     /// The bytes of receipts that replay had left at the latest of those, or zero before the first.

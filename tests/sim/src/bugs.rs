@@ -5,7 +5,7 @@
 use crate::Promise;
 use crate::env::Packet;
 use regrow_protocol::machine::Peer;
-use regrow_protocol::message::{Message, Part, StreamStatus, Wait};
+use regrow_protocol::message::{Message, Part, StreamStatus};
 use regrow_protocol::{Destination, IncarnationId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -241,8 +241,7 @@ impl Bug {
                 Bug::WithholdNothing,
                 &mut Message::StreamStatus(StreamStatus { from, to: Destination::Rank(rank), .. }),
             ) => {
-                let wait = Wait { by: IncarnationId { rank, incarnation: 0 }, source: from.rank, taken: 0 };
-                return answer(Message::Awaited { first: wait, last: wait, of: from.incarnation, hops: 0 });
+                return answer(Message::AskCompared { by: IncarnationId { rank, incarnation: 0 }, of: from });
             }
             (Bug::VerdictUnasked, &mut Message::Awaited { first, hops: 0, .. }) => {
                 return answer(Message::InVain(first));

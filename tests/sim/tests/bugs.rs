@@ -11,6 +11,7 @@ fn assert_caught(bug: Bug) {
         readings: bug >= Bug::PassNothingOn,
         archives,
         shares: (Bug::CountShareAsWhole..Bug::PassNothingOn).contains(&bug),
+        diverging: bug.breaks() == Promise::ComparedFirst,
         races: bug == Bug::TrustJoin,
         ..Focus::default()
     };

@@ -342,6 +342,7 @@ impl EventLoop {
             if self.state.archivist.late_captures.take_due(rank_process.incarnation_id, now) {
                 rank_process.request_capture();
             }
+            rank_process.witness(|| self.machine.may_witness(rank), now, &mut self.news);
             let is_level = || self.machine.is_level(rank);
             rank_process.offer_signals(&self.state.job, &self.state.roster, is_level, now, &mut self.news);
             self.pass_on_news(rank, now);

@@ -47,7 +47,7 @@ impl RankProcess {
             news.events.push(RankEvent::InboxHasRoom);
         }
         let is_stirred = std::mem::take(&mut self.stirred);
-        self.has_unread |= is_stirred;
+        self.has_unread |= is_stirred || self.is_output_due(now);
         let Some(process) = &mut self.process else { return };
         let glance = (now >= self.next_look_at_board).then(|| self.board.glance());
         if let Some(glance) = &glance {
@@ -141,8 +141,10 @@ impl RankProcess {
         registry: &Registry,
     ) -> Result<(), Corrupt> {
         let mut output = [Vec::new(), Vec::new()];
+        let mut has_replayed_output = false;
         if with_output {
             self.has_unread = self.read_pipes(&mut output);
+            has_replayed_output = self.is_output_due(now) && (!self.has_unread || output[0].is_empty());
             self.pacing.note_read(output[0].len() + output[1].len(), now);
             // Pipes that wake nobody are read when their rest ends, whether or not they hold anything.
             let is_resting = self.pacing.rests_until().is_some();
@@ -160,7 +162,8 @@ impl RankProcess {
             self.evict();
             news.proposals.push(Proposal::Unfit { incarnation_id: self.incarnation_id, reason });
         }
-        let missed = if with_output { self.link.missed() } else { 0 };
+        let (missed, pass) = if with_output { (self.link.missed(), self.link.pass()) } else { (0, 0) };
+        let had_new_ground = self.offers.has_new_ground;
         let mut is_paused = false;
         self.link.note_urgent_news();
         self.link.look();
@@ -178,7 +181,14 @@ impl RankProcess {
             let (to, len) = (Destination::Stdout, stdout.len() as u64);
             self.log.append_output(to, &stdout);
             self.held_time.note_output();
-            self.push_after_misses(RankEvent::Appended { to, len }, missed, news);
+            let appended = RankEvent::Appended { to, len };
+            news.events.extend(self.misses.receipt_before(&appended, missed));
+            news.events.extend(self.place_output(pass).into_iter().chain([appended]));
+        }
+        if has_replayed_output {
+            self.end_replayed_output(news);
+        } else if self.offers.has_new_ground && !had_new_ground {
+            self.witness.replayed_at = Some(now);
         }
         if !stderr.is_empty() {
             self.held_time.note_output();
@@ -272,6 +282,7 @@ impl RankProcess {
                     let _ = inherited.set_len(0);
                 }
                 self.log.close_pages();
+                self.witness.wrote = 0;
                 if self.board.has_standing_passing_fence() {
                     let reason = "has just done something that cannot be repeated".into();
                     news.events.extend([RankEvent::StillFenced, RankEvent::Reluctant(reason)]);

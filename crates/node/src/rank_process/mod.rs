@@ -16,6 +16,7 @@ mod replay_progress;
 mod slow_start;
 mod start_turns;
 mod user_signals;
+mod witness;
 
 pub use computers::this_host;
 pub use listening::News;
@@ -165,6 +166,7 @@ pub struct RankProcess {
     misses: Misses,
     pressure: Pressure,
     offers: user_signals::Offers,
+    witness: witness::Witness,
 }
 
 impl RankProcess {
@@ -338,6 +340,7 @@ impl RankProcess {
             misses: Misses::default(),
             pressure: Pressure::None,
             offers: Default::default(),
+            witness: Default::default(),
         })
     }
 

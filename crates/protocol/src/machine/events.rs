@@ -23,6 +23,10 @@ pub enum RankEvent {
     },
     /// It wrote this to stderr. What is no repeat comes back in [`append_stderr`](super::SenderLogs::append_stderr).
     Stderr(Vec<u8>),
+    /// Timing may decide where among its calls it prints.
+    OutputIsUnplaced,
+    /// All that it had printed by [`Report::NewGround`] has been passed on.
+    ReplayHasPrinted,
     /// It is about to affect the world outside, and waits for [`permit_effect`](super::RankProcesses::permit_effect).
     Effect,
     /// Its script or a child waits for [`lend_lease`](super::RankProcesses::lend_lease). They make no receipts.

@@ -270,6 +270,10 @@ impl Incoming {
         self.streams.iter().map(|(&source, stream)| (source, stream.delivered))
     }
 
+    pub fn senders(&self) -> impl Iterator<Item = IncarnationId> {
+        self.streams.iter().map(|(&rank, stream)| IncarnationId { rank, incarnation: stream.incarnation })
+    }
+
     pub fn received(&self) -> Vec<(Rank, Mark)> {
         self.streams.iter().map(|(&source, stream)| (source, stream.received)).collect()
     }

@@ -18,6 +18,7 @@ mod misses;
 mod outgoing;
 mod overtaking;
 mod parcel;
+mod partners;
 mod pool;
 mod receipt_buffer;
 mod receipt_replicator;
@@ -161,6 +162,11 @@ impl Machine {
     /// Whether the rank has repeated all that its predecessors are known to have done.
     pub fn is_level(&self, rank: Rank) -> bool {
         self.hosted_rank(rank).is_some_and(HostedRank::is_level)
+    }
+
+    /// Whether the driver may make a [`Receipt::Wrote`](crate::receipt::Receipt::Wrote) for the rank now.
+    pub fn may_witness(&self, rank: Rank) -> bool {
+        self.hosted_rank(rank).is_some_and(HostedRank::may_witness)
     }
 
     /// Whether the job cannot go on without a checkpoint of the rank.

@@ -182,6 +182,10 @@ impl Outgoing {
         self.answered
     }
 
+    pub fn receiver_incarnation(&self) -> Incarnation {
+        self.receiver_incarnation
+    }
+
     /// Lets the next reminder go at once.
     pub fn hurry(&mut self) {
         (self.status_sent, self.reminder) = (None, FIRST_REMINDER);

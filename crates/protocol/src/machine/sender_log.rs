@@ -6,7 +6,7 @@ use super::outgoing::{Diverged, Outgoing, Stall, Unchecked};
 use super::standstill::Need;
 use super::{Context, Peer, Tail, World};
 use crate::message::{Ack, Pressure};
-use crate::{Destination, IncarnationId, Mark, ORIGIN, Rank};
+use crate::{Destination, Incarnation, IncarnationId, Mark, ORIGIN, Rank};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -43,8 +43,21 @@ pub struct SenderLog {
 struct Withheld {
     /// How far each stream would have been released.
     ends: BTreeMap<Destination, u64>,
-    /// The streams that have been let go.
-    exempt: BTreeSet<Destination>,
+    /// The streams that have been let go, and the last incarnation of the receiver for which that holds.
+    exempt: BTreeMap<Destination, Incarnation>,
+}
+
+impl Withheld {
+    /// A receiver's successor has made no promise to withhold what it is given.
+    #[cold]
+    fn follow_receiver(&mut self, to: Destination, stream: &mut Outgoing) {
+        if self.exempt.get(&to).is_some_and(|&through| stream.receiver_incarnation() > through) {
+            let released = stream.released_range();
+            self.exempt.remove(&to);
+            self.ends.insert(to, released.end);
+            stream.release(released.start.min(released.end));
+        }
+    }
 }
 
 /// Sums over streams.
@@ -105,9 +118,11 @@ impl SenderLog {
             pressure: Pressure::None,
             withheld: (incarnation_id.incarnation > 0).then(Box::default),
         };
+        log.let_go(Destination::Rank(incarnation_id.rank), Incarnation::MAX);
+        log.let_go(Destination::Stderr, Incarnation::MAX);
         // The checkpoint may be of a replay that had yet to be compared.
         for tail in tails.iter().filter(|tail| tail.stream < Destination::Stdout) {
-            if log.withhold(tail.stream, tail.end, cx) {
+            if log.withhold(tail.stream, tail.end) {
                 log.streams.entry(tail.stream).and_modify(|stream| stream.release(tail.base.position));
             }
         }
@@ -155,11 +170,11 @@ impl SenderLog {
     ///
     /// A restarted rank has to hear first what the receiver got the first time. Otherwise a replay
     /// that went wrong here could reach other ranks before anyone had compared the two.
-    pub fn release(&mut self, to: Destination, end: u64, cx: &Context<impl World>) -> bool {
+    pub fn release(&mut self, to: Destination, end: u64) -> bool {
         let must_hear = self.incarnation_id.incarnation > 0 && matches!(to, Destination::Rank(_));
         if must_hear && !self.streams[&to].has_been_answered() {
             return false;
-        } else if !self.withhold(to, end, cx) {
+        } else if !self.withhold(to, end) {
             self.release_now(to, end);
         }
         true
@@ -173,28 +188,39 @@ impl SenderLog {
     }
 
     /// Says whether it has.
-    fn withhold(&mut self, to: Destination, end: u64, cx: &Context<impl World>) -> bool {
-        let Some(withheld) = self.withheld.as_mut().filter(|it| !it.exempt.contains(&to)) else {
+    fn withhold(&mut self, to: Destination, end: u64) -> bool {
+        let Some(withheld) = self.withheld.as_mut().filter(|it| !it.exempt.contains_key(&to)) else {
             return false;
         };
-        if to == Destination::Stderr || is_recovering(to, cx) {
-            self.let_go(to);
-            return false;
-        }
         withheld.ends.insert(to, end);
         self.streams[&to].is_new(end)
     }
 
-    pub fn is_withholding(&self) -> bool {
-        self.withheld.is_some()
+    pub fn has_been_answered(&self, to: Destination) -> bool {
+        self.streams.get(&to).is_some_and(Outgoing::has_been_answered)
     }
 
-    /// Withholds no more of this stream.
-    pub fn let_go(&mut self, to: Destination) {
-        if let Some(withheld) = &mut self.withheld
-            && withheld.exempt.insert(to)
-            && let Some(end) = withheld.ends.remove(&to)
-        {
+    /// Releases the messages that have been withheld so far.
+    pub fn release_repeats(&mut self) {
+        let ends = self.withheld.iter().flat_map(|it| it.ends.range(..Destination::Stdout));
+        for (to, end) in Vec::from_iter(ends.map(|(&to, &end)| (to, end))) {
+            self.release_now(to, end);
+        }
+    }
+
+    /// Withholds nothing more from this incarnation of a receiver.
+    pub fn let_go_to(&mut self, receiver: IncarnationId, cx: &mut Context<impl World>) {
+        let to = Destination::Rank(receiver.rank);
+        self.let_go(to, receiver.incarnation);
+        if self.streams.contains_key(&to) {
+            self.fence(receiver, cx);
+        }
+    }
+
+    fn let_go(&mut self, to: Destination, through: Incarnation) {
+        let Some(withheld) = &mut self.withheld else { return };
+        withheld.exempt.entry(to).and_modify(|last| *last = through.max(*last)).or_insert(through);
+        if let Some(end) = withheld.ends.remove(&to) {
             self.release_now(to, end);
         }
     }
@@ -203,10 +229,12 @@ impl SenderLog {
     pub fn let_go_if_full(&mut self, cx: &mut Context<impl World>) {
         if self.is_full() && self.totals.received_backlog == 0 {
             let ranks = self.streams.range(..Destination::Stdout).filter(|(_, stream)| stream.backlog() > 0);
-            Vec::from_iter(ranks.map(|(&to, _)| to)).into_iter().for_each(|to| self.let_go(to));
+            Vec::from_iter(ranks.map(|(&to, _)| to))
+                .into_iter()
+                .for_each(|to| self.let_go(to, Incarnation::MAX));
         }
         if cx.world.is_output_full(self.incarnation_id.rank) {
-            self.let_go(Destination::Stdout);
+            self.let_go(Destination::Stdout, Incarnation::MAX);
         }
     }
 
@@ -225,7 +253,7 @@ impl SenderLog {
     }
 
     pub fn open_outlet(&mut self, to: IncarnationId) -> Option<u64> {
-        if self.withheld.as_ref().is_some_and(|it| !it.exempt.contains(&Destination::Rank(to.rank))) {
+        if self.withheld.as_ref().is_some_and(|it| !it.exempt.contains_key(&Destination::Rank(to.rank))) {
             return None;
         }
         let from = self.streams.get_mut(&Destination::Rank(to.rank))?.open_outlet(to.incarnation)?;
@@ -352,6 +380,7 @@ impl SenderLog {
                 && let Some(placement) = cx.roster.placement(rank)
             {
                 stream.receiver_is(placement.incarnation, cx);
+                self.withheld.iter_mut().for_each(|withheld| withheld.follow_receiver(to, stream));
                 if stream.is_unsettled(Pressure::None) {
                     watch(&mut self.watched, to, stream);
                 }
@@ -457,6 +486,7 @@ impl SenderLog {
             }
         };
         let outcome = change(stream);
+        self.withheld.iter_mut().for_each(|withheld| withheld.follow_receiver(to, stream));
         self.totals.replace(before, Totals::of(to, stream));
         watch(&mut self.watched, to, stream);
         outcome
@@ -465,10 +495,6 @@ impl SenderLog {
 
 fn unused(stream: Destination) -> Tail {
     Tail { stream, base: Mark::START, end: ORIGIN }
-}
-
-fn is_recovering(to: Destination, cx: &Context<impl World>) -> bool {
-    matches!(to, Destination::Rank(rank) if cx.roster.placement(rank).is_some_and(|it| it.recovering))
 }
 
 fn watch(watched: &mut VecDeque<Destination>, to: Destination, stream: &mut Outgoing) {

@@ -198,6 +198,8 @@ pub enum Report {
     Hold(u64),
     /// The receipt of an observation. To the daemon it is like any other, but on a lane it may be [carried](crate::carry).
     Carried(Receipt),
+    /// A [receipt](Receipt::Wrote) shows that a predecessor had appended just what this rank has so far.
+    Repeated,
 }
 
 /// What the protocol needs to know of a rank's memory when it is captured.
@@ -229,6 +231,9 @@ pub trait Port {
     /// Notes a missed poll, overwriting the last note. The program may print something that depends
     /// on it without calling again, so the daemon makes the receipt itself when it reads output.
     fn missed(&mut self, call: Call);
+
+    /// Notes the digest for a [`Receipt::Wrote`], overwriting the last note.
+    fn wrote(&mut self, _digest: u64) {}
 
     /// Says what the next receipt or missed poll is for, to a driver that counts them.
     fn explain(&mut self, _occasion: Occasion) {}

@@ -79,6 +79,8 @@ impl ReplayLog {
             | Receipt::Stderr { .. }
             | Receipt::Fence
             | Receipt::Receiver(_)
+            | Receipt::Wrote(_)
+            | Receipt::Placed { .. }
             | Receipt::Forecast(_) => false,
             Receipt::Short(_) => unreachable!("it has been expanded"),
         })

@@ -7,7 +7,7 @@ use regrow_protocol::Mark;
 use regrow_protocol::ORIGIN;
 use regrow_protocol::forecast::Outcomes;
 use regrow_protocol::rank::{Address, Answer, Pattern, Recalled, Report, Stall};
-use regrow_protocol::receipt::Outcome;
+use regrow_protocol::receipt::{Outcome, Receipt};
 
 const WAITS_FOR_THE_FORECAST: &str = "it waits for the source that was forecast";
 
@@ -294,4 +294,16 @@ fn a_rank_that_is_resumed_is_on_new_ground_unless_it_was_behind_a_predecessor_at
         rank.engine.resume_from_cut(&mut rank.link, Vec::new()).unwrap();
         assert_eq!(rank.engine.may_trail_predecessor(), was_behind);
     }
+}
+
+#[test]
+fn a_synchronous_send_is_acknowledged_before_its_receive_returns_though_that_receipt_was_lost() {
+    let mut first = Solo::plain();
+    first.hear(1, &synchronous_message());
+    first.receive(from(1));
+    first.link.reports.retain(|it| !matches!(it, Report::Receipt(Receipt::Acknowledged { .. })));
+    let mut second = first.successor();
+    second.hear(1, &synchronous_message());
+    second.receive(from(1));
+    assert_eq!(second.link.appended, first.link.appended);
 }

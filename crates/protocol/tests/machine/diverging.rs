@@ -6,9 +6,10 @@ use crate::sending::{ONE, TWO, answer, place_receivers, shipment, write};
 use regrow_protocol::Destination::{Stderr, Stdout};
 use regrow_protocol::machine::{Exit, Manifest, RankEvent, Tail};
 use regrow_protocol::message::{Message, ReceiptLog};
+use regrow_protocol::rank::Report;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::Proposal;
-use regrow_protocol::{Mark, ORIGIN};
+use regrow_protocol::{IncarnationId, Mark, ORIGIN};
 
 /// From a checkpoint with these tails, and with these receipts to replay.
 fn restored(tails: &[Tail], script: &[Receipt]) -> Lone {
@@ -102,15 +103,44 @@ fn new_bytes_are_withheld_until_replay_has_repeated_every_stream() {
 }
 
 #[test]
-fn withheld_bytes_are_let_go_for_a_recovering_rank_and_not_for_one_that_has_caught_up() {
-    let by = regrow_protocol::IncarnationId { rank: 2, incarnation: 0 };
+fn withheld_bytes_are_let_go_for_a_rank_that_withholds_too_and_not_for_one_that_only_waits() {
+    let by = IncarnationId { rank: 2, incarnation: 0 };
     let last = regrow_protocol::message::Wait { by, source: 0, taken: ORIGIN };
     for recovering in [false, true] {
         let (mut lone, mut first) = (withholding(), last);
         (first.by.rank, first.by.incarnation) = (1, 1);
         lone.decide(|roster| roster.ranks.update(1, |it| it.recovering = recovering));
         let acts = lone.hear(C, Message::Awaited { first, last, of: 1, hops: 1 }, &[]);
-        assert_eq!(acts.contains(&shipment(C, TWO, 50)), recovering);
+        assert!(!acts.contains(&shipment(C, TWO, 50)));
+        let acts = lone.hear(C, Message::AskCompared { by, of: incarnation_id(1) }, &[]);
+        assert!(acts.contains(&shipment(C, TWO, 50)));
+    }
+}
+
+#[test]
+fn withheld_bytes_leave_as_far_as_a_predecessor_wrote_the_same() {
+    let mut lone = withholding();
+    assert!(lone.rank(0, RankEvent::Report(Report::Repeated)).contains(&shipment(C, TWO, 50)));
+    assert!(!write(&mut lone, TWO, 1).iter().any(|act| matches!(act, Act::Ship(..))));
+}
+
+#[test]
+fn a_replay_that_ends_without_a_line_halts_only_if_that_had_its_place() {
+    let later = Receipt::Decided { call: 9 << 16, outcome: regrow_protocol::receipt::Outcome::All };
+    let [at_once, behind_pass] = [0, 8 << 16].map(|pass| Receipt::Placed { pass });
+    let printed = Receipt::Printed(mark(80));
+    for (script, is_placed) in [
+        (vec![printed.clone()], false),
+        (vec![at_once, printed.clone()], true),
+        (vec![behind_pass.clone(), printed.clone()], false),
+        (vec![behind_pass, printed, later], true),
+    ] {
+        for is_excused in [false, true] {
+            let mut lone = restored(&[], &script);
+            is_excused.then(|| lone.rank(0, RankEvent::OutputIsUnplaced));
+            let acts = lone.rank(0, RankEvent::ReplayHasPrinted);
+            assert_eq!(diverges(&acts), is_placed && !is_excused, "{script:?}");
+        }
     }
 }
 

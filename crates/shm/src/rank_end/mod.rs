@@ -185,6 +185,16 @@ impl RankEnd {
         self.header().from_rank.progress.store(progress, Relaxed);
     }
 
+    #[inline]
+    pub fn note_pass(&self, pass: u64) {
+        self.header().from_rank.pass.store(pass, std::sync::atomic::Ordering::Release);
+    }
+
+    #[inline]
+    pub fn note_written(&self, digest: u64) {
+        self.header().from_rank.wrote.store(digest, Relaxed);
+    }
+
     pub fn note_replay(&self, left: u64) {
         self.header().from_rank.left_to_replay.store(left, Relaxed);
     }

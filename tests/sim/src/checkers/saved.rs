@@ -237,7 +237,9 @@ impl Saved {
                 known.sights.push(sight.clone());
                 known.latest.sights += 1;
             }
-            Fact::Receipt { receipt: Receipt::Forecast(_) | Receipt::Sent(_), .. } => {}
+            Fact::Receipt {
+                receipt: Receipt::Forecast(_) | Receipt::Sent(_) | Receipt::Wrote(_), ..
+            } => {}
             Fact::Receipt { incarnation_id, receipt } => {
                 let known = self.of(incarnation_id);
                 known.outcomes_end = log_end(incarnation_id);

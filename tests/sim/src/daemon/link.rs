@@ -44,6 +44,8 @@ pub struct Link {
     pub events: VecDeque<RankEvent>,
     /// The latest missed poll, or zero.
     pub note: Call,
+    /// The digest of all its messages, until the daemon has made a receipt of that.
+    pub wrote: Option<u64>,
     pub pipe: Vec<(Destination, Vec<u8>)>,
     /// Until the daemon has read some, what it adds to the stream is inherited.
     pub has_own_stderr: bool,
@@ -184,6 +186,10 @@ impl Port for Link {
 
     fn missed(&mut self, call: Call) {
         self.note = call;
+    }
+
+    fn wrote(&mut self, digest: u64) {
+        self.wrote = Some(digest);
     }
 }
 

@@ -69,6 +69,12 @@ impl Daemon {
         while self.relay_next(incarnation_id, env) {}
         let process = self.here.process(incarnation_id).expect("only a roster stops a rank");
         process.wake(State::Asleep, env);
+        let is_due = |digest: &mut u64| *digest % 8 == 1 && self.machine.may_witness(incarnation_id.rank);
+        if !process.is_held_up
+            && let Some(digest) = process.link.wrote.take_if(is_due)
+        {
+            self.pass(incarnation_id, RankEvent::Inserted(Receipt::Wrote(digest)), env);
+        }
     }
 
     /// Takes one step, and says whether to take another.
@@ -172,6 +178,7 @@ impl Daemon {
             RankEvent::Inserted(ref receipt) | RankEvent::Report(Report::Carried(ref receipt)) => {
                 env.observe(Fact::Receipt { incarnation_id, receipt })
             }
+            RankEvent::Report(Report::Repeated) => env.count("messages that a receipt showed to be repeats"),
             RankEvent::Report(Report::Throttle(_)) => env.count("throttles"),
             RankEvent::Report(Report::Foreseen { ref mut forecasts, .. }) if env.has(Bug::IgnoreForeseen) => {
                 *forecasts = 0;

@@ -70,7 +70,7 @@ impl HostedRank {
     pub fn advance_archive(&mut self, phase: Phase, cx: &mut Context<impl World>) -> bool {
         match (self.cut.progress, self.cut.archive) {
             _ if self.cut.has_missed => return false,
-            (Progress::Unprepared, _) if self.recovering => {}
+            (Progress::Unprepared, _) if self.recovering || self.is_withholding() => {}
             (Progress::Unprepared, _) if self.has_heavy_tails(cx) && has_new_sets(cx.roster) => {}
             (Progress::Unprepared, _) if is_last(cx) && self.is_away(cx) => {
                 (self.cut.progress, self.cut.due_since) = (Progress::Due, cx.now);

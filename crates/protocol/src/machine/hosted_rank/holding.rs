@@ -15,6 +15,8 @@ pub(super) enum Held {
     },
     /// What follows may go on a lane once this has been released. See [`Report::Hold`](crate::rank::Report::Hold).
     Lanes(u64),
+    /// The messages before this need not be withheld. See [`Report::Repeated`](crate::rank::Report::Repeated).
+    Repeated,
     Checkpoint,
     /// For the count of saved deliveries.
     Deliveries(u64),
@@ -92,13 +94,14 @@ impl HostedRank {
 
     fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
         match (held, self.stage) {
-            (Held::Bytes { to, end }, _) => return self.log.release(to, end, cx),
+            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
             (Held::Lanes(number), _) => self.cleared.holds = number,
+            (Held::Repeated, _) => self.log.release_repeats(),
             (Held::Checkpoint, _) => self.checkpoint_replicator.release(cx),
             (Held::Deliveries(count), _) => self.deliveries_saved = count,
             (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
             (Held::Effect, _) => self.effect = Some(Time::ZERO),
-            (Held::Exit, _) if self.log.is_withholding() => return false,
+            (Held::Exit, _) if self.is_withholding() => return false,
             (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
             (Held::Exit, _) => unreachable!("an exit is held once"),
         }

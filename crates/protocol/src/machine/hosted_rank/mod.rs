@@ -40,6 +40,7 @@ use moving::Moving;
 use round::Part;
 use std::collections::VecDeque;
 use std::ops::Range;
+use withholding::Withholding;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HostedRank {
@@ -60,8 +61,8 @@ pub struct HostedRank {
     unsettled: bool,
     /// It has receipts left to replay.
     replaying: bool,
-    /// Some of the receipts that it began with are of outcomes, and so prove how far a predecessor got.
-    inherits_outcomes: bool,
+    /// `None` in a first incarnation, and once replay has been compared.
+    withholding: Option<Box<Withholding>>,
     /// It is a restarted rank, and consensus has yet to hear that it has caught up.
     recovering: bool,
     standstill: Option<Standstill>,
@@ -117,9 +118,9 @@ impl HostedRank {
         }
 
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
-        let (mut stderr, mut receivers, mut inherits_outcomes) = (Vec::new(), Vec::new(), false);
+        let (mut stderr, mut receivers) = (Vec::new(), Vec::new());
+        let withholding = (incarnation_id.incarnation > 0).then(|| Box::new(Withholding::new(replay_log)));
         for (receipt, _) in Receipt::all(replay_log) {
-            inherits_outcomes |= matches!(receipt, Receipt::Delivery { .. } | Receipt::Decided { .. });
             match receipt {
                 Receipt::Receiver(rank) => receivers.push(rank),
                 Receipt::Delivery { .. } => deliveries = deliveries.saturating_add(1),
@@ -154,7 +155,7 @@ impl HostedRank {
             set: 0,
             unsettled: false,
             replaying: incarnation_id.incarnation > 0,
-            inherits_outcomes,
+            withholding,
             recovering: incarnation_id.incarnation > 0,
             standstill: None,
             on_new_ground: false,
@@ -186,6 +187,7 @@ impl HostedRank {
             hosted_rank.log.expect_printed(Destination::Stdout, hosted_rank.printed, printed);
         }
         hosted_rank.handle_roster(cx);
+        hosted_rank.note_sources(cx);
         hosted_rank.follow_racks(cx);
         hosted_rank.hold(Held::Deliveries(deliveries));
         hosted_rank.inherit_stderr(&stderr, cx);
@@ -254,6 +256,7 @@ impl HostedRank {
         if is_new_round {
             self.log.handle_roster(cx);
             self.incoming.handle_roster(cx);
+            self.note_sources(cx);
         }
         self.follow_drain(cx);
     }
@@ -278,6 +281,7 @@ impl HostedRank {
         body: &[u8],
         cx: &mut Context<impl World>,
     ) {
+        self.follow_partners(peer, message, cx);
         match (message, peer) {
             (&Message::Payload { from, at, .. }, _) => self.incoming.handle_payload(peer, from, at, body, cx),
             (Message::StreamStatus(stream_status), _) => {
@@ -297,8 +301,8 @@ impl HostedRank {
                 if self.stage == Stage::Halted {
                 } else if self.log.fence(last.by, cx) <= last.taken {
                     self.wait_for_probe.answer(first, hops, self.is_in_replay(), cx);
-                } else {
-                    self.let_go_for(first.by, last.by.rank, cx);
+                } else if hops > 0 {
+                    self.let_go_for(first, last.by, cx);
                 }
             }
             (&Message::AskEnd { by, source, of }, _)
@@ -364,6 +368,8 @@ impl HostedRank {
                 let new = self.unrepeated.sift(&bytes);
                 self.add_stderr(new, cx);
             }
+            RankEvent::OutputIsUnplaced => self.excuse_output(),
+            RankEvent::ReplayHasPrinted => self.judge_output(cx),
             RankEvent::Effect => {
                 self.note_outside_use();
                 self.hold(Held::Effect);
@@ -413,6 +419,7 @@ impl HostedRank {
             Report::Unthrottle(source) => self.incoming.throttle(source, false, cx),
             Report::Needs { source, end } => self.incoming.handle_need(source, end, cx),
             Report::Hold(number) => self.hold(Held::Lanes(number)),
+            Report::Repeated => self.hold(Held::Repeated),
             Report::CaughtUp => self.replaying = false,
             Report::NewGround => self.on_new_ground = true,
         }
@@ -493,6 +500,7 @@ impl HostedRank {
         }
         let need = self.recovering.then(|| self.need(cx)).flatten();
         standstill::follow(&mut self.standstill, self.incarnation_id, need, |_| String::new(), cx);
+        self.tick_withholding(cx);
         self.log.remind(cx);
         self.receipt_replicator.tick();
         self.incoming.tick(cx);

@@ -68,6 +68,8 @@ pub struct Engine<B> {
     /// The message that the latest probe of any source found, until a receive is posted that accepts it.
     probed: Option<Pattern>,
     sends: Tally,
+    /// A digest of all the bytes of the messages and acknowledgements that have been appended whole.
+    written: u64,
     /// Whether a send has begun since the last receipt.
     has_sent: bool,
     /// Whether a send is waiting for room. Nothing else may be appended in the middle of it.
@@ -107,6 +109,7 @@ impl<B: Buffer> Engine<B> {
             skipped_glances: Vec::new(),
             probed: None,
             sends: Tally::default(),
+            written: 0,
             has_sent: false,
             is_sending: false,
             acknowledgements: VecDeque::new(),
@@ -180,7 +183,11 @@ impl<B: Buffer> Engine<B> {
         }
         let digest = self.mailbox.sent_digest(sending.to);
         self.is_sending = self.acknowledgements_ahead > 0 || !sending.append(port, payload, digest);
-        if self.is_sending { self.await_room(port) } else { self.replay_receipts(port).map(drop) }
+        if self.is_sending {
+            return self.await_room(port);
+        }
+        self.note_written(port, sending.to);
+        self.replay_receipts(port).map(drop)
     }
 
     pub fn receive(&mut self, port: &mut impl Port, pattern: Pattern, buffer: B) -> Request {
@@ -261,8 +268,8 @@ impl<B: Buffer> Engine<B> {
             .acknowledgements
             .front_mut()
             .is_some_and(|sending| sending.append(port, &[], self.mailbox.sent_digest(sending.to)));
-        if is_appended {
-            self.acknowledgements.pop_front();
+        if let Some(appended) = self.acknowledgements.pop_front_if(|_| is_appended) {
+            self.note_written(port, appended.to);
             self.report_new_ground(port);
         }
         is_appended

@@ -116,6 +116,12 @@ impl<B: Buffer> Engine<B> {
         self.is_in_replay() || self.has_only_passed
     }
 
+    /// The latest call that was passed, if it has no receipt yet. Otherwise zero.
+    #[inline]
+    pub fn unrecorded_pass(&self) -> Call {
+        self.missed.filter(|_| self.has_passed).unwrap_or(0)
+    }
+
     /// A miss that timing did not decide, so that nothing need wait for it to be saved.
     pub fn pass(&mut self) {
         (self.missed, self.has_passed) = (Some(self.call), true);

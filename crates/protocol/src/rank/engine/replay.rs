@@ -14,7 +14,8 @@ use crate::Rank;
 use crate::rank::mailbox::{Hitch, Mailbox};
 use crate::rank::replay_log::ReplayLog;
 use crate::rank::{Buffer, Port, Report, Request, Stall};
-use crate::receipt::{Outcome, Receipt, is_glance};
+use crate::receipt::{Outcome, Receipt, is_glance, mix};
+use std::collections::BTreeSet;
 
 const MISFIT: Stall = Stall::Diverged("a receive does not fit the message that it got the first time");
 const NEVER_SENT: Stall =
@@ -28,6 +29,8 @@ pub struct Replay {
     /// The latest [`Report::Awaiting`], and the latest that the daemon has found to be in vain.
     awaiting: Option<(Rank, u64)>,
     pub exhausted: Option<(Rank, u64)>,
+    /// The digests of the predecessors' [`Receipt::Wrote`].
+    written: BTreeSet<u64>,
 }
 
 /// Why the next receipt cannot be replayed yet.
@@ -50,9 +53,21 @@ impl<B: Buffer> Engine<B> {
     /// Starts a later incarnation, from a checkpoint or from nothing, with the receipts that follow it.
     pub fn resume(&mut self, port: &mut impl Port, receipts: Vec<u8>) -> Result<(), Stall> {
         self.replay_log = ReplayLog::new(receipts, self.short_base);
-        let is_cancel = |receipt| matches!(receipt, Receipt::Decided { outcome: Outcome::Cancelled, .. });
-        self.mailbox.start_replay(self.replay_log.ahead().any(is_cancel));
-        self.replay = Some(Replay::default());
+        // The checkpoint may be of a replay that had passed some of these receipts.
+        let mut written = self.replay.take().map(|replay| replay.written).unwrap_or_default();
+        let mut may_cancel = false;
+        for receipt in self.replay_log.ahead() {
+            match receipt {
+                Receipt::Decided { outcome: Outcome::Cancelled, .. } => may_cancel = true,
+                Receipt::Wrote(digest) => _ = written.insert(digest),
+                _ => {}
+            }
+        }
+        self.mailbox.start_replay(may_cancel);
+        self.replay = Some(Replay { written, ..Replay::default() });
+        if !self.is_sending && self.acknowledgements.is_empty() {
+            self.report_written(port);
+        }
         self.owes_new_ground = false;
         self.throttled.clear();
         self.needed = None;
@@ -70,6 +85,21 @@ impl<B: Buffer> Engine<B> {
             self.break_new_ground(port);
         }
         Ok(())
+    }
+
+    /// Call when a whole message or acknowledgement has been appended. Timing may order those of different streams, so this is a sum.
+    #[inline]
+    pub(super) fn note_written(&mut self, port: &mut impl Port, to: Rank) {
+        self.written = self.written.wrapping_add(mix(mix(*self.mailbox.sent_digest(to), 1), to.into()));
+        self.report_written(port);
+    }
+
+    #[inline]
+    fn report_written(&mut self, port: &mut impl Port) {
+        port.wrote(self.written);
+        if self.replay.as_ref().is_some_and(|replay| replay.written.contains(&self.written)) {
+            port.report(Report::Repeated);
+        }
     }
 
     /// Whether receipts remain to be replayed.
@@ -174,7 +204,9 @@ impl<B: Buffer> Engine<B> {
                     | Receipt::Printed(_)
                     | Receipt::Stderr { .. }
                     | Receipt::Fence
-                    | Receipt::Receiver(_),
+                    | Receipt::Receiver(_)
+                    | Receipt::Wrote(_)
+                    | Receipt::Placed { .. },
                 ) => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),
                 Some(_) => break,

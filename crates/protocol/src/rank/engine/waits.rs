@@ -30,7 +30,11 @@ impl<B: Buffer> Engine<B> {
         let is_send = self.mailbox.requests.is_send(request);
         loop {
             let missing = self.progress(port)?;
-            if is_send && self.is_in_replay() && !self.is_replaying_receipts() {
+            // A predecessor that got past either end of a synchronous send made a receipt there.
+            if self.is_in_replay()
+                && !self.is_replaying_receipts()
+                && (is_send || self.mailbox.owes_for(request))
+            {
                 self.break_new_ground(port);
                 continue;
             }

@@ -95,6 +95,11 @@ impl<B: Buffer> Mailbox<B> {
         self.in_the_way(source, next - 1, u64::MAX)
     }
 
+    /// Whether a receive is complete with a synchronous message that has yet to be acknowledged.
+    pub fn owes_for(&self, request: Request) -> bool {
+        matches!(self.requests.get(request), State::Complete { place: Some(place), .. } if self.owed.contains(place))
+    }
+
     /// Whether this source's unexpected messages take more than its share of `limit`. Survivors send their logs far ahead,
     /// which is no reason to slow a rank that replays in step with this one.
     pub fn is_far_ahead(&self, source: Rank, limit: usize) -> bool {
