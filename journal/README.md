@@ -361,7 +361,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An error in the dynamic loader was taken for a divergence](bugs/loader-meets-an-outage.md) | its message and its exit were taken for the program's |
 | [Bounds on a machine's own files](bugs/own-disk-bounds.md) | a file beyond the first 65,536 was lost unnoticed, and a command's many deletions were not all counted |
 | [Machines that differ](bugs/machines-that-differ.md) | still open: other inode numbers halt a rank that moves, and another vdso refuses a resume |
-| [A rank that has diverged can write a file before the halt](bugs/diverged-rank-writes.md) | still open: the receipts do not say where among its calls a rank printed |
+| [A rank that has diverged could write a file before the halt](bugs/diverged-rank-writes.md) | the receipts did not say where among its calls a rank printed |
 | [Threads that write files](bugs/threads-write-files.md) | replay did not keep their order |
 | [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [A first launcher that was killed as it started failed the batch job](bugs/first-launcher-killed.md) | the script requeued a job that it would not start again |
@@ -590,3 +590,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`--on-event` missed events](bugs/on-event-skips-events.md) | its queue was given up, and a leg forgot the last one's |
 | [`doctor` passed directories that `run` refuses](bugs/doctor-passes-a-store-that-run-refuses.md) | it had checks of its own |
 | [The summary left out a machine that died at the start](bugs/summary-leaves-out-a-machine-that-died-at-the-start.md) | its loss came before the leg |
+| [A survivor waited out a whole replay](bugs/survivor-waits-out-a-whole-replay.md) | what it had yet to take counted as new |
+| [A synchronous send to oneself was incomplete after a recovery](bugs/send-to-self-is-incomplete-after-a-recovery.md) | replay returned a message that it had not acknowledged |

@@ -1,6 +1,6 @@
-# A rank that has diverged can write a file before the halt
+# A rank that has diverged could write a file before the halt
 
-**This bug is open.** A replay that skips a message or a change to a file [is stopped in time](diverged-replay-reaches-a-survivor.md).
+A replay that skips a message or a change to a file has [an entry of its own](diverged-replay-reaches-a-survivor.md).
 
 ## How it showed
 
@@ -23,13 +23,17 @@ when `rdtsc` says so prints the same bytes at other places in replay. It survive
 diverged, and the same holds for flushes by other threads and by handlers, which had to be left out. Each print would also make the next send wait for the loggers.
 So the change was undone: it halts a job that would have been right, to spare one that halts anyway a file that `regrow resume` takes back.
 
-## Why no rule can do it
+## Fix
 
-Take the test's program, and a sound one that had kept the line in a buffer of its own, and whose predecessor flushed that early because of `rdtsc`, a handler or another thread. Both predecessors leave the same receipts and the same output.
-Both successors then make the same calls, up to and including the write, and have printed nothing. Whatever Regrow does at that write, it does for both. If it lets the write through, the first has written its file. If it halts, it halts the sound one.
-If it holds the write until the line has been printed, the sound one hangs whenever it prints only after another rank or a child has read that file. A look into the C library's buffer does not help, since Fortran, Python and C++ have their own.
-So the write can be prevented only at the price of sound jobs. The job does halt, with code 70, at the first byte that differs.
+No rule can tell every skipped line from one that is still in a buffer. But most can be told, since `MPI_Init` leaves stdout unbuffered.
+The daemon marks output as *placed*, unless the rank has a script, has had a child or a handler, or has a second thread that has used a descriptor or MPI (`interpose/src/unplaced_output.rs`).
+Output after a write that has no receipt yet counts only once a later call has one. A successor withholds all that is new until it has printed what is placed, and halts if it still has not, 2 s after it has broken new ground.
+It is excused if the C library's buffer then holds anything, which keeps the program that flushes by `rdtsc` going.
+
+## Still open
+
+Output that is not placed is compared late, as before. A sound program now halts if it has a buffer of its own, and flushes that from its main thread when something unrecorded says so.
 
 ## Test
 
-`suspected/diverged-replay-reaches-a-survivor`, which is [expected to fail](../../tests/README.md#known-issues).
+`suspected/diverged-replay-reaches-a-survivor`, `divergence::a_replay_that_skips_a_line_reaches_no_survivor_and_no_file` and `divergence::a_replay_that_only_flushes_a_line_later_goes_on`.

@@ -14,7 +14,10 @@ A restarted rank withholds new messages, new stdout, its exit and, on new ground
 The daemon makes a receipt for each stream's first bytes, so that a successor knows whom to ask.
 
 [An earlier attempt](diverged-rank-writes.md) feared that this would hang sound jobs. It cannot where the receiver has survived: a predecessor got as far as replay must while that rank lacked the bytes.
-So a stream is let go if its receiver is recovering, or if a recovering rank waits for that receiver. At first any rank that still followed forecasts could ask for it, and an independent test got wrong bytes to one. All are let go if they alone fill the log, which may be smaller than the predecessor's.
+At first a stream was let go if its receiver was recovering, or if any rank that still followed forecasts asked for it. Wrong bytes got through both ways.
+Now a restarted receiver asks for it, and thereby promises to withhold until its source has been compared. Each also waits for its restarted receivers, and for their partners in turn (`protocol/src/machine/partners.rs`).
+A barrier over all recovering ranks would have been simpler, but would make strangers wait for each other. The model check found a hang without the last resort of letting go for a wait that the comparison itself needs.
+All streams are let go if they alone fill the log, which may be smaller than the predecessor's.
 
 Digests of streams, of writes, of reads and of the questions that a rank asks of the system now have 64 bits in place of 32.
 
@@ -23,22 +26,20 @@ Digests of streams, of writes, of reads and of the questions that a rank asks of
 The first message to each rank waits for the loggers. A message has 4 more bytes, and so has the receipt of a call on a file.
 In a loop on one core, a CRC-64 took 39 ns for 28 bytes against the CRC-32's 13, and both took 1.7 us for 64 KiB.
 A restarted rank's new messages wait until every rank that it had sent to has answered, which one that failed with it does only once it has been restored.
-What a predecessor had sent, and a busy receiver had yet to take, counts as new. An independent test saw such a receiver wait 17 s, the whole replay, where it had waited 0.3 to 0.7 s.
-Streams are compared only where their receivers' copies end, so nothing shows sooner that those bytes are right.
+Ranks that fail together wait for the slowest of their replays, and then for two round trips. That was not timed.
 
 ## Still open
 
 The job halts in each of these cases too, but a wrong message or file may come first:
 
-- The replay skips only a line of output. [No rule can tell that](diverged-rank-writes.md#why-no-rule-can-do-it) from a line that is still in a buffer.
-- Ranks fail together. A skipped message to one of them is missed by nobody at first, and a wrong one may be passed on by it.
-  Closing that takes a barrier, at which each restarted rank would wait for the slowest replay of any other. That was not built.
-- The replay fills its log with new messages before it next waits for anything.
+- The replay skips only output that [has no place among its calls](diverged-rank-writes.md).
+- It waits for a rank that recovered earlier, still follows forecasts, and in turn waits for the withheld bytes.
+- The replay fills its log with new messages before it breaks new ground. A faithful one with a smaller log than its predecessor's looks the same. If its log stays full for 2 s, its partners get their leases, since it may need their checkpoints.
 
 ## Test
 
 `divergence::`, and `new_bytes_are_withheld_until_replay_has_repeated_every_stream`. The simulator's checker `compared` also judges programs that diverge, and catches the deliberate bug `WithholdNothing`.
-`suspected/diverged-replay-reaches-a-survivor` passes with `V=early-message`, and is expected to fail as it stands, where it skips a line.
+The checker also follows what one replay gives another. A deliberate bug that trusted partners unasked was not caught so in 3,000 seeds, and was left out, so only `divergence::` shows that rule.
 
 ### What the model check leaves out
 
