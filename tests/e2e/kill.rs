@@ -89,10 +89,8 @@ fn the_launcher_clears_the_store_of_a_daemon_that_was_killed_on_its_machine() {
     assert_eq!(left_in_store(Job::run(STORING, &Program::new("orphans.c", "0"))), 0);
 }
 
-/// A known issue. Nothing of the job is left on such a machine.
 #[test]
-#[should_panic(expected = "checkpoints are left")]
-fn known_issue_the_store_of_a_killed_daemon_is_cleared_where_there_is_no_launcher() {
+fn the_store_of_a_killed_daemon_is_cleared_where_there_is_no_launcher() {
     let mut job = Job::init(STORING, &Program::new("orphans.c", "0"));
     job.start_nodes(5).attach();
     assert_eq!(left_in_store(job), 0, "checkpoints are left");

@@ -39,6 +39,7 @@ fn main() {
         Some(word) if word == "__restore" => regrow_node::restore(),
         Some(word) if word == "__start" => regrow_node::start_rank(),
         Some(word) if word == "__finish" => regrow_node::finish(),
+        Some(word) if word == "__sweep" => commands::sweeper::sweep(),
         _ => {}
     }
     // A caller that wants no zombies leaves this ignored, and the kernel would then discard the status of every child.

@@ -21,6 +21,7 @@ pub mod run;
 pub mod slurm_task;
 pub mod status;
 pub mod stop;
+pub mod sweeper;
 pub mod targets;
 pub mod top;
 pub mod waits;

@@ -1,6 +1,7 @@
 //! `regrow node`: one machine's daemon, in the foreground.
 
 use super::node_restart::Restart;
+use super::sweeper::Sweeper;
 use crate::args::NodeArgs;
 use crate::contact::{address, mismatch};
 use crate::launch::daemons::CANNOT_START;
@@ -102,6 +103,8 @@ fn serve(args: &NodeArgs, on_start: fn(), restart: &mut Restart, has_run: &mut b
         .with_writer(move || writer.clone())
         .with_ansi(io::stderr().is_terminal())
         .init();
+    let sweeper = Sweeper::start(&job.description().store_of(&args.name, store.as_deref()))
+        .map_err(|cause| refusal!("it cannot start a process: {cause}"))?;
     let options = NodeOptions {
         name: args.name.clone(),
         address: Some(address),
@@ -112,6 +115,7 @@ fn serve(args: &NodeArgs, on_start: fn(), restart: &mut Restart, has_run: &mut b
         on_start,
     };
     let code = regrow_node::run(&job, options);
+    drop(sweeper);
     log.drain();
     // The daemon that made the claim is most likely still there.
     *has_run &= !code.as_ref().is_err_and(StartError::is_port_in_use);
