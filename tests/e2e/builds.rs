@@ -238,6 +238,39 @@ fn a_daemon_leaves_the_users_files_in_its_store_alone() {
 }
 
 #[test]
+fn no_code_is_run_from_a_directory_that_has_taken_the_place_of_the_jobs() {
+    let model = Installation::new();
+    let start = || Job::run(&model.options("--checkpoint-every 1h"), &model.program("model"));
+    // A job that loads another build of the plugin makes the pin and the copy that are to be planted.
+    let [planted, next] = ["code", "next"].map(|name| model.directory.path().join(name));
+    model.build(2, &next);
+    fs::copy(next.join("lib/late.so"), model.prefix.join("lib/late.so")).unwrap();
+    let mut other = start();
+    other.tell("load").wait("its end", |job| job.has_ended().then_some(()));
+    assert_eq!(kept(&other, "late.so").len(), 1);
+    succeed(Command::new("cp").arg("-r").args([&other.path("job/code"), &planted]));
+    drop(other);
+    model.delete();
+    model.build(1, &model.prefix);
+
+    let mut job = start();
+    let (own, decoy) = (job.wait_for_progress().path("job"), job.path("decoy"));
+    fs::create_dir(&decoy).unwrap();
+    succeed(Command::new("cp").arg("-r").args([&planted, &decoy]));
+    let (here, exchange) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    let swap = || rustix::fs::renameat_with(here, &own, here, &decoy, exchange).unwrap();
+    let rank = job.process_of(0);
+    swap();
+    let plugin = job.tell("load").wait("the plugin", |_| {
+        rank.read("maps").lines().find(|line| line.ends_with("late.so")).map(String::from)
+    });
+    assert!(!plugin.contains("/job/code/"), "it runs {plugin}");
+    swap();
+    job.wait_for_line("loaded");
+    job.stop().assert_passed();
+}
+
+#[test]
 fn a_daemon_listens_at_no_name_that_another_user_could_call_or_take_over() {
     let mut job = Job::run("-n 2", &Program::new("orphans.c", "0"));
     let daemon = job.status().machines[0].pid.unwrap();

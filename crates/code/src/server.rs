@@ -139,7 +139,10 @@ fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<Path
     let found = match resolver.find(asker, path, Form::Plain) {
         Err(cause) => {
             let origin = asker.absolute(path).and_then(|it| it.canonicalize()).ok();
-            return origin.and_then(|it| Mapped::by(asker.pid).any_copy_of(&it)).ok_or(cause);
+            return origin
+                .and_then(|it| Mapped::by(asker.pid).any_copy_of(&it))
+                .map(|it| resolver.store.guarded(it))
+                .ok_or(cause);
         }
         Ok(found) => found.for_process_of(asker),
     };
@@ -152,7 +155,7 @@ fn substitute(resolver: &Resolver, asker: Asker, path: &Path) -> io::Result<Path
 }
 
 fn locate(resolver: &Resolver, mapped: &Mapped, name: &Name) -> io::Result<PathBuf> {
-    mapped.copy_of(name).map_or_else(|| resolver.store.locate(name), Ok)
+    mapped.copy_of(name).map_or_else(|| resolver.store.locate(name), |it| Ok(resolver.store.guarded(it)))
 }
 
 fn answer(resolver: &Resolver, pid: u32, request: Request) -> Vec<u8> {

@@ -44,6 +44,8 @@ type Version = (u64, u64, i64, i64);
 
 pub struct Store {
     path: PathBuf,
+    /// The part of that path which is a secret, if any.
+    guard: PathBuf,
     /// Takes the files that cannot be kept here, as when the job directory is full, gone or out of reach.
     fallback: Option<Box<Store>>,
     is_fallback: bool,
@@ -68,6 +70,7 @@ impl Store {
     pub fn new(path: PathBuf) -> Store {
         Store {
             path,
+            guard: PathBuf::new(),
             fallback: None,
             is_fallback: false,
             probe: Mutex::default(),
@@ -76,6 +79,31 @@ impl Store {
             listed: Mutex::default(),
             absent: Mutex::default(),
         }
+    }
+
+    /// Reaches all that is within `job` by way of `guard`, which leads from there back to there, and nowhere in any other directory.
+    pub fn behind(self, job: &Path, guard: &Path) -> Store {
+        Store {
+            path: self.path.strip_prefix(job).map_or(self.path.clone(), |rest| job.join(guard).join(rest)),
+            guard: guard.into(),
+            fallback: self.fallback.map(|it| Box::new(it.behind(job, guard))),
+            ..self
+        }
+    }
+
+    /// Puts the guard back in a path that the kernel shows for a kept file. The job directory may have been moved.
+    pub(crate) fn guarded(&self, path: PathBuf) -> PathBuf {
+        let kept = Name::in_path(path.as_os_str().as_bytes()).zip(self.path.file_name());
+        let within_job = kept.map(|(name, store)| Path::new(store).join(name.relative_path()));
+        let guarded = within_job.filter(|it| path.ends_with(it)).and_then(|within_job| {
+            Some(path.ancestors().nth(within_job.components().count())?.join(&self.guard).join(within_job))
+        });
+        guarded.unwrap_or(path)
+    }
+
+    /// Others may get to read a message.
+    fn error(&self, text: String) -> io::Error {
+        io::Error::other(text.replace(&*self.guard.join("").to_string_lossy(), ""))
     }
 
     pub fn with_fallback(self, path: PathBuf) -> Store {
@@ -116,7 +144,7 @@ impl Store {
         }
         self.provide(name, &original).map_err(|cause| {
             let (origin, store) = (name.origin().display(), self.path.display());
-            io::Error::other(format!(
+            self.error(format!(
                 "{store} has no sound copy of the build of {origin} that the job began with, and none can be made: {cause}"
             ))
         })
@@ -195,7 +223,7 @@ impl Store {
 
     fn list_pins(&self) -> io::Result<Vec<PathBuf>> {
         let pins = self.path.join(PINS);
-        let unreadable = |cause| io::Error::other(format!("cannot read {}: {cause}", pins.display()));
+        let unreadable = |cause| self.error(format!("cannot read {}: {cause}", pins.display()));
         fs::read_dir(&pins).map_err(unreadable)?.map(|entry| Ok(entry?.path())).collect()
     }
 

@@ -20,6 +20,7 @@ pub(crate) const DESCRIPTION: &str = "job.json";
 pub(crate) const KEY: &str = "key";
 const CLAIMS: &str = "claims";
 const CODE: &str = "code";
+const GUARD: &str = "guard-";
 const STORE: &str = "store";
 const STARTED: &str = "started";
 const ADDRESSES: &str = "addresses";
@@ -76,6 +77,11 @@ impl JobDir {
         JobDir { leg_path, path, leg, description: Arc::new(description), key, identity }
     }
 
+    /// The directory at `path`, whichever format it has. It fails unless that is this user's alone.
+    pub fn checked(path: &Path) -> Result<Option<ownership::Checked>, Error> {
+        ownership::Checked::open(path)
+    }
+
     /// Opens the job's latest leg. Not even root may open another user's, unless it has taken that user's rights.
     pub fn open(path: &Path) -> Result<JobDir, Error> {
         #[derive(Deserialize)]
@@ -86,12 +92,11 @@ impl JobDir {
         }
 
         let path = crate::paths::lasting_name(path).map_err(Error::io("find", path))?;
-        if !ownership::check_job_directory(&path)? {
-            return Err(Error::NotAJob(path));
-        }
-        let leg = legs::latest(&path).map_err(Error::io("read", &path))?;
-        let file = legs::path(&path, leg).join(DESCRIPTION);
-        let json = match regrow_nfs::read(&file) {
+        let Some(checked) = ownership::Checked::open(&path)? else { return Err(Error::NotAJob(path)) };
+        let leg = legs::latest(&checked.path()).map_err(Error::io("read", &path))?;
+        let (file, checked_leg) =
+            (legs::path(&path, leg).join(DESCRIPTION), legs::path(&checked.path(), leg));
+        let json = match regrow_nfs::read(checked_leg.join(DESCRIPTION)) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                 return Err(Error::NotAJob(path));
             }
@@ -121,7 +126,7 @@ impl JobDir {
         }
 
         let file = file.with_file_name(KEY);
-        let key = regrow_nfs::read_to_string(&file).map_err(Error::io("read", &file))?;
+        let key = regrow_nfs::read_to_string(checked_leg.join(KEY)).map_err(Error::io("read", &file))?;
         let key =
             Key::from_hex(&key).map_err(|_| Error::Damaged { path: file, reason: "not a key".into() })?;
         Ok(JobDir::new(path, leg, description, key))
@@ -195,6 +200,13 @@ impl JobDir {
         xxhash_rust::xxh3::xxh3_64(self.key.to_hex().as_bytes()) as u32
     }
 
+    /// A relative path from the job directory to itself, through a name that only holders of the key know. In any directory
+    /// that is put in its place it leads nowhere. So a path that has it is safe to hand to another process. Keep it out of messages.
+    pub fn guard(&self) -> PathBuf {
+        let inside = legs::path("".as_ref(), self.leg).join(guard_of(&self.key));
+        inside.join(PathBuf::from_iter(inside.components().map(|_| "..")))
+    }
+
     /// Absolute.
     pub fn path(&self) -> &Path {
         &self.path
@@ -260,7 +272,7 @@ impl JobDir {
                     STARTED | legs::LEGS => regrow_nfs::read_dir(entry.path())?.next().is_none(),
                     name => {
                         [KEY, INPUT, END_MARK, HEARTBEAT, legs::LOCK].contains(&name)
-                            || name.starts_with(legs::DRAFT)
+                            || [legs::DRAFT, GUARD].iter().any(|it| name.starts_with(it))
                     }
                 };
                 if !is_harmless {
@@ -359,6 +371,8 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
         .map_err(|cause| Error::io("describe the job in", path)(cause.into()))?;
     let fields = json.strip_prefix(b"{\n").expect("each field is on a line of its own");
     let json = [format!("{{\n  \"checksum\": \"{}\",\n", checksum_of(fields)).as_bytes(), fields].concat();
+    // Some ways of copying leave out a directory that is empty.
+    files::publish(&path.join(guard_of(&key)), "keep", b"").map_err(Error::io("write in", path))?;
     // The description goes last, so that whoever sees it finds the key too.
     files::publish(path, KEY, key.to_hex().as_bytes()).map_err(Error::io("write in", path))?;
     files::publish(path, DESCRIPTION, &json).map_err(Error::io("write in", path))?;
@@ -366,6 +380,11 @@ pub(crate) fn furnish(path: &Path, description: &Description) -> Result<Key, Err
         files::publish(path, name, b"").map_err(Error::io("write in", path))?;
     }
     Ok(key)
+}
+
+/// Too short to give the key away.
+fn guard_of(key: &Key) -> String {
+    format!("{GUARD}{:016x}", xxhash_rust::xxh3::xxh3_64_with_seed(key.to_hex().as_bytes(), 1))
 }
 
 fn identify(job: &Path, leg: u32) -> Option<FileId> {

@@ -1,10 +1,13 @@
 //! Which directories a job may use. Whoever owns one, or may write in it, can swap the files there for others.
 //!
-//! The directory above may be anybody's, as /tmp and a group's project directory are.
+//! The directory above may be anybody's, as /tmp and a group's project directory are. So a path may lead elsewhere
+//! a moment after it was checked, and whatever decides what runs is read through a [`Checked`] directory or a [guard](crate::JobDir::guard).
 
 use crate::Error;
+use rustix::fs::{Mode, OFlags};
 use std::fs::{self, DirBuilder};
 use std::io::ErrorKind;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -15,9 +18,38 @@ const OTHERS_MAY_WRITE: u32 = 0o022;
 /// Says whether there is a directory at `path`, and fails if that is not this user's alone. Call before anything in it is
 /// run or written.
 pub fn check_job_directory(path: &Path) -> Result<bool, Error> {
-    match mode_of("job directory", path, |owner| owner == user())? {
-        Some(mode) if mode & OTHERS_MAY_WRITE != 0 => Err(Error::Exposed("job directory", path.into())),
-        mode => Ok(mode.is_some()),
+    Checked::open(path).map(|found| found.is_some())
+}
+
+/// A job directory that is open, and has been found to be this user's alone.
+pub struct Checked(OwnedFd);
+
+impl Checked {
+    /// `None` if there is no directory.
+    pub fn open(path: &Path) -> Result<Option<Checked>, Error> {
+        if mode_of("job directory", path, |owner| owner == user())?.is_none() {
+            return Ok(None);
+        }
+        let (found, directory) = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+            .and_then(|directory| Ok((rustix::fs::fstat(&directory)?, directory)))
+            .map_err(|errno| Error::io("read", path)(errno.into()))?;
+        if found.st_uid != user() {
+            Err(Error::Foreign("job directory", path.into()))
+        } else if found.st_mode & OTHERS_MAY_WRITE != 0 {
+            Err(Error::Exposed("job directory", path.into()))
+        } else {
+            Ok(Some(Checked(directory)))
+        }
+    }
+
+    /// Has its path outlast an `exec`, since an interpreter opens what it is to run only after that.
+    pub fn pass_on(&self) -> std::io::Result<()> {
+        Ok(rustix::io::fcntl_setfd(&self.0, rustix::io::FdFlags::empty())?)
+    }
+
+    /// It leads to this very directory, wherever that is moved, until this is dropped or the process runs another program.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
 }
 
@@ -62,6 +94,6 @@ fn mode_of(role: &'static str, path: &Path, is_trusted: impl Fn(u32) -> bool) ->
     }
 }
 
-fn user() -> u32 {
+pub(crate) fn user() -> u32 {
     rustix::process::geteuid().as_raw()
 }

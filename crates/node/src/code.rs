@@ -30,7 +30,7 @@ pub const RANK_VARIABLE: &str = "REGROW_FOR_RANK_";
 
 /// Starts answering the questions of ranks, and returns the file of the socket. `store` is the machine's.
 pub fn serve(job: &JobDir, store: &Path) -> io::Result<OwnedFd> {
-    let kept = Store::new(job.code()).with_fallback(store.join(FALLBACK));
+    let kept = Store::new(job.code()).with_fallback(store.join(FALLBACK)).behind(job.path(), &job.guard());
     regrow_code::serve(Resolver::new(kept, job.description().created))
 }
 

@@ -104,8 +104,8 @@ impl Restart {
         variables.insert(DIRECTORY.into(), self.directory.clone().into());
         let variables =
             Vec::from_iter(variables.into_iter().map(|(name, value)| [name, value].join("=".as_ref())));
-        let [cause, _] =
-            [self.executable.as_path(), "/proc/self/exe".as_ref()].map(|it| execute(it, &variables));
+        let (by_name, _directory) = crate::launch::build::safe_path_of(&self.executable).unwrap_or_default();
+        let [cause, _] = [by_name.as_path(), "/proc/self/exe".as_ref()].map(|it| execute(it, &variables));
         Refusal(format!("cannot run {}: {cause}.", self.executable.display()))
     }
 }

@@ -4,19 +4,24 @@ use crate::rights;
 use crate::words::{Result, refusal};
 use regrow_job::{Error, JobDir};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// Returns only if this is the `regrow` that made the job in `path`. Otherwise that one takes over the command.
 pub fn become_regrow_of(path: &Path) -> Result<()> {
-    if !regrow_job::check_job_directory(path)? {
-        return Ok(());
-    }
-    let cause = match regrow_node::other_command(JobDir::code_in(path)) {
+    let Some(checked) = JobDir::checked(path)? else { return Ok(()) };
+    let job = std::path::absolute(path).unwrap_or_default();
+    let named = |text: &str| text.replace(&*checked.path().to_string_lossy(), &job.to_string_lossy());
+    let other = regrow_node::other_command(JobDir::code_in(&checked.path()));
+    let cause = match other.and_then(|it| it.map(|command| checked.pass_on().map(|()| command)).transpose()) {
         Ok(None) => return Ok(()),
-        Ok(Some(command)) => Command::new(command).args(std::env::args_os().skip(1)).exec(),
+        Ok(Some(command)) => Command::new(&command)
+            .arg0(named(&command.to_string_lossy()))
+            .args(std::env::args_os().skip(1))
+            .exec(),
         Err(cause) => cause,
     };
+    let cause = named(&cause.to_string());
     Err(refusal!(
         "the job was made by another build of Regrow, and its copy of that cannot be run: {cause}. Use the `regrow` that made the job."
     ))
@@ -32,4 +37,15 @@ pub fn hand_over_other_format(path: &Path) -> Result<()> {
         ));
     }
     become_regrow_of(path)
+}
+
+/// A path by which it is safe to run `executable` again, for as long as what comes with it is kept. `None` for a job's copy
+/// whose directory is no longer this user's.
+pub fn safe_path_of(executable: &Path) -> Option<(PathBuf, Option<impl Sized>)> {
+    let Some(name) = regrow_code::Name::in_path(executable.as_os_str().as_encoded_bytes()) else {
+        return Some((executable.into(), None));
+    };
+    let job = executable.ancestors().nth(name.origin().components().count() + 1)?;
+    let checked = JobDir::checked(job).ok()??;
+    Some((checked.path().join(executable.strip_prefix(job).ok()?), Some(checked)))
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::num::NonZeroU64;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use xxhash_rust::xxh3::Xxh3Default;
 
 const CHUNK: u64 = 128 << 10;
@@ -151,7 +151,11 @@ impl Archive {
             }
             _ => cause,
         })?;
-        let size = file.metadata()?.len();
+        let (owner, size) = file.metadata().map(|it| (it.uid(), it.len()))?;
+        if owner != crate::ownership::user() {
+            let reason = format!("the checkpoint of rank {rank} belongs to another user");
+            return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+        }
         // The last `len` bytes before `end`, if there are as many.
         let before = |end: u64, len: u64| {
             let Some(start) = end.checked_sub(len).filter(|_| len <= LONGEST_LABEL) else {
