@@ -11,6 +11,7 @@
 //! | `store`, `probe` | keep files and pins in the job directory, and notice when that does not answer |
 //! | `resolver` | decides what a path stands for |
 //! | `aliases`, `bindings` | keep the libraries of the MPI that a program was built against out of its ranks |
+//! | `preload` | names files to the loader, though their paths have spaces |
 //! | `mapped` | says which copy of a library a process has already |
 //! | `server`, `acceptors`, `client` | carry the questions of a rank's processes to their daemon |
 //! | `loader` | makes the kept dynamic loader ask about every file that it looks for |
@@ -28,6 +29,7 @@ mod form;
 pub mod loader;
 mod mapped;
 mod name;
+mod preload;
 mod probe;
 mod resolver;
 mod server;
@@ -39,6 +41,7 @@ pub use bindings::{is_cxx_bindings, is_network_library};
 pub use client::{Client, Launch};
 pub use form::{Alteration, Form, is_go};
 pub use name::Name;
+pub use preload::Preload;
 pub use resolver::{Found, Loaded, Resolver, Runnable};
 pub use server::{address, serve};
 pub use store::{Store, allows_programs};

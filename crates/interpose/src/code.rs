@@ -215,21 +215,23 @@ pub fn library_in(preload: &[u8]) -> Option<&[u8]> {
     entries(preload).find(|path| is_library(path))
 }
 
-/// The path from which this library was mapped, unless the loader would split that.
+/// The path from which this library was mapped, unless that has a colon, which no list of the loader's can hold.
 pub fn library() -> Option<Vec<u8>> {
     let own = library as *const () as usize;
     let (_, path) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
-    (entries(&path).count() == 1).then_some(path)
+    (!path.contains(&b':')).then_some(path)
 }
 
 fn is_alias(path: &[u8]) -> bool {
-    regrow_code::ALIASES.iter().any(|alias| path.ends_with(alias.as_bytes()))
+    regrow_code::ALIASES.iter().any(|alias| {
+        path.ends_with(alias.as_bytes()) || alias.as_bytes().strip_prefix(b"regrow/") == Some(path)
+    })
 }
 
 /// The same for its aliases.
 fn aliases() -> Vec<Vec<u8>> {
     let paths = mapped_files().into_iter().map(|(.., path)| path);
-    let mut aliases = Vec::from_iter(paths.filter(|path| is_alias(path) && entries(path).count() == 1));
+    let mut aliases = Vec::from_iter(paths.filter(|path| is_alias(path) && !path.contains(&b':')));
     aliases.dedup();
     aliases
 }
@@ -239,11 +241,13 @@ fn aliases() -> Vec<Vec<u8>> {
 ///
 /// A child must load the build that its parent has, since the two share records. A kept loader sees to that itself.
 fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
-    let mut environment = words(call, 2);
+    let (mut environment, mut directories) = (words(call, 2), Vec::new());
     for variable in &mut environment {
         let Some(value) = variable.strip_prefix(b"LD_PRELOAD=") else { continue };
-        let Some(own) = (is_swapped || library_in(value).is_none()).then(library).flatten() else { continue };
-        let own = [vec![own], aliases()].concat().join(&b':');
+        let has_path = library_in(value).is_some_and(|it| it.contains(&b'/'));
+        let Some(own) = (is_swapped || !has_path).then(library).flatten() else { continue };
+        let preload = regrow_code::Preload::of([vec![own], aliases()].concat());
+        let own = preload.entries.join(&b':');
         let mut list = Vec::from_iter(entries(value).filter(|path| !is_alias(path)));
         match list.iter().position(|path| is_library(path)) {
             Some(at) => list[at] = &own,
@@ -251,8 +255,20 @@ fn environment(call: Syscall, is_swapped: bool) -> Vec<Vec<u8>> {
             None => list.insert(0, &own),
         }
         *variable = [b"LD_PRELOAD=", &list.join(&b':')[..]].concat();
+        directories = preload.directories;
+    }
+    if !directories.is_empty() {
+        search_first(directories, &mut environment);
     }
     environment
+}
+
+fn search_first(mut directories: Vec<Vec<u8>>, environment: &mut Vec<Vec<u8>>) {
+    const NAME: &[u8] = b"LD_LIBRARY_PATH=";
+    let earlier = environment.extract_if(.., |it| it.starts_with(NAME)).last().filter(|it| it != NAME);
+    let others = earlier.iter().flat_map(|it| it[NAME.len()..].split(|&byte| byte == b':')).map(Vec::from);
+    directories.extend(Vec::from_iter(others.filter(|it| !directories.contains(it))));
+    environment.push([NAME, &directories.join(&b':')].concat());
 }
 
 fn run_child(call: Syscall) -> Option<Returned> {

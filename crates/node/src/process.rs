@@ -13,6 +13,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -229,10 +230,13 @@ impl Launcher {
         command.current_dir(&program.cwd).env_clear().env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
         // A real MPICH that finds no launcher makes each rank a job of its own. It prints this instead, and fails.
         command.envs(&environment).env("PMI_PORT", ANOTHER_MPI);
-        let mut preloaded = self.library().into_os_string();
-        self.aliases().for_each(|alias| preloaded.extend([":".as_ref(), alias.as_os_str()]));
-        for (variable, mut value) in [("LD_LIBRARY_PATH", self.lib.clone().into()), ("LD_PRELOAD", preloaded)]
-        {
+        let bytes = |path: PathBuf| path.into_os_string().into_vec();
+        let mut preload =
+            regrow_code::Preload::of([self.library()].into_iter().chain(self.aliases()).map(bytes));
+        preload.directories.insert(0, bytes(self.lib.clone()));
+        preload.directories.dedup();
+        for (variable, list) in [("LD_LIBRARY_PATH", preload.directories), ("LD_PRELOAD", preload.entries)] {
+            let mut value = std::ffi::OsString::from_vec(list.join(&b':'));
             if let Some(theirs) = environment.get(variable).filter(|theirs| !theirs.is_empty()) {
                 value.push(format!(":{theirs}"));
             }
