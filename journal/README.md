@@ -592,3 +592,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The summary left out a machine that died at the start](bugs/summary-leaves-out-a-machine-that-died-at-the-start.md) | its loss came before the leg |
 | [A survivor waited out a whole replay](bugs/survivor-waits-out-a-whole-replay.md) | what it had yet to take counted as new |
 | [A synchronous send to oneself was incomplete after a recovery](bugs/send-to-self-is-incomplete-after-a-recovery.md) | replay returned a message that it had not acknowledged |
+| [A daemon ran code from a directory that had taken its job's place](bugs/code-from-a-swapped-job-directory.md) | pins and copies were found by path |
+| [A space in a path left wrappers and commands unwatched](bugs/paths-with-spaces.md) | the loader splits `LD_PRELOAD` there |

@@ -4,7 +4,6 @@ use crate::undoing::give_errand;
 use regrow_tests::{Job, Process, Program, succeed};
 use rustix::process::Signal;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
 use std::process::Command;
 
@@ -58,16 +57,6 @@ fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_
     });
     job.kill_rank(0);
     assert_eq!(job.stop().stdout, seed, "the job has gone on with another seed");
-}
-
-#[test]
-#[should_panic(expected = "anyone may swap the job's directory")]
-fn known_issue_a_job_directory_that_others_may_rename_is_refused() {
-    let job = Job::init("-n 1", &Program::new("errands.c", ""));
-    fs::create_dir(job.path("open")).unwrap();
-    fs::set_permissions(job.path("open"), fs::Permissions::from_mode(0o777)).unwrap();
-    let (code, _) = job.command("init open/job -n 1 --machines 1 -- true");
-    assert_ne!(code, 0, "anyone may swap the job's directory");
 }
 
 #[test]
