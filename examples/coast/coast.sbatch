@@ -9,6 +9,7 @@
 
 job=$SLURM_JOB_NAME                           # the job directory, which every node must reach
 store=$(mktemp -u -t regrow-store-XXXXXXXX)   # on each node's own disk
+me=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}   # in an array, only this member
 options=(--spares 2 --store "$store" --archive-every "${ARCHIVE_EVERY:-1h}" ${ON_EVENT+--on-event "$ON_EVENT"})
 
 called_off="Regrow has called off the first start of this job."   # the end of this script may have left that mark
@@ -33,12 +34,17 @@ launcher=$!
 
 # Regrow is in the background so that the shell can act on the signal at once.
 stop_and_requeue() {
-    regrow stop "$job"
-    (($? == 75)) && requeue=yes
+    # A rank may hold something for a while that no archive can bring back.
+    for pause in 2 4 8 16 32 64 0; do
+        regrow stop "$job"
+        (($? == 75)) && requeue=yes && break
+        kill -0 $launcher 2>/dev/null || break
+        sleep $pause
+    done
     kill -CONT $launcher 2>/dev/null   # in case it was paused
     wait $launcher
     code=$?
-    [ "$requeue" ] && scontrol requeue "$SLURM_JOB_ID"
+    [ "$requeue" ] && scontrol requeue "$me"
     exit $code
 }
 requeue=
@@ -46,7 +52,7 @@ trap stop_and_requeue USR1
 
 # If Slurm is not ending the job, this node is being shut down, and takes the job with it.
 requeue_at_shutdown() {
-    [ "$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%T | sort -u)" = RUNNING ] && scontrol requeue "$SLURM_JOB_ID"
+    [ "$(squeue --noheader --jobs="$me" --format=%T | sort -u)" = RUNNING ] && scontrol requeue "$me"
     exit 143
 }
 trap requeue_at_shutdown TERM
@@ -60,7 +66,7 @@ if ((code == 137)); then   # only the launcher was killed, and the job goes on i
         echo "$called_off" >"$job/started"   # no daemon had left its mark there, and now none can start the job
     else
         rmdir "$job" 2>/dev/null || [ ! -e "$job" ]
-    fi && scontrol requeue "$SLURM_JOB_ID" && exit $code
+    fi && scontrol requeue "$me" && exit $code
     regrow attach "$job" &
     launcher=$!
     wait $launcher
