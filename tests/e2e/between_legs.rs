@@ -113,3 +113,64 @@ fn a_resumed_job_has_a_tmpdir_though_its_first_cannot_be_made() {
     job.resume("");
     assert_eq!(job.stop().read("found"), "kept\n");
 }
+
+fn stopped_with_logs(options: &str, what: &str) -> Job {
+    let mut job = Job::run(options, &Program::new("copied.c", what));
+    job.wait_for_file("out/log0").wait_for_growth("out/log0").wait_for_growth("out/log0").stop_with_archive();
+    job
+}
+
+#[test]
+fn a_copied_job_takes_no_file_of_the_right_length_and_other_contents() {
+    let mut job = stopped_with_logs(ONE, "mapped");
+    shell(&job, "mkdir original && mv job out original && cp -a original/* .");
+    for name in ["out/input", "out/log0"] {
+        shell(&job, &format!("printf 9 1<>{name}"));
+        job.assert_refuses("resume job", &format!("{name} does not hold what it did"));
+        shell(&job, &format!("cp original/{name} out"));
+    }
+    job.regrow("resume job --check");
+}
+
+#[test]
+fn a_job_that_was_copied_out_of_its_working_directory_does_not_go_on_in_another_at_that_path() {
+    let job = Job::init("-n 1", &Program::new("errands.c", ""));
+    let regrow = regrow_tests::staged_build().join("bin/regrow");
+    let (regrow, program) = (regrow.display(), Program::new("errands.c", "").path);
+    shell(
+        &job,
+        &format!(
+            "mkdir run && cd run && echo true >errand.0 || exit; {regrow} run --job job -n 1 -- {} >log & \
+             until grep -q done log; do kill -0 $! && sleep 0.1 || exit; done; {regrow} stop job; wait; \
+             cd .. && cp -a run kept && rm -r run && mkdir run",
+            program.display()
+        ),
+    );
+    assert!(job.command("resume kept/job --check").1.contains("has been copied out of"));
+    shell(&job, "rmdir run && ln -s kept run");
+    job.regrow("resume kept/job --check");
+}
+
+#[test]
+fn a_backup_that_is_copied_over_a_stopped_job_or_its_output_in_place_is_refused() {
+    let mut job = stopped_with_logs(ONE, "own");
+    shell(&job, "mkdir backup && cp -a job out backup");
+    job.resume("").wait_for_growth("out/log0").stop_with_archive();
+    shell(&job, "cp -a backup/out .");
+    job.assert_refuses("resume job --check", "out/log0, which is now shorter or older");
+    shell(&job, "cp -a backup/job/undo/published job/undo");
+    job.assert_refuses("resume job --check", "has been put over the job directory");
+}
+
+#[test]
+fn a_plain_resume_takes_the_machine_that_has_joined_in_the_place_of_one_that_was_drained() {
+    let mut job = Job::run("-n 2 --machines 5", &Program::new("copied.c", "own"));
+    job.wait_for_file("out/log0");
+    job.start_node("late", &format!("--address {} --rack r9", crate::commands::unused_address()));
+    job.wait_to_see("the new machine", |it| it.is_up("late") && it.can_lose == 2);
+    job.regrow("drain job m4");
+    job.stop_with_archive();
+    let status = job.resume("").wait_for_growth("out/log0").wait_to_see("all five", |it| it.can_lose == 2);
+    assert!(status.is_up("late") && status.machine("m4").is_none());
+    job.stop();
+}

@@ -50,6 +50,8 @@ pub struct OpenFile {
     modified: Option<i64>,
     /// Of all that it held at a stop, if that was little.
     digest: Option<u128>,
+    /// It is an input, and had not changed between the capture and the stop.
+    is_as_learnt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ impl OpenFile {
             found_in: None,
             modified: None,
             digest: None,
+            is_as_learnt: false,
             is_writable: false,
             at_cut: AtCut::Unknown,
             after_cut: AtCut::Unknown,
@@ -175,13 +178,16 @@ impl Undo {
             }
             let status = status(file)?;
             let at_cut = status.as_ref().map_or(AtCut::Elsewhere, AtCut::of);
-            // An input has a digest already, and the job directory goes on changing.
-            let is_read = status.is_some()
-                && file.needed.is_none_or(|it| it.input.is_none())
-                && !job.starts_with(as_path(&file.path));
+            // The job directory goes on changing.
+            let is_read = status.is_some() && !job.starts_with(as_path(&file.path));
             let digest = is_read.then(|| restored::digest_if_small(as_path(&file.path))).flatten();
+            let version = status.map(|it| (it.stx_size, it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec));
             Ok(OpenFile {
                 path,
+                is_as_learnt: file
+                    .needed
+                    .and_then(|it| it.input)
+                    .is_some_and(|it| Some(it.version) == version),
                 at_cut,
                 digest,
                 modified: status.map(|it| it.stx_mtime.tv_sec),
@@ -274,6 +280,7 @@ impl Undo {
         if on_doubt == OnDoubt::GoOn {
             return Ok(());
         }
+        self.refuse_mixed(cut)?;
         let [mut known, mut lacking] = self.as_taken_up(cut, files)?;
         if let Some(past) = if lacking.is_empty() { None } else { self.past_at(cut)? } {
             lacking.retain(|it| past.is_untouched(&it.path));
@@ -283,6 +290,9 @@ impl Undo {
             return Err(Error::Copy(doubts));
         }
         self.check_outputs(cut, &known)?;
+        if self.is_at_stop(cut, files, since)? {
+            self.refuse_older_outputs(&known)?;
+        }
         // Others may add to a stopped job's logs. But while its directory was away, that may have been a copy of the job,
         // on a file system that takes no stamps.
         if self.was_moved() && self.is_at_stop(cut, files, since)? {
@@ -300,6 +310,10 @@ impl Undo {
         Ok(())
     }
 
+    fn refuse_mixed(&self, cut: u64) -> Result<(), Error> {
+        if self.bound(PUBLISHED)?.is_some_and(|it| it < cut) { Err(Error::Mixed(cut)) } else { Ok(()) }
+    }
+
     /// A rename gives a directory a new time of change, and leaves its time of modification.
     fn was_moved(&self) -> bool {
         regrow_nfs::metadata(&self.job)
@@ -314,13 +328,14 @@ impl Undo {
         since: Since,
         on_doubt: OnDoubt,
     ) -> Result<BTreeSet<String>, Error> {
-        let mut doubts = self.find_copies(files)?.1;
-        if !self.is_at_stop(cut, files, since)? {
-            doubts =
-                ["the job was not stopped at its archive, so its files may have changed since".into()].into();
-        }
-        if on_doubt == OnDoubt::Refuse && self.bound(PUBLISHED)?.is_some_and(|published| published < cut) {
-            return Err(Error::Mixed(cut));
+        let doubts = match self.is_at_stop(cut, files, since)? {
+            true => self.false_copies(files)?,
+            false => {
+                ["the job was not stopped at its archive, so its files may have changed since".into()].into()
+            }
+        };
+        if on_doubt == OnDoubt::Refuse {
+            self.refuse_mixed(cut)?;
         }
         match self.check(cut, OnDoubt::GoOn) {
             Ok(()) | Err(Error::Tampered(..)) if doubts.is_empty() || on_doubt == OnDoubt::GoOn => Ok(doubts),

@@ -57,6 +57,11 @@ pub enum Error {
     )]
     Mixed(u64),
     #[error(
+        "the job was writing {0}, which is now shorter or older than at the stop. Nothing has been touched. Put the \
+         job's own version back. Or make sure that it does not matter, and resume with --accept-wrong-files."
+    )]
+    Older(PathBuf),
+    #[error(
         "{copy} seems to be a copy of the job's directory {original}, but is not equal to it. Nothing has been \
          touched. Make them equal. Or go on in the original: move the other away, or resume with --accept-wrong-files."
     )]

@@ -27,7 +27,7 @@ const ABANDONED_SECONDS: i64 = 120;
 /// A restored rank searches for as long.
 pub(crate) const SEARCH: Duration = Duration::from_secs(10);
 /// A capture searches for as long.
-const BRIEF_SEARCH: Duration = Duration::from_secs(1);
+pub(crate) const BRIEF_SEARCH: Duration = Duration::from_secs(1);
 
 /// The contents that a file had at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,6 +93,11 @@ impl Input {
     fn stored(&self, job: &Path, piece: u64) -> Option<u128> {
         let read = || undo_log::read_at(directory::open_unnoticed(&self.path(job, piece)).ok()?, 0, 16).ok();
         self.digest.or_else(|| Some(u128::from_le_bytes(read()?.try_into().ok()?)))
+    }
+
+    /// Whether every piece has been learnt.
+    pub(crate) fn is_known(&self, job: &Path) -> bool {
+        self.pieces(0).all(|piece| self.stored(job, piece).is_some())
     }
 
     /// `None` if the file has changed meanwhile.

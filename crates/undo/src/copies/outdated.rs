@@ -6,6 +6,7 @@
 //! JOB/undo/stamps   all that this job directory knows of
 //! ```
 
+use super::restored::digest_if_small;
 use crate::copies::{AtCut, OpenFile};
 use crate::frames::{frame, frames};
 use crate::recording::found;
@@ -74,12 +75,21 @@ impl Undo {
         });
         let Some(began) = unknown.map(|it| it.time).min() else { return Ok(()) };
         // That leg may have worked on copies, or the files may have been restored since. New ones may be anybody's.
-        let outputs =
-            BTreeSet::from_iter(files.iter().filter(|it| it.is_output()).map(|it| as_path(&it.path)));
+        let is_later =
+            |path: &Path| regrow_nfs::metadata(path).and_then(|it| it.modified()).is_ok_and(|it| it > began);
+        let outputs = files.iter().filter(|it| it.is_output()).map(|it| (it, as_path(&it.path)));
+        // A restore may give them new times.
+        if outputs
+            .clone()
+            .any(|(it, path)| it.digest.is_some() && is_later(path) && it.digest == digest_if_small(path))
+        {
+            return Ok(());
+        }
+        let outputs = BTreeSet::from_iter(outputs.filter(|(it, path)| self.is_at(it, path)).map(|it| it.1));
         let logs = self.common_logs()?;
         for path in outputs.iter().map(PathBuf::from).chain(self.files_under(directories)) {
             let Ok(status) = regrow_nfs::symlink_metadata(&path) else { continue };
-            if status.modified().is_ok_and(|it| it > began)
+            if is_later(&path)
                 && (outputs.contains(&*path) || status.created().ok().is_none_or(|it| it <= time))
                 && identify(path.as_os_str().as_bytes())?.is_some_and(|(_, id)| !logs.contains(&id))
             {

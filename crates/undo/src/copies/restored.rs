@@ -2,13 +2,14 @@
 //! those of another run have taken their paths. Only equal contents prove a copy: names, lengths and times do not.
 
 use crate::copies::{AtCut, Fate, OpenFile};
-use crate::inputs::{PIECE, SEARCH, SMALL, hash, open_fresh};
+use crate::inputs::{BRIEF_SEARCH, PIECE, SEARCH, SMALL, hash, open_fresh};
 use crate::{Error, OnDoubt, Undo, as_path, record};
 use rustix::fs::OFlags;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// A stop reads a directory only if its tree has at most so many entries, and [`SMALL`] bytes.
@@ -70,6 +71,62 @@ impl Undo {
         }
     }
 
+    /// For a job directory that is a copy. Says why what has the path of one of `files` is not that file's copy.
+    pub(super) fn false_copies(&self, files: &[OpenFile]) -> Result<BTreeSet<String>, Error> {
+        let (fates, mut doubts) = self.find_copies(files)?;
+        let known = files.iter().filter(|it| it.at_cut != AtCut::Elsewhere);
+        for file in BTreeMap::from_iter(known.map(|it| (it.id, it))).into_values() {
+            let Some(Fate::Copied { path, version, .. }) = fates.get(&file.id) else { continue };
+            let path = as_path(path);
+            let differs = match (file.at_cut, file.digest) {
+                // Its user may have added to a true copy.
+                (AtCut::Directory, _) => (self
+                    .search_for(path, file, BRIEF_SEARCH, |it| self.is_at(file, it)))
+                .is_some_and(|original| is_stranger(path, &original)),
+                (at_cut, _) if at_cut != (AtCut::File { len: version.0 }) => false,
+                (_, Some(digest)) => digest_if_small(path).is_some_and(|it| it != digest),
+                (_, None) => file.needed.and_then(|it| it.input).is_some_and(|input| {
+                    file.is_as_learnt && input.is_known(&self.job) && !self.has_contents(path, input)
+                }),
+            };
+            doubts
+                .extend(differs.then(|| format!("{} does not hold what it did at the stop", path.display())));
+        }
+        Ok(doubts)
+    }
+
+    /// A backup may have been copied over an output, which keeps its id. To empty one is to take it away.
+    pub(super) fn refuse_older_outputs(&self, files: &[OpenFile]) -> Result<(), Error> {
+        let logs = self.common_logs()?;
+        for file in files.iter().filter(|it| it.is_output() && !logs.contains(&it.id)) {
+            let (AtCut::File { len }, path) = (file.at_cut, self.job.join(as_path(&file.path))) else {
+                continue;
+            };
+            let is_older = |now: std::fs::Metadata| {
+                (1..len).contains(&now.len())
+                    || now.len() == len
+                        && Some(now.mtime()) < file.modified
+                        && (file.digest.is_none() || file.digest != digest_if_small(&path))
+            };
+            if self.is_at(file, &path) && regrow_nfs::metadata(&path).is_ok_and(is_older) {
+                return Err(Error::Older(path));
+            }
+        }
+        Ok(())
+    }
+
+    /// The first directory of `files` that had the job directory in it, at `home`, and whose path now leads to one without it.
+    pub fn first_left_behind(&self, files: &[OpenFile], home: &Path) -> Option<PathBuf> {
+        let job = self.job.canonicalize().ok()?;
+        let mut directories =
+            files.iter().filter(|it| it.needed.is_none() && home.starts_with(as_path(&it.path)));
+        let is_anothers = |file: &&OpenFile| {
+            let path = self.job.join(as_path(&file.path));
+            path.canonicalize().is_ok_and(|it| !job.starts_with(&it) && !self.is_at(file, &it))
+        };
+        directories.find(is_anothers).map(|it| as_path(&it.path).into())
+    }
+
     /// Whether another directory has the path of one of `files`.
     pub fn has_other_directory(&self, files: &[OpenFile]) -> Result<bool, Error> {
         let fates = self.find_copies(files)?.0;
@@ -125,6 +182,16 @@ fn compare(copy: &Path, original: &Path) -> Option<bool> {
         Some(true) => (copies == originals && are_equal.all(|it| it)).then_some(true),
         Some(false) => are_equal.all(|it| !it).then_some(false),
     }
+}
+
+/// Whether `original` has files, and none has a namesake of its length in `other`, or, if it is small, one of its contents.
+fn is_stranger(other: &Path, original: &Path) -> bool {
+    let Some(all) = tree(original, crate::search::MOST_ENTRIES) else { return false };
+    let is_there = |(name, len): (&OsString, u64)| {
+        regrow_nfs::metadata(other.join(name)).is_ok_and(|it| it.len() == len)
+            && digest_if_small(&other.join(name)) == digest_if_small(&original.join(name))
+    };
+    filled(&all).next().is_some() && !filled(&all).any(is_there)
 }
 
 /// Of a file, or of every name and byte under a directory.

@@ -60,6 +60,15 @@ impl Files {
                     programs[0].cwd.display()
                 ));
             }
+            if let Some(path) = home.as_ref().and_then(|home| undo.first_left_behind(&open, home))
+                && is_copy
+                && on_doubt == OnDoubt::Refuse
+            {
+                return Err(refusal!(
+                    "the job has been copied out of {}, and its ranks would write to whatever is there now. Nothing was changed. Move that away, and put the copy in its place, or a symbolic link to it.",
+                    path.display()
+                ));
+            }
             let copy = Some(undo.check_copy(cut, &open, since, on_doubt).map_err(refused)?);
             return Files { undo, id: *id, cut, on_doubt, open, copy }.unless_ahead(choice);
         }

@@ -25,6 +25,7 @@ use files::Files;
 use regrow_control::{Founder, JobState, Past};
 use regrow_job::{Description, InputCheck, JobDir, Resumed};
 use regrow_protocol::machine::LEASE;
+use regrow_protocol::roster::Roster;
 use regrow_undo::OnDoubt;
 use regrow_undo::copies::Since;
 use std::collections::HashSet;
@@ -117,7 +118,7 @@ fn plan(
     };
     refuse_copy_beside_original(last)?;
     let input = check_input(last, on_doubt)?;
-    let description = match describe(options, last) {
+    let description = match describe(options, last, &survey.view.roster) {
         // A batch script may give the options that suit its allocation only to the resume itself.
         Err(_)
             if options.check
@@ -244,7 +245,7 @@ fn refuse_copy_beside_original(job: &JobDir) -> Result<()> {
 }
 
 /// The next leg, but for where it goes on from.
-fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
+fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<Description> {
     let (old, random) = (last.description(), random::new_id()?);
     if options.ranks.is_some_and(|ranks| ranks != old.ranks) {
         return Err(refusal!("the job has {} ranks, and that cannot change. Leave out -n.", old.ranks));
@@ -258,11 +259,15 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     let hosts = if on.names_machines() || on.spares.or(on.racks).is_some() || is_allocated {
         machines::founders(on, Some(old.ranks), random)?
     } else {
-        old.hosts.iter().map(|host| Founder { slots: on.slots.or(host.slots), ..host.clone() }).collect()
+        undrained(old, roster)
+            .into_iter()
+            .map(|host| Founder { slots: on.slots.or(host.slots), ..host })
+            .collect()
     };
     // The k of a single machine was nobody's choice, and neither is it kept for one.
     let k = options.k.or(Some(old.k).filter(|_| old.hosts.len() > 1 && hosts.len() > 1));
-    let is_on_loopback = on.machines.is_some() || hosts == old.hosts && old.store.starts_with(last.path());
+    let is_on_loopback =
+        on.machines.is_some() || hosts == undrained(old, roster) && old.store.starts_with(last.path());
     let store = match &options.store {
         Some(store) => describe::absolute(store)?,
         None if !old.has_own_store => old.store.clone(),
@@ -287,6 +292,25 @@ fn describe(options: &ResumeOptions, last: &JobDir) -> Result<Description> {
     })
 }
 
+/// The last leg's founders. A machine that has joined takes the place of each that was drained, which is otherwise left out if k allows.
+fn undrained(last: &Description, roster: &Roster) -> Vec<Founder> {
+    let up = || roster.machines.values().filter(|it| !it.lost);
+    let mut joined =
+        up().filter(|it| last.hosts.iter().all(|host| host.name != it.name && host.address != it.address));
+    let (mut hosts, mut surplus) = (last.hosts.clone(), last.k as usize..last.hosts.len());
+    hosts.retain_mut(|host| {
+        let was_drained =
+            roster.machines.iter().any(|(&id, it)| it.name == host.name && roster.is_drained(id));
+        if !was_drained || up().any(|it| it.name == host.name) {
+            return true;
+        }
+        let Some(other) = joined.next() else { return surplus.next().is_none() };
+        (host.name, host.address, host.rack) = (other.name.clone(), other.address, other.rack.clone());
+        true
+    });
+    hosts
+}
+
 fn await_ports(description: &Description, last: &Description) -> Result<()> {
     let had: HashSet<_> = last.hosts.iter().map(|host| host.address).collect();
     let were_ours = description.hosts.iter().any(|host| had.contains(&host.address));
@@ -304,7 +328,9 @@ fn is_from_stop(survey: &Survey, choice: &Choice) -> bool {
 }
 
 fn since(last: &JobDir, survey: &Survey, choice: &Choice) -> Since {
-    match (is_from_stop(survey, choice), last.has_started()) {
+    // Its daemons may have started in vain. A rank makes its claims first.
+    let has_run = last.has_started() && regrow_nfs::try_exists(last.claims()).unwrap_or(true);
+    match (is_from_stop(survey, choice), has_run) {
         (true, _) => Since::Stopped,
         (false, false) => Since::Unstarted,
         (false, true) => Since::RanOn,
