@@ -5,6 +5,7 @@
 
 use super::change::at;
 use super::location::path_of;
+use super::open::MOST_LINKS;
 use super::own_disk::this_host;
 use super::{Place, flags_of, is_in_system, join, parent, second_place, show};
 use crate::script::{is_a_file, named_file};
@@ -70,32 +71,39 @@ pub(crate) fn counts(path: &[u8]) -> bool {
         && !path.windows(21).any(|part| part == b"__KMP_REGISTERED_LIB_")
 }
 
-/// The absolute path that a call means. Its directories need not be here.
-fn resolve(directory: RawFd, path: &[u8], follows: bool, links: usize) -> Vec<u8> {
-    let (above, last) = path.split_at(super::pinned::start_of_last(path));
-    let last = last.split(|&byte| byte == b'/').next().unwrap_or_default();
+/// The deepest directory on `path` that is here. The parts below it go on the stack `rest`.
+fn descend(directory: RawFd, mut path: &[u8], rest: &mut Vec<Vec<u8>>) -> Vec<u8> {
     let (flags, mode) = (OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let above = match rustix::fs::openat(at(directory), [above, b"."].concat(), flags, mode) {
-        Ok(above) => path_of(std::os::fd::AsRawFd::as_raw_fd(&above)),
-        Err(_) if above.len() > 1 => resolve(directory, above, true, links),
-        Err(_) => Vec::new(),
-    };
-    let path = match last {
-        b"" | b"." => return above,
-        b".." => return parent(&above).into(),
-        _ => join(&above, last),
-    };
-    match (follows && links > 0).then(|| rustix::fs::readlink(&path[..], Vec::new())) {
-        Some(Ok(next)) if next.as_bytes().starts_with(b"/") => {
-            resolve(AT_FDCWD, next.as_bytes(), true, links - 1)
+    loop {
+        let (above, last) = path.split_at(super::pinned::start_of_last(path));
+        rest.extend(last.split(|&byte| byte == b'/').next().map(Vec::from));
+        match rustix::fs::openat(at(directory), [above, b"."].concat(), flags, mode) {
+            Ok(above) => return path_of(std::os::fd::AsRawFd::as_raw_fd(&above)),
+            Err(_) if above.len() > 1 => path = above,
+            Err(_) => return Vec::new(),
         }
-        Some(Ok(next)) => resolve(AT_FDCWD, &join(&above, next.as_bytes()), true, links - 1),
-        _ => path,
     }
 }
 
+/// The absolute path that a call means. Its directories need not be here.
 fn named(call: Syscall, place: Place, follows: bool) -> Vec<u8> {
-    resolve(place.directory, call.path(place.argument), follows, super::open::MOST_LINKS)
+    let (mut rest, mut links) = (Vec::new(), 0);
+    let mut here = descend(place.directory, call.path(place.argument), &mut rest);
+    while let Some(part) = rest.pop() {
+        let (next, may_follow) = (join(&here, &part), (follows || !rest.is_empty()) && links < MOST_LINKS);
+        here = match &part[..] {
+            b"" | b"." => here,
+            b".." => parent(&here).into(),
+            _ if may_follow && let Ok(target) = rustix::fs::readlink(&next[..], Vec::new()) => {
+                let target = target.into_bytes();
+                let target = if target.starts_with(b"/") { target } else { join(&here, &target) };
+                links += 1;
+                descend(AT_FDCWD, &target, &mut rest)
+            }
+            _ => next,
+        };
+    }
+    here
 }
 
 fn is_command(names: &[&str]) -> bool {
