@@ -56,6 +56,27 @@ pub fn is_on_glusterfs(system: i64, path: &[u8]) -> bool {
     system == libc::FUSE_SUPER_MAGIC && fs::getxattr(path, GLUSTER_ID, &mut [0; 16]).is_ok()
 }
 
+/// Whether `path` is a name under which NFS or FUSE keeps a deleted file until it is closed. This allocates nothing.
+#[inline(never)]
+pub fn is_hidden(path: &[u8]) -> bool {
+    let (directory, name) = path.split_at(path.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1));
+    // The kernel adds this in `/proc` once it has dropped the name from its cache.
+    let name = name.strip_suffix(b" (deleted)").unwrap_or(name);
+    let hiders = [(&b".nfs"[..], libc::NFS_SUPER_MAGIC), (b".fuse_hidden", libc::FUSE_SUPER_MAGIC)];
+    hiders.into_iter().any(|(prefix, system)| {
+        let number = name.strip_prefix(prefix).unwrap_or_default();
+        number.len() >= 16 && number.iter().all(u8::is_ascii_hexdigit) && may_be_on(system, directory)
+    })
+}
+
+#[inline(never)]
+fn may_be_on(system: i64, directory: &[u8]) -> bool {
+    let mut path = [0; libc::PATH_MAX as usize];
+    path.iter_mut().zip(directory).for_each(|(to, from)| *to = *from);
+    let found = CStr::from_bytes_until_nul(&path).ok().and_then(|path| fs::statfs(path).ok());
+    found.is_none_or(|it| it.f_type == system)
+}
+
 /// Whether `file` is on a file system that only this computer has.
 pub fn is_on_own_disk(file: BorrowedFd) -> bool {
     system_of(file).is_ok_and(is_own_disk)

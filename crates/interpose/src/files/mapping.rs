@@ -165,7 +165,8 @@ impl Mapping {
 
 /// NFS keeps a deleted file under a hidden name, for as long as this machine uses it.
 fn is_gone(name: &[u8]) -> bool {
-    name.ends_with(b" (deleted)") || name[super::pinned::start_of_last(name)..].starts_with(b".nfs")
+    name.ends_with(b" (deleted)") && rustix::fs::lstat(name).is_err()
+        || regrow_undo::identity::is_hidden(name)
 }
 
 /// Makes an `mmap` over a mapping of another file. What the program has stored there stays, even as other threads store more.

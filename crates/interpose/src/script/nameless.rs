@@ -17,7 +17,7 @@ const STAND_IN: &str = "/memfd:regrow-lost";
 
 /// NFS keeps a deleted file under a hidden name while it is open.
 pub fn is_deleted(status: &rustix::fs::Stat, path: &[u8]) -> bool {
-    status.st_nlink == 0 || path.rsplit(|&byte| byte == b'/').next().is_some_and(|it| it.starts_with(b".nfs"))
+    status.st_nlink == 0 || regrow_undo::identity::is_hidden(path)
 }
 
 /// One descriptor of something that has no name.

@@ -168,8 +168,7 @@ fn source<'n>(
 impl OpenFile {
     /// NFS keeps an unlinked file under a hidden name, until this machine closes it or dies.
     pub fn is_unlinked(&self, name: &[u8]) -> bool {
-        let last = name.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        self.status.st_nlink == 0 || last.starts_with(b".nfs")
+        self.status.st_nlink == 0 || regrow_undo::identity::is_hidden(name)
     }
 
     pub fn is(&self, status: &Stat) -> bool {

@@ -7,6 +7,7 @@ use super::shares::Length;
 use crate::as_path;
 use crate::attributes::Attributes;
 use crate::directory::open_unnoticed;
+use crate::identity::is_hidden;
 use crate::record::{BLOCK, Id, Original, Record, Was, key_of_file, parent};
 use crate::search::{MOST_ENTRIES, outwards};
 use crate::undo_log::read_at;
@@ -22,13 +23,6 @@ pub const ALL: Range<u64> = 0..u64::MAX;
 fn blocks_in(range: &Range<u64>, len: u64) -> Range<u64> {
     let end = range.end.min(len);
     if range.start < end { range.start / BLOCK..end.div_ceil(BLOCK) } else { 0..0 }
-}
-
-/// NFS and FUSE hide a file that is deleted while it is open under such a name, until it is closed.
-pub fn is_hidden(path: &[u8]) -> bool {
-    let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-    let number = name.strip_prefix(b".nfs").or(name.strip_prefix(b".fuse_hidden")).unwrap_or_default();
-    number.len() >= 16 && number.iter().all(u8::is_ascii_hexdigit)
 }
 
 /// It continues "after the archive".

@@ -14,7 +14,7 @@ mod names;
 pub(crate) mod ranges;
 pub(crate) mod shares;
 
-pub(crate) use contents::{cut_short, is_hidden};
+pub(crate) use contents::cut_short;
 pub use looking::At;
 pub(crate) use looking::{Seen, found, glance, look, refresh, through};
 pub use names::Move;

@@ -138,7 +138,7 @@ fn is_made_by_system(path: &[u8]) -> bool {
         regrow_nfs::open(as_path(path)).and_then(|it| it.read_exact_at(&mut magic, 0)).is_ok()
             && magic == *b"\x7fELF"
     };
-    is_core || crate::recording::is_hidden(path)
+    is_core || crate::identity::is_hidden(path)
 }
 
 impl Past {
