@@ -51,6 +51,7 @@ mod memory;
 mod models;
 mod monitors;
 mod mpi;
+mod odd_files;
 mod old_releases;
 mod open_bugs;
 mod other_ways;

@@ -1,5 +1,6 @@
 //! What a child prints is part of the rank's output, which replay has to produce again. So the child is given pipes of
-//! its own in place of the daemon's, and the rank prints what came through them once the child has ended.
+//! its own in place of the daemon's, and the rank prints what came through them once the child has ended. That goes to
+//! the output which the child inherited, whatever the program has done with its own descriptors since.
 //!
 //! An output that is a file needs none of this. The child inherits it like any other file.
 
@@ -16,8 +17,8 @@ use std::ptr::null_mut;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-/// The last two are the daemon's pipes, of which the program may keep a duplicate after it has redirected its own.
-const OUTPUTS: [RawFd; 4] = [1, 2, regrow_shm::fd::OUTPUTS[0], regrow_shm::fd::OUTPUTS[1]];
+/// The first two are the daemon's pipes, which the program cannot move. The others count only as pipes of a wrapper's.
+const OUTPUTS: [RawFd; 4] = [regrow_shm::fd::OUTPUTS[0], regrow_shm::fd::OUTPUTS[1], 1, 2];
 const PIECE: usize = 64 << 10;
 /// Replay has none of these descriptors, so they must not take numbers that the program would be given.
 pub(super) const ASIDE: RawFd = 800;
@@ -38,9 +39,21 @@ fn pipe_at(fd: RawFd) -> Option<(u64, bool)> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some((status.st_ino, pipes::is_copied_to_logs(fd)))
 }
 
+fn is_relays(fd: RawFd) -> bool {
+    fd >= ASIDE && fcntl_getfd(borrow(fd)).is_ok_and(|flags| !flags.is_empty())
+}
+
+/// A descriptor of the relay's output that replay will have too.
+fn lasting_output(relay: &Relay) -> Option<RawFd> {
+    let pipe = |fd| pipe_at(fd).map(|(inode, _)| inode);
+    let wanted = pipe(relay.output())?;
+    let is_same = |&fd: &RawFd| pipe(fd) == Some(wanted);
+    let programs = || open_descriptors().ok()?.into_iter().filter(|&fd| !is_relays(fd)).find(is_same);
+    OUTPUTS.into_iter().find(is_same).or_else(programs)
+}
+
 pub fn divert() -> Diverted {
     let outputs = OUTPUTS.map(pipe_at);
-    let is_relays = |fd| fd >= ASIDE && fcntl_getfd(borrow(fd)).is_ok_and(|flags| !flags.is_empty());
     let mut diverted = Diverted::default();
     let mut entrances: [Option<OwnedFd>; OUTPUTS.len()] = Default::default();
     let open = open_descriptors().unwrap_or_else(|_| vec![1, 2]);
@@ -51,7 +64,8 @@ pub fn divert() -> Diverted {
     for (fd, output) in open.into_iter().filter_map(output_of) {
         let Ok(original) = fcntl_dupfd_cloexec(borrow(fd), ASIDE) else { continue };
         if entrances[output].is_none() {
-            (diverted.relays[output], entrances[output]) = Relay::start(&original).ok().unzip();
+            (diverted.relays[output], entrances[output]) =
+                Relay::start(&original, pipes::is_copied_to_logs(fd)).ok().unzip();
         }
         if let Some(entrance) = &entrances[output] {
             replace_descriptor(entrance.as_raw_fd(), fd);
@@ -93,11 +107,14 @@ impl Diverted {
 impl Session<'_> {
     /// `printed` is `None` if an earlier incarnation ran the child.
     pub(super) fn print_for_child(&mut self, question: Question, mut printed: Option<Printed>) {
-        let lens = self.remember(question, |session| {
+        let outputs = self.remember(question, |session| {
             let printed = printed.as_mut().unwrap_or_else(|| session.halt_for_child());
-            printed.each_mut().map(|relay| relay.as_mut().map_or(0, Relay::finish))
+            let describe =
+                |relay: &mut Relay| (relay.finish(), lasting_output(relay), relay.is_copied_to_logs);
+            printed.each_mut().map(|relay| relay.as_mut().map(describe))
         });
-        for (output, len) in lens.into_iter().enumerate() {
+        for (output, described) in outputs.into_iter().enumerate() {
+            let Some((len, lasting, is_copied_to_logs)) = described else { continue };
             let relay = printed.as_mut().and_then(|printed| printed[output].take());
             for start in (0..len).step_by(PIECE) {
                 let mut piece = vec![0; PIECE.min(len - start)];
@@ -110,9 +127,14 @@ impl Session<'_> {
                             .read_at(piece, start as u64),
                     )
                 });
-                self.write_for_program(OUTPUTS[output], &piece);
+                if is_copied_to_logs {
+                    self.write_logs(&piece);
+                }
+                let fd =
+                    relay.as_ref().map(Relay::output).or(lasting).unwrap_or_else(|| self.halt_for_child());
+                self.write_for_program(fd, &piece);
             }
-            if relay.is_some_and(Relay::pass_on_the_rest) && pipes::is_copied_to_logs(OUTPUTS[output]) {
+            if relay.is_some_and(Relay::pass_on_the_rest) && is_copied_to_logs {
                 self.recorder.warn(
                     "has left a process in the background. What that prints from now on is shown, but does not \
                      reach the files of `tee`"

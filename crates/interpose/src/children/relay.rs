@@ -8,7 +8,7 @@ use libc::*;
 use rustix::fs::MemfdFlags;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
 use rustix::pipe::{PipeFlags, SpliceFlags, splice};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 const MOST_AT_ONCE: usize = 1 << 20;
 
@@ -17,6 +17,8 @@ pub struct Relay {
     memory: OwnedFd,
     /// Where the rank's own output went when the child started.
     output: OwnedFd,
+    /// Whether that stood for a pipe to `tee`.
+    pub is_copied_to_logs: bool,
     process: Option<i64>,
     /// Whether a process still had the other end of the pipe when the child had ended.
     has_writers: bool,
@@ -24,7 +26,7 @@ pub struct Relay {
 
 impl Relay {
     /// Also returns the end that is written to.
-    pub fn start(output: &OwnedFd) -> Result<(Relay, OwnedFd)> {
+    pub fn start(output: &OwnedFd, is_copied_to_logs: bool) -> Result<(Relay, OwnedFd)> {
         let (pipe, entrance) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC)?;
         let pipe = fcntl_dupfd_cloexec(pipe, ASIDE)?;
         let memory = fcntl_dupfd_cloexec(rustix::fs::memfd_create("output", MemfdFlags::CLOEXEC)?, ASIDE)?;
@@ -33,7 +35,14 @@ impl Relay {
         if process < 0 {
             return Err(Errno::from_raw_os_error(-process as i32));
         }
-        Ok((Relay { pipe, memory, output, process: Some(process), has_writers: false }, entrance))
+        Ok((
+            Relay { pipe, memory, output, is_copied_to_logs, process: Some(process), has_writers: false },
+            entrance,
+        ))
+    }
+
+    pub fn output(&self) -> RawFd {
+        self.output.as_raw_fd()
     }
 
     /// Call once the child has ended. Says how many bytes have come.

@@ -1,0 +1,55 @@
+//! Unusual names, arguments and redirections behave as they do without Regrow. The program checks most of that itself.
+
+use regrow_tests::{Job, Outcome, Program};
+
+const ONE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
+
+fn program(way: &str) -> Program {
+    Program::new("odd_files.c", way)
+}
+
+fn replayed(options: &str, program: &Program) -> Outcome {
+    let mut job = Job::run(options, program);
+    job.wait_for_file("ready").kill_rank(0).wait_for_recovery();
+    job.tell("go");
+    job.finish()
+}
+
+/// Runs the program on the first of the computers of `programs/disks.sh`.
+fn assert_ends_on_hosts(first: &str, way: &str, commands: &str) {
+    let wrapper = format!("exec {} {way}", program(way).path.display());
+    let options = "-n 1 -k 2 --checkpoint-every 1h --host-list 'a,b,c,d spare'";
+    crate::own_disks::assert_says_after(first, options, &wrapper, "", commands, &["exit 0"]);
+}
+
+#[test]
+fn a_link_that_leads_through_itself_can_be_removed() {
+    assert_ends_on_hosts(":", "loops", "finish");
+}
+
+#[test]
+fn a_file_that_is_only_named_like_a_deleted_one_gets_its_writes_after_a_resume() {
+    let mut job = Job::run(ONE, &program("names"));
+    job.wait_for_file("ready").stop_with_archive();
+    job.resume("").tell("go");
+    job.finish();
+}
+
+#[test]
+fn a_command_prints_to_the_stdout_that_it_inherited_though_the_rank_has_redirected_or_closed_its_own() {
+    let outcome = replayed(ONE, &program("redirected"));
+    assert_eq!([outcome.read("result"), outcome.stdout], ["42\n", "a\nb\nc\n"]);
+}
+
+#[test]
+fn a_command_prints_to_the_pipe_that_it_inherited_from_a_wrapper() {
+    for wrapper in ["tee.sh", "filter.sh"] {
+        let mut job = Job::run(ONE, &program("redirected").through(wrapper));
+        job.tell("go");
+        let outcome = job.finish();
+        assert_eq!(
+            [outcome.read("result"), outcome.read("log"), outcome.stdout],
+            ["42\n", "a\nb\nc\n", "a\nb\nc\n"]
+        );
+    }
+}

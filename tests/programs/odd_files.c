@@ -1,0 +1,62 @@
+/* Unusual names, arguments and redirections, on one rank. It does one half of each before there is a file `go`, and checks
+ * the rest afterwards. */
+#define _GNU_SOURCE
+#include "testing.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#define CHECK(condition) REQUIRE(condition, "line %d: %s", __LINE__, #condition)
+
+static void await(const char *word) {
+    /* Within `disks.sh`, which looks for this line. */
+    if (getenv("INSIDE")) printf("waiting for %s\n", word), fflush(stdout);
+    close(creat("ready", 0644));
+    while (!is_told(word)) usleep(10000);
+}
+
+static void loops(void) {
+    static char deep[4000] = "deep";
+    while (strlen(deep) < 3990) strcat(deep, "/x");
+    const char *links[][2] = {{"latest", "latest/../latest"}, {"twice", "twice/twice/twice"}, {"deep", deep}};
+    for (int at = 0; at < 3; at++) {
+        CHECK(symlink(links[at][1], links[at][0]) == 0);
+        CHECK(creat(links[at][0], 0644) == -1 && errno == ELOOP);
+        CHECK(unlink(links[at][0]) == 0);
+    }
+    await("go");
+}
+
+static void names(void) {
+    const char *names[] = {".nfs_timings", ".nfs000000000000000100000001", "draft (deleted)"};
+    int fds[3];
+    char *mapped[3];
+    struct stat status;
+    for (int at = 0; at < 3; at++) {
+        fds[at] = open(names[at], O_RDWR | O_CREAT, 0644);
+        CHECK(write(fds[at], "a", 1) == 1);
+        mapped[at] = mmap(NULL, 2, PROT_READ, MAP_SHARED, fds[at], 0);
+    }
+    await("go");
+    for (int at = 0; at < 3; at++) {
+        CHECK(write(fds[at], "b", 1) == 1 && stat(names[at], &status) == 0 && status.st_size == 2);
+        CHECK(mapped[at][1] == 'b');
+    }
+}
+
+static void redirected(void) {
+    FILE *early = popen("sort", "w"), *late = popen("cat", "w");
+    fputs("b\na\n", early), fputs("c\n", late);
+    CHECK(freopen("result", "w", stdout) && puts("42") > 0 && pclose(early) == 0);
+    CHECK(fclose(stdout) == 0 && pclose(late) == 0);
+    await("go");
+}
+
+int main(int argc, char **argv) {
+    start(&argc, &argv, 1, "WAY");
+    if (!strcmp(argv[1], "loops")) loops();
+    if (!strcmp(argv[1], "names")) names();
+    if (!strcmp(argv[1], "redirected")) redirected();
+    MPI_Finalize();
+}
