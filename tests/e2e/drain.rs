@@ -106,3 +106,18 @@ fn a_drain_is_called_off_for_a_rank_that_could_not_be_restored_and_its_neighbour
         job.stop();
     }
 }
+
+#[test]
+fn a_lost_machine_that_is_drained_with_its_rack_stays_away_until_it_is_started() {
+    let mut job = writing_files("-n 6 --machines 6 --spares 2 --racks 8");
+    let paused = job.wait_until("the spares", |it| it.is_up("m6") && it.is_up("m7")).machines.remove(0);
+    job.pause_machine("m0").wait_for_recovery();
+    job.order(&format!("drain job --rack {}", paused.rack.as_ref().unwrap())).ends_with(0);
+    let daemon = regrow_tests::Process::find(paused.pid.unwrap()).unwrap();
+    job.resume_machines().wait("its daemon to exit", |job| {
+        assert!(!job.status().is_up("m0"), "it has joined again");
+        (!daemon.is_alive()).then_some(())
+    });
+    job.start_node("m0", "").wait_until("its return", |status| status.is_up("m0"));
+    assert_files_are_right(job);
+}

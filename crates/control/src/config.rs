@@ -8,13 +8,15 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-/// Everything but `id`, `machine`, `first_life`, `shares_directory` and `contacts` is the same on every machine of a job.
+/// Everything but `id`, `machine`, `first_life`, `is_returning`, `shares_directory` and `contacts` is the same on every machine of a job.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: MachineId,
     pub machine: Machine,
     /// False if a daemon has run under this name in this job before. Only a first life may found the job.
     pub first_life: bool,
+    /// Whether it comes back by itself after it was lost, with nobody having started it.
+    pub is_returning: bool,
     /// Whether most founders are known to have started from the same job directory as this machine. Otherwise what
     /// tells a first life from a later one may be lost with a machine's disk.
     pub shares_directory: bool,
@@ -50,6 +52,7 @@ impl Config {
             id,
             machine,
             first_life: true,
+            is_returning: false,
             shares_directory: false,
             ranks,
             k,

@@ -54,6 +54,7 @@ pub(crate) enum Body {
         machine: Machine,
         first_life: bool,
         born: u64,
+        is_returning: bool,
     },
     /// Answers a `Hello` before the start, from a founding voter.
     Present(VoterId),

@@ -131,6 +131,7 @@ pub fn start(
     let notify_of_view = notify.clone();
     let may_found = !options.has_served && (options.is_launched || !description.has_launcher);
     let mut config = description.config(me, machine, job.claim(&name) && may_found);
+    config.is_returning = options.has_served;
     config.contacts = job.addresses().split_off(description.hosts.len());
     let member =
         Member::spawn(config, udp, credentials.clone(), move || notify_of_view(Notice::ViewChanged))?;

@@ -7,18 +7,21 @@ use crate::words::{Result, count, refusal, say, story};
 use regrow_control::{View, What};
 use regrow_job::JobDir;
 use regrow_protocol::MachineId;
-use regrow_protocol::roster::Task;
+use regrow_protocol::roster::{Roster, Task};
 use std::collections::BTreeSet;
 
 pub fn drain(args: &DrainArgs) -> Result<i32> {
     let job = JobDir::open(&args.job)?;
     let survey = Survey::take_patiently(&job)?;
     survey.require_running(&job)?;
-    let names = orders::choose(&survey.view.roster, &args.machines, &args.racks)?;
-    if names.is_empty() {
-        say("no machine there is in the job any more");
-        return Ok(0);
-    }
+    let mut names = orders::choose(&survey.view.roster, &args.machines, &args.racks)?;
+    let roster = &survey.view.roster;
+    let in_racks = roster.machines.values().filter(|machine| args.racks.contains(&machine.rack));
+    names.extend(
+        in_racks
+            .map(|it| it.name.clone())
+            .filter(|name| orders::live(roster).all(|(_, it)| it.name != *name)),
+    );
     let listed = story::names(names.iter().map(String::as_str).collect());
     let mut liaison = Liaison::new(&job, &survey)?;
 
@@ -26,7 +29,13 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
     loop {
         let machines = orders::daemons(&liaison.view.roster, &names);
         if machines.is_empty() {
-            break;
+            let machines = may_return(&liaison.view.roster, &names);
+            if machines.is_empty() {
+                break;
+            }
+            // It is refused only if the job has forgotten one of them meanwhile.
+            let _ = liaison.order(Task::Drain { machines, is_forced: false })?;
+            continue;
         }
         let told = liaison.view.events.last().map_or(0, |event| event.number);
         match liaison.order(Task::Drain { machines: machines.clone(), is_forced: args.force })? {
@@ -48,6 +57,12 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
         count(liaison.view.can_lose as usize, "machine")
     ));
     Ok(0)
+}
+
+/// The daemons of these names that were lost, and would join again if they woke.
+fn may_return(roster: &Roster, names: &BTreeSet<String>) -> BTreeSet<MachineId> {
+    let named = roster.departed.iter().copied().filter(|&id| names.contains(roster.name(id)));
+    named.filter(|id| !roster.orders.drains.contains_key(id)).collect()
 }
 
 /// `told` is the last event from before the order.

@@ -62,12 +62,20 @@ impl Control {
             machine: self.config.machine.clone(),
             first_life: self.config.first_life,
             born: self.born,
+            is_returning: self.config.is_returning,
         }
     }
 
     /// The first voter need not wait for a timeout, as there has never been a leader.
     fn hasten_first_election(&mut self) {
         self.consensus.iter_mut().filter(|group| group.id() == 1).for_each(Consensus::campaign);
+    }
+
+    /// Whether the user has drained the latest daemon of this name.
+    pub(super) fn is_unwanted(&self, name: &str) -> bool {
+        let roster = self.ledger().roster();
+        let latest = roster.departed.iter().rfind(|&&id| roster.name(id) == name);
+        latest.is_some_and(|id| roster.orders.drains.contains_key(id))
     }
 
     pub(super) fn greet(&mut self, from: Peer, machine: Machine, first_life: bool, born: u64) {

@@ -133,7 +133,12 @@ impl Control {
         self.last_heard = self.tick;
         let from = header.from;
         match body {
-            Body::Hello { machine, first_life, born } => self.greet(from, machine, first_life, born),
+            Body::Hello { machine, is_returning: true, .. }
+                if self.member(from.id).is_none() && self.is_unwanted(&machine.name) =>
+            {
+                return self.send(from, &Body::Dismissed { is_drained: true });
+            }
+            Body::Hello { machine, first_life, born, .. } => self.greet(from, machine, first_life, born),
             Body::Present(voter) => self.founding.iter_mut().for_each(|founding| founding.hear(voter)),
             // Its header must not make this machine fetch a ledger that it is not in yet.
             Body::UnderWay => return,

@@ -3,7 +3,7 @@
 use super::Ledger;
 use super::safety::list;
 use regrow_protocol::MachineId;
-use regrow_protocol::roster::{Order, Orders, Task};
+use regrow_protocol::roster::{Drain, Order, Orders, Task};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,6 +13,12 @@ const ANSWERS_KEPT: usize = 16;
 impl Ledger {
     pub(super) fn obey(&mut self, Order { number, ticket, task }: &Order) {
         let outcome = match task {
+            Task::Drain { machines, .. } if self.are_all_lost(machines) => {
+                for &id in machines {
+                    self.orders_mut().drains.entry(id).or_insert(Drain::Preparing(*number));
+                }
+                Ok(())
+            }
             Task::Drain { machines, is_forced } => self.begin_drain(machines, *number, *is_forced),
             Task::Kill { victims, is_forced } => self.rehearse(victims, *is_forced),
         };
@@ -22,6 +28,11 @@ impl Ledger {
             orders.answers.remove(0);
         }
         orders.answers.push((*ticket, outcome.err()));
+    }
+
+    /// A drain then has only to keep them from returning.
+    fn are_all_lost(&self, machines: &BTreeSet<MachineId>) -> bool {
+        !machines.is_empty() && machines.iter().all(|id| self.roster.departed.contains(id))
     }
 
     pub(super) fn orders_mut(&mut self) -> &mut Orders {

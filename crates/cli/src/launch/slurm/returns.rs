@@ -44,7 +44,9 @@ impl Returns {
             last.remove(&*machine.name);
         }
         last.retain(|&name, &mut id| {
-            roster.end.is_none() && !roster.is_drained(id) && own.iter().any(|node| node.name == name)
+            roster.end.is_none()
+                && !roster.orders.drains.contains_key(&id)
+                && own.iter().any(|node| node.name == name)
         });
         self.absent.retain(|id, absence| last.get(&*absence.node.name) == Some(id));
         for id in last.into_values() {
