@@ -23,6 +23,7 @@ const CODE: &str = "code";
 const GUARD: &str = "guard-";
 const STORE: &str = "store";
 const STARTED: &str = "started";
+const BATCH_HOST: &str = "batch-host";
 const ADDRESSES: &str = "addresses";
 
 /// An open job directory. Cloning it is cheap.
@@ -353,6 +354,15 @@ impl JobDir {
             .and_then(|()| File::create(directory.join(address.to_string())))
             .map(drop)
             .map_err(Error::io("write in", &self.path))
+    }
+
+    /// Notes the machine that has this leg's batch script and `srun`.
+    pub fn note_batch_host(&self, name: &str) -> Result<(), Error> {
+        files::publish(&self.leg_path, BATCH_HOST, name.as_bytes()).map_err(Error::io("write in", &self.path))
+    }
+
+    pub fn batch_host(&self) -> Option<String> {
+        regrow_nfs::read_to_string(self.leg_path.join(BATCH_HOST)).ok()
     }
 
     /// Every address at which a daemon may listen: the founders', and then those announced.

@@ -132,7 +132,7 @@ pub struct DrainArgs {
     #[arg(long = "rack", value_name = "RACK", value_delimiter = ',')]
     pub racks: Vec<String>,
     // Off by default: with two racks left, the loss of either halts the job. See journal/draining.md.
-    /// Go ahead even if the loss of a whole rack would then halt the job
+    /// Go ahead even if the loss of a whole rack would then halt the job, or one of the machines is Slurm's batch host
     #[arg(long)]
     pub force: bool,
 }

@@ -23,6 +23,16 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
             .filter(|name| orders::live(roster).all(|(_, it)| it.name != *name)),
     );
     let listed = story::names(names.iter().map(String::as_str).collect());
+    let batch_host = job
+        .batch_host()
+        .filter(|name| names.contains(name) && orders::live(roster).any(|(_, it)| it.name == *name));
+    let caveat = batch_host
+        .map(|name| format!("{name} is Slurm's batch host, and to shut it down ends the allocation"));
+    if let Some(caveat) = caveat.as_ref().filter(|_| !args.force) {
+        return Err(refusal!(
+            "cannot drain {listed}: {caveat}. Nothing has been changed. Stop the job and submit it again, or give --force to move only its ranks."
+        ));
+    }
     let mut liaison = Liaison::new(&job, &survey)?;
 
     // One that fails in the middle may be started again under its name, and is then drained in its turn.
@@ -52,8 +62,9 @@ pub fn drain(args: &DrainArgs) -> Result<i32> {
         }
     }
 
+    let caveat = caveat.map(|it| format!(", except that {it}")).unwrap_or_default();
     say(format_args!(
-        "{listed} can be switched off. The job can lose {} now",
+        "{listed} can be switched off{caveat}. The job can lose {} now",
         count(liaison.view.can_lose as usize, "machine")
     ));
     Ok(0)

@@ -2,6 +2,8 @@
 //!
 //! An allocation cannot grow, so this is how a long job makes good the nodes that it has lost.
 
+use super::drain::drain;
+use crate::args::DrainArgs;
 use crate::contact::survey::Survey;
 use crate::launch::daemons::Daemons;
 use crate::launch::slurm::Allocation;
@@ -12,6 +14,8 @@ use std::path::Path;
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long before the allocation's time limit its nodes are drained. A short one gives a quarter of its time.
+const MARGIN: Duration = Duration::from_secs(10 * 60);
 
 /// Returns when the job has ended, so that the allocation does too.
 pub fn join(path: &Path) -> Result<i32> {
@@ -52,6 +56,9 @@ pub fn join(path: &Path) -> Result<i32> {
         allocation.name,
         count(machines.len(), "spare")
     ));
+    let names = machines.into_iter().map(|machine| machine.name).collect();
+    let args = DrainArgs { job: job.path().into(), machines: names, racks: Vec::new(), force: true };
+    std::thread::spawn(move || drain_before_the_limit(&allocation, &args));
     while daemons.any_running() {
         if let Some(signal) = signals.take() {
             return Ok(128 + signal);
@@ -66,4 +73,22 @@ pub fn join(path: &Path) -> Result<i32> {
     }
     say("the daemons have left, and their nodes are free");
     Ok(0)
+}
+
+/// At the limit all of its nodes would fail at once, and those may be more than the job can lose.
+fn drain_before_the_limit(allocation: &Allocation, args: &DrainArgs) {
+    let mut margin = None;
+    loop {
+        // An operator may change the limit, and Slurm may fail to answer.
+        let Some(left) = allocation.time_left() else {
+            std::thread::sleep(MARGIN / 4);
+            continue;
+        };
+        let margin = *margin.get_or_insert(MARGIN.min(left / 4));
+        if left <= margin {
+            say(format_args!("Slurm job {} is near its time limit", allocation.name));
+            return drain(args).map_or_else(say, drop);
+        }
+        std::thread::sleep((left - margin).min(MARGIN / 4));
+    }
 }

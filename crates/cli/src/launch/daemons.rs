@@ -70,6 +70,7 @@ impl Daemons {
             }
             return Ok(daemons);
         };
+        allocation.this_node.iter().try_for_each(|name| job.note_batch_host(name))?;
         let srun = allocation.daemons(&regrow, job.path(), &description.hosts, false);
         daemons.start_step(srun, job, allocation)?;
         if description.protection

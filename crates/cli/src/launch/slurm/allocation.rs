@@ -16,7 +16,7 @@ pub struct Allocation {
     /// How many tasks each of those has room for.
     pub(super) slots: Vec<u32>,
     /// The node that this process is on, if Slurm started it.
-    pub(super) this_node: Option<String>,
+    pub this_node: Option<String>,
     is_heterogeneous: bool,
 }
 
@@ -64,6 +64,11 @@ impl Allocation {
         let (this_node, is_heterogeneous) =
             (variable("SLURMD_NODENAME"), variable("SLURM_HET_SIZE").is_some());
         Ok(Some(Allocation { id, name, nodes, slots, this_node, is_heterogeneous }))
+    }
+
+    /// `None` if there is no limit, or Slurm does not say.
+    pub fn time_left(&self) -> Option<std::time::Duration> {
+        commands::Standing::of(&self.name).ok()?.time_left
     }
 
     /// Whether it is no more than the node that this process is on. There is nothing for srun to do then.
