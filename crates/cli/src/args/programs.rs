@@ -64,12 +64,33 @@ pub(super) fn parse(words: &[String]) -> Result<ProgramOptions> {
 pub fn read_configfile(file: &Path) -> Result<Vec<String>> {
     let source = format!("the list of programs {}", file.display());
     let mut lines = Vec::new();
-    for line in text_file::read(file, &source)?.replace("\\\n", " ").lines() {
-        let words = shlex::split(line).ok_or_else(|| refusal!("{source} has an open quote in: {line}"))?;
+    for line in continued_lines(&text_file::read(file, &source)?) {
+        let words = shlex::split(&line).ok_or_else(|| refusal!("{source} has an open quote in: {line}"))?;
         lines.extend(segments(&words).filter(|words| !words.is_empty()).map(<[_]>::to_vec));
     }
     if lines.is_empty() {
         return Err(refusal!("{source} names no program. Write lines such as `-n 8 ./ocean`."));
     }
     Ok(lines.join(&":".to_owned()))
+}
+
+/// Joins each line that ends with a backslash to the next, unless that is in a comment or is itself escaped.
+pub fn continued_lines(text: &str) -> Vec<String> {
+    let mut lines = Vec::<String>::new();
+    for line in text.lines().chain([""]) {
+        match lines.last_mut().filter(|last| last.ends_with('\\') && shlex::split(last).is_none()) {
+            Some(last) => last.replace_range(last.len() - 1.., &format!(" {line}")),
+            None => lines.push(line.into()),
+        }
+    }
+    lines
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_backslash_that_a_shell_would_heed_continues_a_line() {
+        let lines = super::continued_lines("a \\\nb # c \\\nd '#' \\\ne\\\\\nf \\\n");
+        assert_eq!(lines, ["a  b # c \\", "d '#'  e\\\\", "f  "]);
+    }
 }
