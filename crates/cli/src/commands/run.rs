@@ -50,6 +50,10 @@ pub fn run(run: &RunOptions, manner: Manner) -> Result<i32> {
     code
 }
 
+pub fn has_default_directory(job: &regrow_job::JobDir) -> bool {
+    job.path().to_string_lossy().ends_with(&format!("-{:08x}", job.description().id as u32))
+}
+
 pub fn default_directory(programs: &[ProgramOptions], id: u64) -> PathBuf {
     let program = Path::new(&programs[0].command[0]).file_name().unwrap_or_default();
     format!("regrow-{}-{:08x}", program.display(), id as u32).into()

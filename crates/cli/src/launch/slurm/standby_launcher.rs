@@ -8,6 +8,8 @@ use super::Allocation;
 use super::commands::{Standing, ask, field};
 use super::no_kill::script;
 use super::task::daemons_step_name;
+use crate::args::programs::continued_lines;
+use crate::commands::run::has_default_directory;
 use crate::contact::survey::Survey;
 use crate::launch::installation::Installation;
 use crate::words::{self, Result, say};
@@ -162,7 +164,10 @@ impl Orders {
 
     /// Any other script would begin again, and write over the job's files.
     fn can_resume(&self) -> bool {
-        script(&self.allocation).is_some_and(|script| script.contains("regrow resume"))
+        // A script that has left the directory's name to chance would not find it, and no job would be in the way of its new one.
+        let has_known_name = |job: JobDir| job.leg() > 0 || !has_default_directory(&job);
+        JobDir::open(&self.job).is_ok_and(has_known_name)
+            && script(&self.allocation).is_some_and(|script| runs_resume(&script))
     }
 
     /// If the batch host wakes, Slurm kills the script there, and then the whole allocation as failed. Only another job outlives that.
@@ -242,4 +247,34 @@ fn period() -> Duration {
     Duration::from_secs(
         seconds.filter(|&seconds| seconds > 0).map_or(60, |seconds| (seconds / 5).clamp(1, 60)),
     )
+}
+
+/// Whether the script has `regrow resume` other than in a comment, or in what it prints.
+fn runs_resume(script: &str) -> bool {
+    continued_lines(script).iter().filter_map(|line| shlex::split(line)).any(|words| {
+        let line = words.join(" ");
+        line.match_indices("regrow resume").any(|(at, _)| {
+            let is_start = |word: &&str| ["&&", "||", "|"].contains(word) || word.ends_with(';');
+            !line[..at].rsplit(' ').take_while(|it| !is_start(it)).any(|it| ["echo", "printf"].contains(&it))
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::runs_resume;
+
+    #[test]
+    fn a_script_that_only_mentions_a_resume_cannot_resume() {
+        for script in [
+            "# regrow resume job",
+            "mpiexec ./a # or regrow resume job",
+            "a || echo 'try: regrow resume job'",
+        ] {
+            assert!(!runs_resume(script), "{script}");
+        }
+        for script in ["0) regrow resume \"$job\" & ;;", "echo again; /opt/bin/regrow \\\n resume job"] {
+            assert!(runs_resume(script), "{script}");
+        }
+    }
 }
