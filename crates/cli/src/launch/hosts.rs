@@ -1,6 +1,6 @@
 //! The hosts file: lines of `host[:slots] [port=P] [rack=R] [spare]`, with `#` for comments.
 //!
-//! Commas may stand for the ends of lines, and a host may have Slurm's ranges.
+//! A host may have Slurm's ranges. Hosts with only commas between them share the words that follow the last.
 
 use crate::contact::address;
 use std::collections::HashMap;
@@ -23,20 +23,17 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
     let (mut hosts, mut indices) = (Vec::<Host>::new(), HashMap::new());
     for (number, line) in (1..).zip(text.lines()) {
         let at_line = |problem: String| format!("line {number}: {problem}");
-        for entry in entries(line) {
-            for host in parse_entry(entry).map_err(at_line)? {
-                let index = *indices.entry((host.host.to_lowercase(), host.port)).or_insert(hosts.len());
-                match hosts.get_mut(index) {
-                    None if index == MOST_HOSTS => {
-                        return Err(at_line(format!("there are over {MOST_HOSTS} hosts")));
-                    }
-                    None => hosts.push(host),
-                    Some(earlier) if (&earlier.rack, earlier.spare) == (&host.rack, host.spare) => {
-                        earlier.slots =
-                            Some(earlier.slots.unwrap_or(1).saturating_add(host.slots.unwrap_or(1)));
-                    }
-                    Some(_) => return Err(at_line(format!("{} contradicts an earlier line", host.host))),
+        for host in parse_line(line).map_err(at_line)? {
+            let index = *indices.entry((host.host.to_lowercase(), host.port)).or_insert(hosts.len());
+            match hosts.get_mut(index) {
+                None if index == MOST_HOSTS => {
+                    return Err(at_line(format!("there are over {MOST_HOSTS} hosts")));
                 }
+                None => hosts.push(host),
+                Some(earlier) if (&earlier.rack, earlier.spare) == (&host.rack, host.spare) => {
+                    earlier.slots = Some(earlier.slots.unwrap_or(1).saturating_add(host.slots.unwrap_or(1)));
+                }
+                Some(_) => return Err(at_line(format!("{} contradicts an earlier line", host.host))),
             }
         }
     }
@@ -50,7 +47,7 @@ pub fn parse(text: &str) -> Result<Vec<Host>, String> {
 pub fn in_turn(programs: &[(&str, Option<u32>)]) -> Result<String, String> {
     let mut shares: Vec<(String, u32)> = Vec::new();
     for &(list, ranks) in programs {
-        let hosts = parse(list)?;
+        let hosts = parse(&lines_of(list))?;
         let mut left =
             ranks.unwrap_or(hosts.iter().map(|it| it.slots.unwrap_or(1)).fold(0, u32::saturating_add));
         for (hosts_left, Host { host, slots, .. }) in (1..=hosts.len() as u32).rev().zip(hosts) {
@@ -76,6 +73,31 @@ fn entries(line: &str) -> impl Iterator<Item = &str> {
         is_in_brackets = character == '[' || is_in_brackets && character != ']';
         character == ',' && !is_in_brackets
     })
+}
+
+/// In a list on the command line, commas stand for the ends of lines.
+pub fn lines_of(list: &str) -> String {
+    Vec::from_iter(list.lines().flat_map(entries)).join("\n")
+}
+
+fn parse_line(line: &str) -> Result<Vec<Host>, String> {
+    let (mut hosts, mut first_bare) = (Vec::<Host>::new(), 0);
+    for entry in entries(line) {
+        let own = parse_entry(entry)?;
+        if let Some(last) = own.last().filter(|it| it.spare || entry.contains('=')) {
+            // Those after a colon are one host's.
+            let slots = last.slots.filter(|_| address::split(entry).1.is_none());
+            for bare in &mut hosts[first_bare..] {
+                *bare = Host { host: bare.host.clone(), slots: bare.slots.or(slots), ..last.clone() };
+            }
+            first_bare = hosts.len() + own.len();
+        }
+        hosts.extend(own);
+        if hosts.len() > MOST_HOSTS {
+            return Err(format!("there are over {MOST_HOSTS} hosts"));
+        }
+    }
+    Ok(hosts)
 }
 
 fn parse_entry(entry: &str) -> Result<Vec<Host>, String> {
@@ -175,6 +197,16 @@ mod tests {
         for bad in ["n[2-1]", "n[1-2", "n1]", "n[]", "n[a-c]", "n[1-4000000000]", "n[1-999][1-999]", "n,4"] {
             assert!(parse(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn words_are_for_all_hosts_before_them_on_a_line_but_for_one_in_a_list() {
+        let same =
+            |line: &str, lines: &str| assert_eq!(parse(line).unwrap(), parse(lines).unwrap(), "{line}");
+        same("a,b:2 rack=x, c,d rack=y, e", "a rack=x\nb:2 rack=x\nc rack=y\nd rack=y\ne");
+        same("a\nb:2,c,d slots=4 port=9 spare", "a\nb:2 port=9 spare\nc:4 port=9 spare\nd:4 port=9 spare");
+        same("a,b:2", "a\nb:2");
+        same(&lines_of("n[1,2],b spare"), "n1\nn2\nb spare");
     }
 
     #[test]

@@ -53,7 +53,7 @@ fn listed_hosts(options: &MachineOptions) -> Result<Option<Vec<Host>>> {
             let text = text_file::read(file, &source)?;
             (source, text)
         }
-        (None, Some(list)) => ("the list of hosts".to_owned(), list.clone()),
+        (None, Some(list)) => ("the list of hosts".to_owned(), hosts::lines_of(list)),
         (None, None) => return Ok(None),
     };
     parse(&source, &text).map(Some)
