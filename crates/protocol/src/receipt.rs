@@ -131,7 +131,9 @@ pub enum Outcome {
         source: Rank,
         sequence: u64,
     },
-    Cancelled,
+    Cancelled {
+        receive: u64,
+    },
     /// A reading of the world outside the process, such as a clock.
     Number(u64),
     Bytes(#[serde(with = "serde_bytes")] Vec<u8>),

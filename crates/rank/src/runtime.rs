@@ -399,12 +399,27 @@ impl Runtime {
     /// A checkpoint can be taken before a session, and never inside one.
     fn look_outside<T>(&mut self, may_use_files: bool, action: impl FnOnce(&mut Session) -> T) -> T {
         self.checkpoint_if_due();
+        if self.engine.is_replaying_receipts() {
+            self.prepare_look();
+        }
         if may_use_files {
             self.note_outside_use(true);
         }
         let result = self.session(action);
         self.check_mappings(false);
         result
+    }
+
+    #[cold]
+    fn prepare_look(&mut self) {
+        loop {
+            match self.engine.poll_prepare_look(&mut self.link) {
+                Ok(()) => return,
+                Err(Stall::Pending) => _ = self.link.wait(self.checkpointer.not_before, || false),
+                Err(stall) => self.stalled(stall),
+            }
+            self.checkpoint_if_due();
+        }
     }
 
     #[inline]

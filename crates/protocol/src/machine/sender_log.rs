@@ -168,10 +168,10 @@ impl SenderLog {
 
     /// Releases a stream up to `end`, and says whether it could.
     ///
-    /// A restarted rank has to hear first what the receiver got the first time. Otherwise a replay
+    /// Until its replay has been compared, a rank has to hear first what the receiver got the first time. Otherwise a replay
     /// that went wrong here could reach other ranks before anyone had compared the two.
-    pub fn release(&mut self, to: Destination, end: u64) -> bool {
-        let must_hear = self.incarnation_id.incarnation > 0 && matches!(to, Destination::Rank(_));
+    pub fn release(&mut self, to: Destination, end: u64, is_recovering: bool) -> bool {
+        let must_hear = (is_recovering || self.withheld.is_some()) && matches!(to, Destination::Rank(_));
         if must_hear && !self.streams[&to].has_been_answered() {
             return false;
         } else if !self.withhold(to, end) {

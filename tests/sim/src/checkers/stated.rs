@@ -168,7 +168,7 @@ impl Statements {
         }
         let (end, message) =
             match (cancel.and_then(|call| self.decisions.get(&call)), self.deliveries.get(&number)) {
-                (Some(&(end, Outcome::Cancelled)), _) => (end, None),
+                (Some(&(end, Outcome::Cancelled { .. })), _) => (end, None),
                 (_, Some(&(end, message))) => (end, Some(message)),
                 _ => {
                     let (end, forecast) = self.in_force(kind_of(pattern), index)?;

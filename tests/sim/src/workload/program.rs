@@ -313,7 +313,12 @@ impl Program {
             self.notice(1);
             // The wait is the call after the one that cancelled.
             let call = self.number - GLANCE_BITS - 1;
-            system.note(Entry::Saw(Sight::Answer { call, choice: None, outcome: Outcome::Cancelled, of: 0 }));
+            system.note(Entry::Saw(Sight::Answer {
+                call,
+                choice: None,
+                outcome: Outcome::Cancelled { receive: regrow_protocol::ORIGIN + place as u64 },
+                of: 0,
+            }));
             let posted = self.post(system, pattern);
             return self.due.push(posted);
         }

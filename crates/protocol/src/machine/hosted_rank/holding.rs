@@ -94,7 +94,7 @@ impl HostedRank {
 
     fn release(&mut self, held: Held, cx: &mut Context<impl World>) -> bool {
         match (held, self.stage) {
-            (Held::Bytes { to, end }, _) => return self.log.release(to, end),
+            (Held::Bytes { to, end }, _) => return self.log.release(to, end, self.recovering),
             (Held::Lanes(number), _) => self.cleared.holds = number,
             (Held::Repeated, _) => self.log.release_repeats(),
             (Held::Checkpoint, _) => self.checkpoint_replicator.release(cx),

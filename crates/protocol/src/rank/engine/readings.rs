@@ -1,6 +1,6 @@
 //! Looks at the world outside the process.
 
-use super::replay::Recorded;
+use super::replay::{Missing, Recorded};
 use super::{Engine, OTHER_CALLS, WhenFull};
 use crate::lateness::{Occasion, Reason};
 use crate::rank::{Buffer, Port, Recalled, Stall};
@@ -24,6 +24,17 @@ impl<B: Buffer> Engine<B> {
                 found
             }
         })
+    }
+
+    /// Takes the messages that the receipts need before any look outside. Their senders may need a checkpoint of this rank first,
+    /// which cannot be taken within such a look.
+    pub fn poll_prepare_look(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        while self.is_replaying_receipts()
+            && self.progress_or(port, WhenFull::Leave)? == Some(Missing::Message)
+        {
+            self.take_missing(port)?;
+        }
+        Ok(())
     }
 
     /// The first half of `poll_read`. If the call is live, `note` or `pass` must come next.

@@ -11,7 +11,7 @@
 
 use super::{Engine, OTHER_CALLS, WhenFull};
 use crate::Rank;
-use crate::rank::mailbox::{Hitch, Mailbox};
+use crate::rank::mailbox::{Fates, Hitch, Mailbox};
 use crate::rank::replay_log::ReplayLog;
 use crate::rank::{Buffer, Port, Report, Request, Stall};
 use crate::receipt::{Outcome, Receipt, is_glance, mix};
@@ -55,15 +55,14 @@ impl<B: Buffer> Engine<B> {
         self.replay_log = ReplayLog::new(receipts, self.short_base);
         // The checkpoint may be of a replay that had passed some of these receipts.
         let mut written = self.replay.take().map(|replay| replay.written).unwrap_or_default();
-        let mut may_cancel = false;
+        let mut fates = Fates::default();
         for receipt in self.replay_log.ahead() {
             match receipt {
-                Receipt::Decided { outcome: Outcome::Cancelled, .. } => may_cancel = true,
                 Receipt::Wrote(digest) => _ = written.insert(digest),
-                _ => {}
+                other => fates.foresee(&other),
             }
         }
-        self.mailbox.start_replay(may_cancel);
+        self.mailbox.start_replay(fates);
         self.replay = Some(Replay { written, ..Replay::default() });
         if !self.is_sending && self.acknowledgements.is_empty() {
             self.report_written(port);
@@ -145,14 +144,19 @@ impl<B: Buffer> Engine<B> {
                 {
                     return Ok(Recorded::Missed);
                 }
-                // A wait-for probe takes a rank that awaits a message to have sent all that it can without it.
-                (_, Some(Missing::Message)) if !self.acknowledgements.is_empty() => {
-                    self.take_or_stall(port, None)?
-                }
-                (_, Some(Missing::Message)) => self.take_needed(port, None)?,
+                (_, Some(Missing::Message)) => self.take_missing(port)?,
                 (None, _) if is_glance(self.call) => return Ok(Recorded::Missed),
                 _ => return Err(OTHER_CALLS),
             }
+        }
+    }
+
+    pub(super) fn take_missing(&mut self, port: &mut impl Port) -> Result<(), Stall> {
+        // A wait-for probe takes a rank that awaits a message to have sent all that it can without it.
+        if self.acknowledgements.is_empty() {
+            self.take_needed(port, None)
+        } else {
+            self.take_or_stall(port, None)
         }
     }
 
@@ -191,7 +195,10 @@ impl<B: Buffer> Engine<B> {
                         return Ok(Some(Missing::Message));
                     }
                 }
-                Some(Receipt::Forecast(forecast)) => self.adopt(0, forecast),
+                Some(Receipt::Forecast(forecast)) => {
+                    self.mailbox.fates.note_adopted(&forecast);
+                    self.adopt(0, forecast);
+                }
                 Some(Receipt::Missed { through }) if through < self.call || through == self.told_of_miss => {}
                 Some(Receipt::Decided { call, outcome }) if call < self.call && is_glance(call) => {
                     self.skipped_glances.push((call, outcome));

@@ -131,7 +131,12 @@ impl<B: Buffer> Engine<B> {
             self.follow_forecasts(port, &[request])?;
         }
         let recorded = self.recorded(port, WhenFull::Wait)?;
-        let is_wanted = matches!(recorded, Recorded::Nothing | Recorded::Decided(Outcome::Cancelled));
+        let outcome =
+            self.mailbox.requests.posted(request).map(|(receive, _)| Outcome::Cancelled { receive });
+        let is_wanted = match &recorded {
+            Recorded::Decided(decided) => outcome.as_ref() == Some(decided),
+            other => matches!(other, Recorded::Nothing),
+        };
         let cancelled = if is_wanted { self.mailbox.cancel(request) } else { None };
         if let Some((Pattern { source: None, .. }, wildcard)) = cancelled {
             self.cycles.note_cancelled(wildcard);
@@ -140,7 +145,7 @@ impl<B: Buffer> Engine<B> {
             (Recorded::Missed, _) => {}
             (Recorded::Decided(_), Some(_)) => self.pop_and_replay(port)?,
             (Recorded::Decided(_), None) => return Err(OTHER_CALLS),
-            (Recorded::Nothing, Some(_)) => self.note_for(POLL, port, Some(Outcome::Cancelled)),
+            (Recorded::Nothing, Some(_)) => self.note_for(POLL, port, outcome),
             (Recorded::Nothing, None) => self.note_for(POLL, port, None),
         }
         Ok(())

@@ -129,7 +129,7 @@ impl<B: Buffer> Mailbox<B> {
         let posted = &self.peers[source as usize].as_ref().expect("it has sent this").posted;
         let first = |queue: &VecDeque<Request>| self.accepting(queue.iter(), envelope).next();
         let candidates = if self.live { [first(posted), first(&self.wildcards)] } else { [None; 2] };
-        let destined = if self.live { None } else { self.destined_receive(source, envelope) };
+        let destined = if self.live { None } else { self.destine(source, envelope) };
         let peer = super::peer(&mut self.peers, source);
         let chosen = candidates.into_iter().flatten().min_by_key(|&(number, ..)| number);
         let receive = chosen.map(|(_, request, _)| request);
@@ -141,10 +141,11 @@ impl<B: Buffer> Mailbox<B> {
             self.arrivals += 1;
             peer.unexpected.push_back(Unexpected {
                 destined,
+                refused_before: 0,
                 sequence,
                 arrival: self.arrivals,
                 envelope,
-                payload: Vec::with_capacity(envelope.len.min(MOST_RESERVED) as usize),
+                payload: Vec::with_capacity(destined.map_or(envelope.len.min(MOST_RESERVED), |_| 0) as usize),
             });
             self.unexpected_bytes += OVERHEAD;
             self.by_arrival.insert(self.arrivals, (source, envelope.context, envelope.tag));

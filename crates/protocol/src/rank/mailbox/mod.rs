@@ -4,9 +4,11 @@
 //! was not forecast makes a receipt. After a restart nothing is matched except as [`replay`] does it.
 
 mod arriving;
+mod destinations;
 mod reach;
 mod replay;
 
+pub use destinations::Fates;
 pub use replay::Hitch;
 
 use super::envelope::Envelope;
@@ -29,6 +31,8 @@ struct Unexpected {
     /// Stays empty if replay has found the receive that is `destined` for it, whose buffer then has the bytes.
     payload: Vec<u8>,
     destined: Option<Request>,
+    /// Replay has found that no posted receive with a lower number accepts it.
+    refused_before: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,8 +67,9 @@ pub struct Mailbox<B> {
     live: bool,
     /// In replay: for some sources, a message from which on no predecessor can have had any.
     first_new: BTreeMap<Rank, u64>,
-    /// Whether replay has a receive to cancel, whose buffer must then be untouched.
-    may_cancel: bool,
+    pub fates: Fates,
+    /// The sources that replay has chosen for posted wildcards, by their numbers.
+    pinned: BTreeMap<u64, Rank>,
     pub unexpected_bytes: usize,
     pub deliveries: u64,
     /// For the engine to record, and to learn from.
@@ -102,7 +107,8 @@ impl<B: Buffer> Mailbox<B> {
             reach: Reach::new(slack),
             live: true,
             first_new: BTreeMap::new(),
-            may_cancel: false,
+            fates: Fates::default(),
+            pinned: BTreeMap::new(),
             unexpected_bytes: 0,
             deliveries: 0,
             matches: Vec::new(),
@@ -150,8 +156,8 @@ impl<B: Buffer> Mailbox<B> {
         self.queue(pattern).push_back(request);
         if self.live && !self.by_arrival.is_empty() && self.find(pattern).is_some() {
             self.deferred.push_back(request);
-        } else if let (false, Some(source)) = (self.live, pattern.source) {
-            self.redirect_arriving(source);
+        } else if !self.live {
+            self.redirect_arriving(request, number, pattern);
         }
         request
     }
@@ -165,8 +171,9 @@ impl<B: Buffer> Mailbox<B> {
     /// Makes the matches that were put off. Must come before anything is taken in, or looked at.
     pub fn match_deferred(&mut self) {
         while let Some(request) = self.deferred.pop_front() {
-            let (_, pattern) = self.requests.posted(request).expect("only this loop matches it");
-            if let Some((source, index)) = self.find(pattern) {
+            let (number, pattern) = self.requests.posted(request).expect("only this loop matches it");
+            let source = pattern.source.or_else(|| self.pinned.get(&number).copied());
+            if let Some((source, index)) = self.find(Pattern { source, ..pattern }) {
                 self.unqueue(request, pattern);
                 self.match_unexpected(request, source, index);
             }

@@ -5,9 +5,8 @@
 //! for, or by a later match that MPI's rules of order would otherwise forbid. Since a
 //! forecast may never have come true, every match is checked against those rules.
 
-use super::{Cursor, Mailbox, OVERHEAD, Unexpected, accepts, peer};
+use super::{Fates, Mailbox, OVERHEAD, Unexpected, accepts, peer};
 use crate::Rank;
-use crate::rank::envelope::Envelope;
 use crate::rank::requests::State;
 use crate::rank::{Buffer, Pattern, Request};
 use std::collections::VecDeque;
@@ -42,22 +41,27 @@ impl<B: Buffer> Mailbox<B> {
 
     /// A match that a receipt proves may be repeated in an earlier call than the one that made it, and so out of reach.
     fn follow(&mut self, request: Request, is_proved: bool) -> Result<(), Hitch> {
+        // Those that others are in the way of. Each one's message is sought again only when its way is clear.
+        let mut blocked: Vec<(Request, Rank, u64, u64)> = Vec::new();
         while self.requests.posted(request).is_some() {
-            let mut next = request;
-            let (source, place) = loop {
-                let (source, place, number) = self.forecast_message(next, is_proved)?;
-                let sequence = peer(&mut self.peers, source).unexpected[place].sequence;
-                match self.in_the_way(source, sequence, number) {
-                    Some(earlier) => next = earlier,
-                    None => break (source, place),
+            let next = match blocked.last() {
+                None => request,
+                Some(&(waiting, source, sequence, number)) => {
+                    self.in_the_way(source, sequence, number).unwrap_or_else(|| {
+                        blocked.pop();
+                        waiting
+                    })
                 }
             };
-            let message = &peer(&mut self.peers, source).unexpected[place];
-            if message.envelope.synchronous {
+            let (source, place, number) = self.forecast_message(next, is_proved)?;
+            let Unexpected { sequence, envelope, .. } = peer(&mut self.peers, source).unexpected[place];
+            if self.in_the_way(source, sequence, number).is_some() {
+                blocked.push((next, source, sequence, number));
+            } else if envelope.synchronous {
                 return Err(Hitch::Impossible);
+            } else {
+                self.repeat(next, source, sequence)?;
             }
-            let sequence = message.sequence;
-            self.repeat(next, source, sequence)?;
         }
         Ok(())
     }
@@ -87,7 +91,7 @@ impl<B: Buffer> Mailbox<B> {
 
     /// A receive that a live rank would have matched by the time it found `request` complete, since it accepts an earlier
     /// message of the same stream. The program may rely on that, if it has freed that receive or never waits for it.
-    pub fn overtaken_by(&self, request: Request) -> Option<Request> {
+    pub fn overtaken_by(&mut self, request: Request) -> Option<Request> {
         let State::Complete { place: Some((source, next)), .. } = *self.requests.get(request) else {
             return None;
         };
@@ -108,8 +112,8 @@ impl<B: Buffer> Mailbox<B> {
         waiting.try_fold(share, |left, message| left.checked_sub(OVERHEAD + message.payload.len())).is_none()
     }
 
-    pub fn start_replay(&mut self, may_cancel: bool) {
-        (self.live, self.may_cancel) = (false, may_cancel);
+    pub fn start_replay(&mut self, fates: Fates) {
+        (self.live, self.fates) = (false, fates.sorted());
         self.deferred.clear();
         self.first_new.clear();
     }
@@ -124,6 +128,8 @@ impl<B: Buffer> Mailbox<B> {
         self.live = true;
         self.deferred = self.requests.all_posted().into();
         self.match_deferred();
+        self.fates = Fates::default();
+        self.pinned.clear();
     }
 
     /// The source that is forecast for a receive, the place of the first unexpected message from there that it accepts,
@@ -148,62 +154,33 @@ impl<B: Buffer> Mailbox<B> {
 
     /// A receive before `receive` that would take this message, or an earlier one of its source. It is the first for the
     /// earliest such message, so that matches are repeated in their first order, and at their first cost.
-    fn in_the_way(&self, source: Rank, sequence: u64, receive: u64) -> Option<Request> {
-        let peer = self.peers[source as usize].as_ref()?;
-        let mut earlier = peer.unexpected.iter().take_while(|message| message.sequence <= sequence);
-        let is_before = |&request: &Request| self.requests.posted(request).is_some_and(|it| it.0 < receive);
-        let queues =
-            [&peer.posted, &self.wildcards].map(|queue| queue.range(..queue.partition_point(is_before)));
-        queues.iter().find(|queue| queue.len() > 0)?;
-        earlier.find_map(|&Unexpected { envelope, .. }| {
-            let firsts =
-                queues.clone().into_iter().filter_map(|queue| self.accepting(queue, envelope).next());
-            firsts.min_by_key(|&(number, ..)| number).map(|(_, request, _)| request)
+    fn in_the_way(&mut self, source: Rank, sequence: u64, receive: u64) -> Option<Request> {
+        let (peer, requests) = (self.peers[source as usize].as_deref_mut()?, &self.requests);
+        let posted = |&request: &Request| requests.posted(request).expect("only posted receives are queued");
+        let before = |queue: &VecDeque<Request>, number| queue.partition_point(|it| posted(it).0 < number);
+        let queues = [&peer.posted, &self.wildcards].map(|queue| (queue, before(queue, receive)));
+        let last =
+            queues.iter().filter_map(|&(queue, end)| Some(posted(&queue[end.checked_sub(1)?]).0)).max()?;
+        let earlier = peer.unexpected.iter_mut().take_while(|message| message.sequence <= sequence);
+        earlier.filter(|message| message.refused_before <= last).find_map(|message| {
+            let firsts = queues.iter().filter_map(|&(queue, end)| {
+                let mut untried = queue.range(before(queue, message.refused_before)..end);
+                untried.find(|it| accepts(posted(it).1, message.envelope))
+            });
+            let first = firsts.min_by_key(|it| posted(it).0);
+            message.refused_before = first.map_or(last + 1, |it| posted(it).0);
+            first.copied()
         })
-    }
-
-    /// The receive that MPI's rules of order leave for the next message of this source, whenever replay comes to match them.
-    pub(super) fn destined_receive(&self, source: Rank, envelope: Envelope) -> Option<Request> {
-        let peer = self.peers[source as usize].as_ref().filter(|_| !self.may_cancel)?;
-        let is_alike =
-            |it: &Unexpected| (it.envelope.context, it.envelope.tag) == (envelope.context, envelope.tag);
-        let mut alike = peer.unexpected.iter().filter(|message| is_alike(message));
-        for (earlier, (number, request, pattern)) in self.accepting(peer.posted.iter(), envelope).enumerate()
-        {
-            // Each earlier receive takes one that is alike. One for any tag might take whatever else is here.
-            if pattern.tag.is_none() && peer.unexpected.len() > earlier {
-                break;
-            } else if alike.next().is_none() {
-                let wildcard = self.accepting(self.wildcards.iter(), envelope).next();
-                return wildcard.is_none_or(|(rival, ..)| rival > number).then_some(request);
-            }
-        }
-        None
-    }
-
-    /// Survivors send far ahead, so a message may have begun to arrive before its receive is posted again.
-    pub(super) fn redirect_arriving(&mut self, source: Rank) {
-        let sender = peer(&mut self.peers, source);
-        let is_arriving = matches!(sender.cursor, Cursor::Payload { receive: None, .. });
-        let Some(mut message) = sender.unexpected.pop_back_if(|it| is_arriving && it.destined.is_none())
-        else {
-            return;
-        };
-        message.destined = self.destined_receive(source, message.envelope);
-        if let Some(State::Posted { buffer, .. }) = message.destined.map(|it| self.requests.get_mut(it)) {
-            self.unexpected_bytes -= message.payload.len();
-            buffer.write(0, &std::mem::take(&mut message.payload));
-        }
-        peer(&mut self.peers, source).unexpected.push_back(message);
     }
 
     /// Matches a receive with this message, if that is the first of its source that it accepts.
     fn repeat(&mut self, request: Request, source: Rank, sequence: u64) -> Result<(), Hitch> {
-        let (_, pattern) = self.requests.posted(request).expect("the caller found it posted");
+        let (number, pattern) = self.requests.posted(request).expect("the caller found it posted");
         let (_, index) = self.find(Pattern { source: Some(source), ..pattern }).ok_or(Hitch::Impossible)?;
         if peer(&mut self.peers, source).unexpected[index].sequence != sequence {
             return Err(Hitch::Impossible);
         }
+        self.pinned.remove(&number);
         self.unqueue(request, pattern);
         self.match_unexpected(request, source, index);
         Ok(())
