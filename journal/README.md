@@ -599,3 +599,9 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A standby launcher requeued a script that started afresh](bugs/standby-requeues-a-script-that-starts-afresh.md) | it looked for two words anywhere |
 | [A comment in a `-configfile` hid the next program](bugs/comment-in-a-configfile-swallows-the-next-program.md) | lines were joined before comments were dropped |
 | [A rack after a comma was only the last host's](bugs/rack-after-a-comma-names-only-the-last-host.md) | a comma counted as the end of a line |
+| [Replay hung in a reading of a clock](bugs/replay-deadlocks-in-a-clock-reading.md) | it waited for a message where it could take no checkpoint |
+| [One cancelled receive made replay copy every posted message](bugs/one-cancel-makes-replay-buffer-posted-receives.md) | the receipt did not say which was cancelled |
+| [Replay reserved memory for copies that it never made](bugs/replay-reserves-memory-for-posted-receives.md) | each message got room, even one that had its receive |
+| [The replay of an overlapped exchange was quadratic](bugs/replay-of-an-overlapped-exchange-is-quadratic.md) | each arrival walked all posted receives |
+| [Replay tried every standing receive on every waiting message](bugs/replay-tries-every-standing-receive-on-every-waiting-message.md) | it did so again for each match |
+| [A rank that had once been restarted stalled for a new receiver](bugs/once-restarted-survivor-stalls-for-a-new-receiver.md) | it waited for each first answer for life |

@@ -1,5 +1,7 @@
 """Runs fields.c under `ulimit -d`, as messages/replay-buffers-posted-receives does, and kills rank 1 once after its first step."""
-import os, resource, sys
+import resource
+import sys
+
 from cluster import SIGKILL, Job, build, enter_sandbox, signal_all
 
 

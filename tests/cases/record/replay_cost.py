@@ -1,6 +1,8 @@
 """Kills rank 0 once it has printed `done`, and compares its replay with its first run, as record/replay-with-any-tag-is-quadratic does."""
-import os, sys
+import os
+import sys
 from pathlib import Path
+
 from cluster import SIGKILL, Job, build, enter_sandbox, now, signal_all
 
 
