@@ -5,6 +5,7 @@ use crate::block::Head;
 use crate::direct_writer::{DirectWriter, Means};
 use crate::room::is_in_memory;
 use crate::stored_file::Index;
+use crate::waiting::Waiting;
 use regrow_compress::at_least;
 use regrow_huge_pages::{BATCH, HUGE, Mapped};
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -12,6 +13,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 
 /// A smaller file goes through the page cache, and then takes no memory that the kernel cannot have back.
 const LEAST_DIRECT: u64 = 4 * HUGE;
@@ -22,6 +24,7 @@ pub struct BlockWriter<'a> {
     index: Index,
     /// For a block that cannot be received where it belongs.
     spare: Vec<u8>,
+    pub waiting: Arc<Waiting>,
 }
 
 enum Way<'a> {
@@ -51,7 +54,7 @@ impl<'a> BlockWriter<'a> {
         } else {
             Way::Cached
         };
-        Ok(BlockWriter { file, way, index: Index::default(), spare: Vec::new() })
+        Ok(BlockWriter { file, way, index: Index::default(), spare: Vec::new(), waiting: Arc::default() })
     }
 
     pub fn blocks(&self) -> usize {
@@ -60,6 +63,15 @@ impl<'a> BlockWriter<'a> {
 
     /// Has `fill` put the block's bytes where they need not be copied again, if there is such a place.
     pub fn append(
+        &mut self,
+        head: Head,
+        fill: impl FnOnce(&mut [u8]) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let waiting = self.waiting.clone();
+        waiting.during(|| self.place(head, |place| waiting.except(|| fill(place))))
+    }
+
+    fn place(
         &mut self,
         head: Head,
         fill: impl FnOnce(&mut [u8]) -> Result<(), Failure>,

@@ -201,12 +201,16 @@ impl Store {
         file: Partial<'_>,
         work: impl FnOnce(&mut BlockWriter) -> Result<(), Failure>,
     ) -> Result<Arc<StoredFile>, Failure> {
+        let waiting = self.fullness.watch_writer();
         let index = self.buffers.lend(file.room, |memory| {
             let mut writer = file.writer(Means { buffers: &self.buffers, memory, threads: &self.writers })?;
+            writer.waiting = waiting.clone();
             work(&mut writer)?;
-            writer.finish().map_err(Failure::Write)
+            waiting.during(|| writer.finish()).map_err(Failure::Write)
         });
-        let file = self.noting_refusal(index.and_then(|index| file.sync(index).map_err(Failure::Write)))?;
+        let file = self.noting_refusal(
+            index.and_then(|index| waiting.during(|| file.sync(index)).map_err(Failure::Write)),
+        )?;
         self.traffic.lock().unwrap().stored += file.index.end();
         Ok(Arc::new(file))
     }

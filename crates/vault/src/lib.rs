@@ -39,6 +39,7 @@ mod thread_pool;
 mod throttle;
 mod unchanged;
 mod vault;
+mod waiting;
 mod window;
 mod write_queue;
 

@@ -14,7 +14,6 @@ use crate::store::Store;
 use crate::stored_file::StoredFile;
 use regrow_beat::{BEAT, next_beat};
 use regrow_protocol::CopyId;
-use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,23 +23,6 @@ const CHECK_NAMES_EVERY: Duration = Duration::from_secs(2);
 /// The blocks that are read at once, which fit in a huge page wherever they start.
 /// No copy is kept open in between, so its file can be used again as soon as it is superseded.
 const SLICE: usize = PAGE / BLOCK - 1;
-
-/// Since when the scrubber has been waiting for the disk, if it is.
-#[derive(Default)]
-pub struct Waiting(Mutex<Option<Instant>>);
-
-impl Waiting {
-    pub fn has_lasted(&self, patience: Duration) -> bool {
-        self.0.lock().unwrap().is_some_and(|since| since.elapsed() >= patience)
-    }
-
-    fn during<T>(&self, call: impl FnOnce() -> T) -> T {
-        *self.0.lock().unwrap() = Some(Instant::now());
-        let outcome = call();
-        *self.0.lock().unwrap() = None;
-        outcome
-    }
-}
 
 struct Scrubber<'a> {
     store: &'a Store,

@@ -163,8 +163,8 @@ impl StoreDir {
 
     /// Whether a file of this length could be made now.
     pub fn try_room(&self, length: u64) -> io::Result<()> {
-        let (file, _name) = self.create(NO_CHECKPOINT)?;
-        reserve(&file, length)
+        self.restore_directory()?;
+        reserve(&tempfile::tempfile_in(&self.path)?, length)
     }
 
     fn make_room(

@@ -5,11 +5,12 @@ use crate::loan::Loan;
 use crate::message::{Channel, Message};
 use crate::preparer::History;
 use crate::priority::Priority;
-use crate::scrub::{Waiting, scrub};
+use crate::scrub::scrub;
 use crate::store::Store;
 use crate::store_dir::StoreDir;
 use crate::thread_pool::ThreadPool;
 use crate::throttle::Throttles;
+use crate::waiting::Waiting;
 use crate::{Event, Failure, Holder, Place, Source, Traffic};
 use regrow_huge_pages::warm;
 use regrow_protocol::{CheckpointId, CopyId, MachineId, Rank};
@@ -138,10 +139,10 @@ impl Vault {
         Ok(Vault(inner))
     }
 
-    /// From now on, `report` is told why the store is full or nearly so, and then `None` when it has room again.
+    /// From now on, `report` is told why the store can take no copy, and then `None` when it can again.
     pub fn watch_room(&self, report: impl Fn(Option<String>) + Send + 'static) -> io::Result<()> {
         let store = Arc::clone(&self.0.store);
-        let watch = move || store.fullness.watch(&store.store_dir, report);
+        let watch = move || crate::fullness::watch(&store, report);
         std::thread::Builder::new().name("vault-room".into()).spawn(watch).map(drop)
     }
 

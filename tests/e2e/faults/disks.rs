@@ -84,6 +84,15 @@ fn stores_that_stop_taking_copies_are_reported_and_the_job_checkpoints_and_recov
 }
 
 #[test]
+fn a_store_that_hangs_on_writes_is_reported_and_does_not_count() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5");
+    cluster.hang_disk("m4", &[DiskCall::Write]).wait_for_warning("its disk does not answer");
+    cluster.wait_to_see("the job to admit it", |status| status.can_lose == 1);
+    cluster.mend_disk("m4").wait_for_repair();
+    cluster.end_orphans();
+}
+
+#[test]
 fn a_store_that_is_nearly_full_loses_its_copies_to_others_until_it_has_room_again() {
     let (mut cluster, _) = with_stores_of_their_own();
     cluster.shell_on("m0", "fallocate -l 985M store/m0/filler");

@@ -142,13 +142,14 @@ impl Ledger {
             return None;
         }
         let (with, without) = (self.platforms(failing), self.platforms(&(failing | drained)));
-        let (k, left) = (self.k, without.values().sum::<usize>());
+        let (k, left) = (self.k, self.usable_stores(&(failing | drained)));
         let names = list(self.names(drained).iter());
         // A rank that cannot start on one machine needs another to try.
         let needed = (2 * k - 1).max(2);
-        if left < needed {
+        let costs_a_store = left < self.usable_stores(failing);
+        if without.values().sum::<usize>() < needed || costs_a_store && left < needed {
             return Some(format!(
-                "without {names} the job would have {left} of the {needed} machines that k = {k} needs. \
+                "without {names} the job would have {left} of the {needed} machines that k = {k} needs, with room in their stores. \
                  Let a spare join first, with `regrow node`"
             ));
         }

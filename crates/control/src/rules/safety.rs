@@ -19,7 +19,7 @@ impl Ledger {
         let gone: BTreeSet<MachineId> = suspects.iter().chain(&*self.roster.departed).copied().collect();
         let is_gone = |id: MachineId| gone.contains(&id);
         let platforms = self.platforms(suspects);
-        let mut margin = (self.k - 1).min(platforms.values().sum::<usize>().saturating_sub(self.k));
+        let mut margin = (self.k - 1).min(self.usable_stores(suspects).saturating_sub(self.k));
         margin = margin.min(self.voters.margin(is_gone).unwrap_or(margin));
         margin = margin.min(self.margin_of_copies(is_gone));
         margin = margin.min((self.k - 1).saturating_sub(self.holders_gone(suspects)));
@@ -115,6 +115,11 @@ impl Ledger {
             && self.voters.are_complete()
             && self.shortages().next().is_none()
             && self.roster.recounts.is_empty()
+    }
+
+    /// How many machines that are neither lost nor `silent` have a store that can take a copy.
+    pub(super) fn usable_stores(&self, silent: &BTreeSet<MachineId>) -> usize {
+        self.live().filter(|(id, _)| !silent.contains(id) && !self.roster.full_stores.contains(id)).count()
     }
 
     /// How many machines of each platform are neither lost nor `silent`.

@@ -64,3 +64,12 @@ fn a_spare_with_room_is_preferred_and_a_lost_machine_is_no_longer_full() {
     assert_eq!(job.repair().silence([0]).rank(0).machine, MachineId(7));
     assert_eq!(*job.0.roster().full_stores, ids([6]));
 }
+
+#[test]
+fn a_machine_whose_store_takes_no_copy_is_none_to_spare() {
+    let mut job = Job::on(5);
+    fill(&mut job, &[4]);
+    assert_eq!(job.repair().can_lose(), 1);
+    job.decide(report(4, 2, false));
+    assert_eq!(job.repair().can_lose(), 2);
+}
