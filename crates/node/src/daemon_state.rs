@@ -389,7 +389,7 @@ impl RankProcesses for DaemonIo<'_> {
         self.state
             .rank_processes
             .get(&rank)
-            .is_some_and(|it| it.is_running() && it.staging.gate().is_put_off())
+            .is_some_and(|it| it.is_running() && it.staging.gate().is_put_off() && !it.staging.is_set_back())
     }
 
     fn note_durable(&mut self, rank: Rank, covered_receipts: u64) {

@@ -5,6 +5,7 @@ use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
 use regrow_snapshot::{CaptureError, Captured, Options, Staging, TOO_LARGE};
 use rustix::io::Errno;
+use std::cell::Cell;
 use std::time::Duration;
 
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
@@ -87,8 +88,13 @@ impl Checkpointer {
             // A failure only makes the capture slower.
             let _ = regrow_huge_pages::warm(fd::inherited(fd::STAGING), len, || true);
         }
+        let lacks_room = Cell::new(false);
         let outcome = daemon.attempt_capture(|gate, pause| {
-            let wait_for_room = |at| gate.wait_for_room(at);
+            let wait_for_room = |at| {
+                let end = gate.wait_for_room(at);
+                lacks_room.set(end.is_none());
+                end
+            };
             let options = match gate.kept() {
                 Some(_) => Options { wait_for_room: Some(&wait_for_room), ..options },
                 None => Options { unrestorable: Some(TOO_LARGE), ..options },
@@ -125,7 +131,10 @@ impl Checkpointer {
                 Ok(Returned::Restored)
             }
             Err(error) => {
-                self.put_off(error, clock())?;
+                // The daemon says when there is room again.
+                if !lacks_room.get() {
+                    self.put_off(error, clock())?;
+                }
                 daemon.give_up_capture();
                 Ok(Returned::Original)
             }

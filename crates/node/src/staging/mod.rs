@@ -17,7 +17,10 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// How long a capture that can wait is put off, once the store has failed to take its overflow.
+const REST: Duration = Duration::from_secs(20);
 
 pub struct Staging {
     pub file: Arc<LargeFile>,
@@ -32,7 +35,9 @@ pub struct Staging {
     overflow: Option<Overflow>,
     /// The one thread that may be freeing parts of the file. Meanwhile `kept` does not change.
     freeing: Option<Pending<()>>,
-    /// Why the store could not take an overflow.
+    /// The attempt whose overflow the store has failed to take, and when. Its capture is put off.
+    setback: Option<(u16, Instant)>,
+    /// Why the store could not take the overflow of a capture that cannot wait.
     pub failure: Option<String>,
     /// The largest image that has had no room, since a checkpoint was last taken again for that reason.
     pub refused_size: Option<u64>,
@@ -74,6 +79,7 @@ impl Staging {
             is_awaited: false,
             overflow: None,
             freeing: None,
+            setback: None,
             failure: None,
             refused_size: None,
         })
@@ -90,12 +96,21 @@ impl Staging {
         self.shared.staging_gate().kept().map_or(0, |_| self.kept)
     }
 
+    /// The memory that it takes and may keep. The end of an image that has overflowed is resident too, but not for long.
+    pub fn settled(&self) -> u64 {
+        self.resident().min(self.kept)
+    }
+
     pub fn gate(&self) -> &StagingGate {
         self.shared.staging_gate()
     }
 
     pub fn is_awaited(&self) -> bool {
         self.is_awaited
+    }
+
+    pub fn is_set_back(&self) -> bool {
+        self.setback.is_some()
     }
 
     pub fn await_capture(&mut self) {
@@ -109,10 +124,26 @@ impl Staging {
     }
 
     /// Comes to keep `room` bytes of an image in memory, as soon as it can. With `None`, captures take no image.
-    pub fn follow(&mut self, room: Option<u64>, is_pinned: bool) {
+    pub fn follow(&mut self, room: Option<u64>, is_pinned: bool, can_wait: bool) {
+        let attempt = self.gate().written().attempt;
         if let Some(outcome) = self.freeing.as_ref().and_then(Pending::poll) {
             self.freeing = None;
-            self.failure = outcome.err().filter(|_| self.overflow.is_some()).map(|error| error.to_string());
+            match outcome.err().filter(|_| self.overflow.is_some()) {
+                Some(error) if can_wait => {
+                    tracing::warn!("a checkpoint is put off, since the store has not taken it: {error}");
+                    self.setback = Some((attempt, Instant::now()));
+                    self.gate().set_kept(None);
+                }
+                error => self.failure = error.map(|error| error.to_string()),
+            }
+        }
+        if let Some((failed, when)) = self.setback {
+            // Until then the rank may yet finish its image, which needs what has been moved.
+            self.overflow.take_if(|_| attempt != failed);
+            if self.overflow.is_some() || can_wait && when.elapsed() < REST {
+                return;
+            }
+            self.setback = None;
         }
         if self.freeing.is_some() || self.overflow.is_some() {
             return;

@@ -1,7 +1,7 @@
 //! Divides the memory for captures among a machine's ranks, and tells the user when that is short.
 //!
 //! A capture that has no room is put off for as long as the job can go on without it. After that it is taken with no
-//! image, and again as soon as there is room.
+//! image, and again as soon as there is room. But if it is the store that has failed, the rank then goes to another machine.
 
 use crate::daemon_state::DaemonState;
 use crate::rank_process::RankProcess;
@@ -27,6 +27,8 @@ impl Captures {
     /// `sizes` are those of the ranks' images.
     pub fn choose(&mut self, room: Room, sizes: &[u64], machine: &mut Machine, state: &mut DaemonState) {
         let (pool, total) = (room.for_staging(), sizes.iter().sum::<u64>());
+        let is_ordered =
+            state.roster.archives.attempt.is_some() || state.roster.prepares_for(state.me).is_some();
         for (rank_process, &size) in state.rank_processes.values_mut().zip(sizes) {
             let share = pool.map(|pool| match pool.checked_sub(total) {
                 Some(spare) => size + spare / room.ranks,
@@ -35,7 +37,7 @@ impl Captures {
             let share = share.or_else(|| {
                 without_room(
                     size,
-                    rank_process.staging.resident(),
+                    rank_process.staging.settled(),
                     rank_process.stored_lens,
                     room.is_store_in_memory,
                 )
@@ -45,12 +47,13 @@ impl Captures {
             let is_pressing = rank_process.was_flawed
                 || rank_process.board.awaits_checkpoint()
                 || machine.is_checkpoint_pressing(incarnation_id.rank);
-            rank_process.staging.gate().set_pressing(is_pressing);
-            rank_process.staging.follow(share, rank_process.pinned.is_some());
+            rank_process.staging.gate().set_pressing(is_pressing && share.is_none());
+            rank_process.staging.follow(share, rank_process.pinned.is_some(), !is_pressing && !is_ordered);
             if has_regained_room(rank_process, size, share) {
                 machine.bring_checkpoint_forward(incarnation_id);
             }
             let text = match share {
+                _ if rank_process.staging.is_set_back() => PUT_OFF,
                 None if is_pressing => REFUSED,
                 None if rank_process.staging.is_awaited() => PUT_OFF,
                 None if room.is_store_in_memory => AT_RISK,
@@ -90,7 +93,7 @@ fn without_room(
         // Its checkpoint takes only what earlier ones have taken already.
         return Some(size);
     }
-    // A disk that does fill gets nobody killed, and the rank is then moved.
+    // A disk that does fill gets nobody killed.
     (!is_store_in_memory && latest > LEAST_STAGING).then_some(resident)
 }
 

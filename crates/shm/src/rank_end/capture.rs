@@ -44,6 +44,7 @@ impl RankEnd {
     }
 
     pub fn give_up_capture(&self) {
+        self.header().from_daemon.staging_gate.begin_attempt();
         self.header().waits[Awaited::Capture].stop(crate::clock());
     }
 
