@@ -40,6 +40,7 @@ mod handover;
 #[expect(unsafe_code, reason = "tunes malloc")]
 mod heap;
 mod held_time;
+mod kept_reads;
 mod lanes;
 mod late_close;
 mod left_output;

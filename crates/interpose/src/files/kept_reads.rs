@@ -62,6 +62,10 @@ fn name_of(holder: Call) -> String {
 }
 
 impl Piece {
+    pub fn is(self, bytes: &[u8]) -> bool {
+        xxh3_128(bytes) == self.digest
+    }
+
     fn name(self) -> String {
         format!("{}/{:x}", name_of(self.holder), self.digest)
     }
@@ -139,7 +143,7 @@ impl Session<'_> {
     pub(super) fn find_kept_read(&mut self, piece: Piece) -> Option<Vec<u8>> {
         self.outside.files.kept_reads.recent.insert(piece.holder);
         let (bytes, _) = self.in_job_directory(|_| store().read(piece.name().as_bytes(), u64::MAX))?;
-        (xxh3_128(&bytes) == piece.digest).then_some(bytes)
+        piece.is(&bytes).then_some(bytes)
     }
 
     /// Before a capture. If the last one is durable, no replay needs what was read before that.

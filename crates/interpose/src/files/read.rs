@@ -238,13 +238,24 @@ impl Session<'_> {
                 _ => self.halt_for_other_bytes(fd),
             },
             Source::Pattern(pattern) => pattern.into_iter().cycle().take(len + answer.ahead).collect(),
-            Source::File(digest) => self.read_again(fd, start, len + answer.ahead, digest),
-            Source::Kept(piece) => self.find_kept_read(piece).unwrap_or_else(|| {
-                let name = self.outside.files.table[fd].name();
-                self.recorder.halt(format!(
-                    "what it read from {name} was kept in JOB/reads, and has been damaged or deleted"
+            Source::File(digest) => self
+                .read_again(fd, start, len + answer.ahead, |it| xxh3_64(it) == digest)
+                .unwrap_or_else(|| {
+                    self.recorder.halt(format!(
+                    "{} is not what it was when the rank read it. It was protected against writing, so its \
+                     contents were not recorded",
+                    super::show(&self.outside.files.table[fd].found.at.path)
                 ))
-            }),
+                }),
+            Source::Kept(piece) => self
+                .find_kept_read(piece)
+                .or_else(|| self.read_again(fd, start, len + answer.ahead, |it| piece.is(it)))
+                .unwrap_or_else(|| {
+                    let name = self.outside.files.table[fd].name();
+                    self.recorder.halt(format!(
+                        "what it read from {name} was kept in JOB/reads, and has been damaged or deleted"
+                    ))
+                }),
         };
         buffer[..len].copy_from_slice(bytes.get(..len).unwrap_or_else(|| self.stray()));
         if !matches!(answer.source, Source::Window) {
@@ -290,30 +301,27 @@ impl Session<'_> {
         })
     }
 
-    fn read_again(&mut self, fd: RawFd, start: u64, len: usize, digest: u64) -> Vec<u8> {
+    fn read_again(
+        &mut self,
+        fd: RawFd,
+        start: u64,
+        len: usize,
+        is_right: impl Fn(&[u8]) -> bool,
+    ) -> Option<Vec<u8>> {
         let mut buffer = vec![0; len];
         let at = self.outside.files.table[fd].found.at.clone();
-        let mut is_in = |file: OwnedFd| {
-            rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && xxh3_64(&buffer) == digest
-        };
+        let mut is_in =
+            |file: OwnedFd| rustix::io::pread(file, &mut buffer[..], start) == Ok(len) && is_right(&buffer);
         // The digest is the proof, so any file will do that has these bytes.
         if !rustix::fs::open(&at.path[..], OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
             .is_ok_and(&mut is_in)
         {
             self.await_server(&at.path);
             let moved = at.find(THOROUGH).and_then(|file| reopen(file.as_raw_fd(), OFlags::RDONLY).ok());
-            if let Some(path) = moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))
-            {
-                self.outside.files.table[fd].found.at.path = path;
-                return buffer;
-            }
-            self.recorder.halt(format!(
-                "{} is not what it was when the rank read it. It was protected against writing, so its \
-                 contents were not recorded",
-                super::show(&at.path)
-            ));
+            self.outside.files.table[fd].found.at.path =
+                moved.and_then(|file| Some(path_of(file.as_raw_fd())).filter(|_| is_in(file)))?;
         }
-        buffer
+        Some(buffer)
     }
 }
 

@@ -13,6 +13,7 @@ pub use memory::available_memory;
 use crate::blocking::Pending;
 use crate::cores::on_this_computer;
 use crate::daemon_state::DaemonState;
+use crate::kept_reads::KeptReads;
 use crate::rank_process::RankProcess;
 use budgets::Budgets;
 use captures::Captures;
@@ -51,6 +52,7 @@ pub struct Tuner {
     looked: Time,
     budgets: Budgets,
     captures: Captures,
+    kept_reads: KeptReads,
 }
 
 impl Tuner {
@@ -68,6 +70,7 @@ impl Tuner {
             looked: now,
             budgets: Budgets::default(),
             captures: Captures::default(),
+            kept_reads: KeptReads::default(),
         }
     }
 
@@ -89,6 +92,7 @@ impl Tuner {
         } else if state.rank_processes.is_empty() {
             return self.tick_spare(state, now);
         }
+        self.kept_reads.tick(machine, state, now);
         if let Some(cost) = self.measure(state, view, now) {
             self.learn(cost, state);
         }
