@@ -153,11 +153,10 @@ pub fn start(
         io::Result::Ok(Mesh::new(credentials.clone(), channel, poll.registry().try_clone()?, tokens))
     };
     let clock = Clock::new(description.created);
+    let peers = mesh(Channel::Data, PEERS)?
+        .closing(idleness(description.checkpoint_every.unwrap_or(LONGEST_INTERVAL)));
     let event_loop = EventLoop {
-        peers: Box::new(
-            mesh(Channel::Data, PEERS)?
-                .closing(idleness(description.checkpoint_every.unwrap_or(LONGEST_INTERVAL))),
-        ),
+        peers: Box::new(crate::detours::with_detours(Box::new(peers), me, description.wait_for_machines)),
         lanes: Lanes::new(credentials.clone()),
         has_had_work: true,
         exits: Default::default(),

@@ -84,9 +84,25 @@ fn silent_loggers_and_vaults_stall_nobody() {
     cluster.end_orphans();
 }
 
-/// `filter` picks the packets that are lost between m5 and each of `others`. Returns the ranks that moved.
-fn bad_links(others: &[&str], filter: &str) -> Vec<usize> {
+#[test]
+fn a_job_goes_round_one_bad_link_and_no_rank_is_restarted() {
     let mut cluster = Cluster::run_orphans(SEVEN);
+    cluster.drop_between(&["m5"], &["m6"], "").drop_between(&["m1"], &["m2"], "meta length > 1400");
+    // Longer than any connection lasts, and than a link is given after that.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    let before = cluster.status().ranks.iter().map(|rank| rank.checkpoints).max().unwrap();
+    cluster.wait_for_progress().wait_for_checkpoints(before + 1);
+    assert!(cluster.status().ranks.iter().all(|rank| rank.incarnation == 0));
+    cluster.kill_rank(5).wait_for_recovery();
+    cluster.heal_all().wait_for_progress();
+    cluster.end_orphans();
+}
+
+const SHORT_DETOUR: &str = "--wait-for-machines 15s";
+
+/// `filter` picks the packets that are lost between m5 and each of `others`. Returns the ranks that moved.
+fn bad_links(others: &[&str], filter: &str, wait: &str) -> Vec<usize> {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {wait}"));
     cluster.endanger(&["m5"]).endanger(others).drop_between(&["m5"], others, filter);
     cluster.wait_until("a rank to move", |status| status.ranks.iter().any(|rank| rank.incarnation > 0));
     let outcome = cluster.end_orphans();
@@ -96,17 +112,17 @@ fn bad_links(others: &[&str], filter: &str) -> Vec<usize> {
 
 #[test]
 fn one_end_of_a_link_that_stays_bad_is_replaced() {
-    assert_eq!(bad_links(&["m6"], "").len(), 1);
+    assert_eq!(bad_links(&["m6"], "", SHORT_DETOUR).len(), 1);
 }
 
 #[test]
 fn one_end_of_a_link_that_loses_only_large_packets_is_replaced() {
-    assert_eq!(bad_links(&["m6"], "meta length > 1400").len(), 1);
+    assert_eq!(bad_links(&["m6"], "meta length > 1400", SHORT_DETOUR).len(), 1);
 }
 
 #[test]
 fn one_end_of_a_link_that_every_large_packet_resets_is_replaced() {
-    let mut cluster = Cluster::init(SEVEN, &Program::new("flood.c", "ring 20+"));
+    let mut cluster = Cluster::init(&format!("{SEVEN} {SHORT_DETOUR}"), &Program::new("flood.c", "ring 20+"));
     cluster.boot_all().wait_for_line("done 10%");
     cluster.endanger(&["m5", "m6"]).reset_large_between("m5", "m6");
     cluster.wait_until("a rank to move", |status| status.ranks.iter().any(|rank| rank.incarnation > 0));
@@ -129,7 +145,7 @@ fn a_link_that_works_between_two_short_cuts_costs_no_machine() {
 
 #[test]
 fn a_machine_that_gossips_but_has_no_connections_is_the_one_to_go() {
-    assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp"), [5]);
+    assert_eq!(bad_links(&["m0", "m1", "m2", "m3", "m4", "m6"], "meta l4proto tcp", ""), [5]);
 }
 
 #[test]
