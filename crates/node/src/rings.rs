@@ -16,6 +16,10 @@ impl Rings for DaemonIo<'_> {
         process.link.ring.read(range, |entry| each(entry.into()));
     }
 
+    fn is_ring_damaged(&mut self, rank: Rank) -> bool {
+        self.rank_process(rank).is_none_or(|process| process.link.ring.is_damaged())
+    }
+
     fn seal_ring(&mut self, rank: Rank, roster: &Roster) {
         if let Some(process) = self.rank_process(rank) {
             process.link.ring.seal(roster.has_replaced(process.incarnation_id));

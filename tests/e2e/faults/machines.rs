@@ -152,3 +152,15 @@ fn machines_of_68_ranks_start_and_take_over_under_a_hard_limit_of_1024_files() {
     assert_eq!(cluster.lose(&["m1"]).wait_for_recovery().ranks_on("m3").len(), 68);
     cluster.stop();
 }
+
+#[test]
+fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
+    let mut cluster = Cluster::run_orphans("-n 2 --machines 2 --spares 4 --failure-timeout 2m");
+    cluster.wait_for_leader();
+    let bystander = if cluster.leader() == "m3" { "m2" } else { "m3" };
+    cluster.pause(&[bystander]).kill_rank(0);
+    let status = cluster.wait_to_see("the recovery", |it| it.ranks[0].incarnation > 0 && !it.ranks[0].recovering);
+    assert_ne!(status.machine(bystander).unwrap().state, "lost");
+    cluster.resume(bystander);
+    cluster.end_orphans();
+}

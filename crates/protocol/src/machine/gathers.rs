@@ -4,6 +4,8 @@
 //! back. A machine answers only in the era of the question. By then it has shut out every incarnation that was replaced,
 //! and has pooled what it got from those. A new era voids all gathers, since a machine that has answered may have got
 //! more from one that now never will.
+//!
+//! A machine that restarts a rank of its own has that rank's ring, and so asks nobody.
 
 use super::parcel::{self, Parcel};
 use super::pool::Pool;
@@ -141,16 +143,11 @@ impl Gather {
         cx: &mut Context<impl World>,
     ) -> Gather {
         let others = seat.parent.iter().chain(&seat.children).filter(|&&other| Some(other) != asker);
-        let awaited = others.map(|&other| (other, Parcel::default())).collect();
-        let gather = Gather {
-            asker,
-            found: pool.find(&wants),
-            wants,
-            awaited,
-            began: cx.now,
-            asked: cx.now,
-            reminder: FIRST_REMINDER,
-        };
+        let found = pool.find(&wants);
+        let is_whole = asker.is_none() && wants.iter().all(|&want| pool.has_all(want, &found));
+        let awaited = others.filter(|_| !is_whole).map(|&other| (other, Parcel::default())).collect();
+        let gather =
+            Gather { asker, found, wants, awaited, began: cx.now, asked: cx.now, reminder: FIRST_REMINDER };
         gather.pass_on(id, seat, cx);
         gather.answer(id, seat, cx);
         gather

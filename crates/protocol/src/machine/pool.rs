@@ -3,8 +3,8 @@
 //! They come from the ranks that it logs for, from gathers, and from rings after a restart. Only a gather decodes them.
 
 use super::stretches::{Stretch, Stretches};
-use crate::IncarnationId;
 use crate::message::Want;
+use crate::{IncarnationId, Rank};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -22,6 +22,8 @@ pub struct Pool {
     freed: u64,
     /// How much of each owner's ring is known to be safe.
     safe: BTreeMap<IncarnationId, u64>,
+    /// Each rank's latest incarnation to end on this machine, and how many bytes of its own receipts others may hold.
+    ended: BTreeMap<Rank, (IncarnationId, u64)>,
 }
 
 impl Pool {
@@ -38,6 +40,20 @@ impl Pool {
 
     pub fn note_safe(&mut self, owner: IncarnationId, end: u64) {
         self.safe.entry(owner).and_modify(|safe| *safe = end.max(*safe));
+    }
+
+    /// All that is left of the owner's ring has been pooled.
+    pub fn note_end(&mut self, owner: IncarnationId, shared: u64) {
+        self.ended.insert(owner.rank, (owner, shared));
+    }
+
+    /// Whether no other machine can add to what is `found`. A rank writes its receipts to its own ring before they leave,
+    /// behind all that they depend on.
+    pub fn has_all(&self, want: Want, found: &Stretches) -> bool {
+        let end = want.start + found.rest(want.origin, want.start).len() as u64;
+        self.ended
+            .get(&want.origin.rank)
+            .is_some_and(|&(owner, shared)| owner == want.origin && end >= shared)
     }
 
     /// The numbers of the lots that it has.

@@ -99,6 +99,9 @@ impl Ring {
             );
             pool.keep(self.owner, self.end(), self.read(self.state.safe..self.state.end, |_| true, cx));
         }
+        if is_last && !cx.world.is_ring_damaged(self.owner.rank) {
+            pool.note_end(self.owner, self.shared());
+        }
     }
 
     pub fn begin_sweep(&mut self, number: u64, cx: &mut Context<impl World>) {

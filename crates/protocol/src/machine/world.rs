@@ -97,6 +97,11 @@ pub trait Rings {
         unreachable!("the ring is empty")
     }
 
+    /// Whether the program has written over it, so that what has been read of it may lack something.
+    fn is_ring_damaged(&mut self, _rank: Rank) -> bool {
+        false
+    }
+
     /// From now on the ring gets nothing from an incarnation that `roster` has replaced, and nothing at all if its own
     /// rank is one. Their inlets have been closed.
     fn seal_ring(&mut self, _rank: Rank, _roster: &Roster) {}
