@@ -43,7 +43,8 @@ fn full_disks_are_passed_over_and_their_machines_can_still_restore_ranks() {
     }
     cluster.boot_all().wait_for_checkpoints(3);
     assert_eq!(cluster.lose(&["m2"]).wait_for_recovery().ranks_on("m6"), [2]);
-    cluster.wait_for_repair();
+    // Four stores are left that take copies.
+    cluster.wait_to_see("the repair", |status| status.state == "running" && status.can_lose == 1);
     cluster.end_orphans();
 }
 

@@ -159,7 +159,10 @@ fn a_crashed_rank_recovers_while_a_machine_that_it_does_not_need_is_paused() {
     cluster.wait_for_leader();
     let bystander = if cluster.leader() == "m3" { "m2" } else { "m3" };
     cluster.pause(&[bystander]).kill_rank(0);
-    let status = cluster.wait_to_see("the recovery", |it| it.ranks[0].incarnation > 0 && !it.ranks[0].recovering);
+    let before =
+        cluster.wait_to_see("the restart", |status| status.ranks[0].incarnation > 0).ranks[1].deliveries;
+    let status =
+        cluster.wait_to_see("its peer to get on", |status| status.ranks[1].deliveries > before + 1000);
     assert_ne!(status.machine(bystander).unwrap().state, "lost");
     cluster.resume(bystander);
     cluster.end_orphans();
