@@ -605,3 +605,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The replay of an overlapped exchange was quadratic](bugs/replay-of-an-overlapped-exchange-is-quadratic.md) | each arrival walked all posted receives |
 | [Replay tried every standing receive on every waiting message](bugs/replay-tries-every-standing-receive-on-every-waiting-message.md) | it did so again for each match |
 | [A rank that had once been restarted stalled for a new receiver](bugs/once-restarted-survivor-stalls-for-a-new-receiver.md) | it waited for each first answer for life |
+| [`can_lose` counted a store that takes no copy](bugs/can-lose-ignores-full-store.md) | it counted machines |
+| [A read-only store restarted a healthy rank](bugs/read-only-store-restarts-a-survivor.md) | a failed overflow counted as a lost log |
+| [Staging outgrew the memory beside a full store](bugs/staging-outgrows-memory-on-a-full-store.md) | it counted the last image's end as room |
+| [Nothing checked `JOB/reads`](bugs/damaged-kept-read-is-not-noticed.md) | only replay read it back |
+| [One bad link rolled healthy ranks back](bugs/healthy-machine-is-rolled-back-for-a-bad-link.md) | payloads had only one path |
+| [A recovery waited for any paused machine](bugs/recovery-waits-for-a-machine-that-it-does-not-need.md) | every recovery made a gather |
+| [Small stores make one loss halt the job](bugs/small-stores-make-one-loss-halt-the-job.md) | open: whole tails do not fit |

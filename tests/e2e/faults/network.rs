@@ -116,6 +116,19 @@ fn one_end_of_a_link_that_stays_bad_is_replaced() {
 }
 
 #[test]
+#[should_panic(expected = "a healthy rank was restarted")]
+fn known_issue_no_rank_is_restarted_for_a_link_that_stays_bad() {
+    let mut cluster = Cluster::run_orphans(&format!("{SEVEN} {SHORT_DETOUR}"));
+    cluster.endanger(&["m5", "m6"]).drop_between(&["m5"], &["m6"], "");
+    let began = std::time::Instant::now();
+    let has_restart = |status: &regrow_tests::Status| status.ranks.iter().any(|rank| rank.incarnation > 0);
+    let status =
+        cluster.wait_to_see("three minutes", |it| has_restart(it) || began.elapsed().as_secs() > 180);
+    cluster.end_orphans();
+    assert!(!has_restart(&status), "a healthy rank was restarted");
+}
+
+#[test]
 fn one_end_of_a_link_that_loses_only_large_packets_is_replaced() {
     assert_eq!(bad_links(&["m6"], "meta length > 1400", SHORT_DETOUR).len(), 1);
 }
