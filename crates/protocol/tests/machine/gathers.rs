@@ -198,8 +198,8 @@ fn a_rank_that_crashes_alone_leaves_its_whole_ring_to_its_daemon() {
     lone.ring = Ring { records: vec![taken, stretch(0, 0, &[1, 5])], safe: 1, shared: 2 };
     lone.place(0, &[set(2, 0, &[ME, B, C]), set(9, 1, &[ME, B, C])]);
     lone.ring = Ring::default();
-    [B, C].into_iter().for_each(|logger| _ = sealed(&mut lone, logger, None));
-    assert_eq!(replayed(&answer(&mut lone, &OTHERS, ME, 1, &[])), Some(vec![1, 5]));
+    let acts = Vec::from_iter([B, C].into_iter().flat_map(|logger| sealed(&mut lone, logger, None)));
+    assert_eq!(replayed(&acts), Some(vec![1, 5]));
     restart_neighbour(&mut lone);
     assert_eq!(gathered(&mut lone, 0), list(&[taken]));
 }
