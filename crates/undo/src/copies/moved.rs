@@ -37,11 +37,12 @@ impl Moves {
 
     /// The same, if that is elsewhere.
     pub fn follow(&self, path: &[u8]) -> Option<Vec<u8>> {
-        let (rest, to) = self
-            .0
-            .iter()
-            .rev()
-            .find_map(|(from, to)| Some((as_path(path).strip_prefix(as_path(from)).ok()?, to)))?;
+        let (from, to) = self.0.iter().rfind(|(from, _)| as_path(path).starts_with(as_path(from)))?;
+        // A directory may have been moved below an old path, and the program may know its new one too.
+        if self.0.values().any(|new| new.len() > from.len() && as_path(path).starts_with(as_path(new))) {
+            return None;
+        }
+        let rest = as_path(path).strip_prefix(as_path(from)).ok()?;
         let mut moved = PathBuf::from_iter(as_path(to).iter().chain(rest)).into_os_string().into_vec();
         moved.extend(path.last().filter(|&&it| it == b'/'));
         Some(moved)
@@ -90,5 +91,20 @@ impl Undo {
             self.store_moves(&all)?;
         }
         Ok(new.0.iter().map(|(from, to)| [from, to].map(|it| as_path(it).into())).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_and_new_paths_both_lead_to_a_directory_that_was_moved_up_or_down() {
+        for (from, to) in [("/bay", "/bay/first"), ("/bay/first", "/bay"), ("/bay", "/bay2")] {
+            let moves = Moves([(from.into(), to.into())].into());
+            for top in [from, to] {
+                assert_eq!(moves.of(&Path::new(top).join("log")), Path::new(to).join("log"));
+            }
+        }
     }
 }
