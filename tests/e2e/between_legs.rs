@@ -1,5 +1,7 @@
 //! What a resume does if the job directory, the files or the computer have changed since the last leg.
 
+mod random;
+
 use crate::copied_jobs::shell;
 use crate::open_bugs::{ONE, after_errand, crashed_after};
 use crate::undoing::give_errand;

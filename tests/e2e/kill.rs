@@ -95,3 +95,19 @@ fn the_store_of_a_killed_daemon_is_cleared_where_there_is_no_launcher() {
     job.start_nodes(5).attach();
     assert_eq!(left_in_store(job), 0, "checkpoints are left");
 }
+
+#[test]
+fn the_verdict_on_a_checkpoint_outlasts_a_restart_and_reaches_a_resume() {
+    let commands = r#"regrow archive job; regrow kill job --force --rank 1; await "grep -q recovered: out"
+        regrow kill job --machine b || true; stop; regrow resume job --check -k 1 --host-list a,c || true"#;
+    let options = "-n 3 -k 2 --host-list 'a,b,c,d spare' --checkpoint-every 1h";
+    let expected = ["may not come back, because it has /mnt/f", "own disk. On another computer it may halt"];
+    crate::own_disks::assert_says_after(
+        ":",
+        options,
+        r#"exec "$@""#,
+        "1:write:/mnt/f *:wait:go",
+        commands,
+        &expected,
+    );
+}

@@ -286,6 +286,7 @@ mod tests {
             printed: Mark::START,
             unrepeated: Default::default(),
             image_len: 3 * CHUNK + 5,
+            verdict: Default::default(),
             exit: None,
         };
         let encoded = postcard::to_stdvec(&manifest).unwrap();

@@ -48,10 +48,10 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             replayed_percent: rank_process.replayed_percent(),
             stopped: state.stops.stop_of(status.incarnation_id),
             cpus: rank_process.cpus.clone(),
-            rooted: rank_process
-                .rooted
-                .clone()
-                .filter(|_| machine.roster().machines.len() > 1 || rank_process.was_flawed),
+            rooted: match machine.roster().machines.len() {
+                ..=1 => rank_process.worst_verdict.flaw().cloned(),
+                _ => rank_process.worst_verdict.roots().cloned(),
+            },
         })
     };
     machine.statuses().filter_map(report).collect()

@@ -318,6 +318,7 @@ impl RankProcesses for DaemonIo<'_> {
             carrying: regrow_protocol::carry::Settings::new(job.receipts, job.k, state.me, &state.roster),
             undo: undo.directory(),
             ranks_here: own_disks::ranks_here(state.me, &state.roster),
+            has_been_here: state.writes_made.contains_key(&incarnation_id.rank),
             writes_made: state.writes_made.remove(&incarnation_id.rank).unwrap_or_default(),
             pause: state.roster.archives.pause,
             job: &state.job,
@@ -427,7 +428,7 @@ impl Vaults for DaemonIo<'_> {
             rank_process.board.set_capture_durable(false);
             // Those were of an earlier capture. This checkpoint has no process to bring back.
             if manifest.exit.is_some() {
-                (rank_process.flaw, rank_process.rooted) = (None, None);
+                (rank_process.verdict, rank_process.worst_verdict) = Default::default();
             }
             let image = rank_process.staging.take_image(manifest.image_len);
             rank_process.pinned = Some(Pinned::new(manifest, image, &rank_process.log, patience));
@@ -497,7 +498,7 @@ impl ArchiveStore for DaemonIo<'_> {
         match task {
             Task::Copy { archive, id, from } => {
                 if let Some(flaw) =
-                    state.rank_processes.get(&id.rank).and_then(|rank_process| rank_process.flaw.as_ref())
+                    state.rank_processes.get(&id.rank).and_then(|rank_process| rank_process.verdict.flaw())
                 {
                     return state.archivist.give_up(archive, format!("rank {} {flaw}", id.rank), true);
                 }

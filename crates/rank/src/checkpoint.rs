@@ -1,6 +1,7 @@
 //! Captures the rank when its daemon asks, and picks up again in a process restored from that.
 
 use regrow_interpose::{LONGEST_OUTAGE, Outside, is_outage};
+use regrow_protocol::machine::Verdict;
 use regrow_protocol::rank::Capture;
 use regrow_shm::{RankEnd, Record, clock, fd};
 use regrow_snapshot::{CaptureError, Captured, Options, Staging, TOO_LARGE};
@@ -11,6 +12,8 @@ use std::time::Duration;
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
 const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
+/// A temporary file would stay behind on its computer. So a capture waits this often for it to go, from 2 ms and doubling.
+const WAITS_FOR_TEMPORARY: u32 = 8;
 /// How long a program that has had `SIGTERM` gets to end the rank uncaptured.
 const TERMINATION: Duration = Duration::from_secs(10);
 
@@ -29,6 +32,9 @@ pub struct Checkpointer {
     outage_began: Option<Duration>,
     /// What the user has been told cannot be restored.
     reported: Vec<String>,
+    waits: u32,
+    /// The temporary file that has outlasted them.
+    lasting: Option<u64>,
 }
 
 impl Checkpointer {
@@ -39,6 +45,8 @@ impl Checkpointer {
             failures: 0,
             outage_began: None,
             reported: Vec::new(),
+            waits: 0,
+            lasting: None,
         }
     }
 
@@ -83,6 +91,14 @@ impl Checkpointer {
         };
         let (began, roots) = (clock(), outside.roots());
         daemon.begin_capture(began);
+        let temporary = outside.named_temporary();
+        if temporary.is_some() && temporary != self.lasting && self.waits < WAITS_FOR_TEMPORARY {
+            self.waits += 1;
+            self.not_before = began + Duration::from_millis(1 << self.waits);
+            daemon.give_up_capture();
+            return Ok(Returned::Original);
+        }
+        (self.waits, self.lasting) = (0, temporary);
         crate::heap::release_unused();
         if let len @ 1.. = daemon.staging_wanted() {
             // A failure only makes the capture slower.
@@ -103,16 +119,10 @@ impl Checkpointer {
         });
         match outcome {
             Ok(Captured::Original { len, unrestorable }) => {
-                let flaw = outside.flaw().or_else(|| flaw_of(&unrestorable));
-                if let Some(reason) = flaw.clone().or(roots) {
-                    daemon.tell(&Record::Rooted(reason));
-                }
-                if let Some(reason) = outside.reluctance.clone() {
-                    daemon.tell(&Record::Reluctant(reason));
-                }
-                if let Some(flaw) = flaw {
-                    daemon.tell(&Record::Flawed(flaw));
-                }
+                let verdict = (outside.flaw().or_else(|| flaw_of(&unrestorable)).map(Verdict::Flawed))
+                    .or(roots.map(Verdict::Rooted))
+                    .or(outside.reluctance.clone().map(Verdict::Risky));
+                daemon.tell(&Record::Judged(verdict.unwrap_or_default()));
                 if outside.has_had_helpers {
                     daemon.tell(&Record::LeftUnsynced);
                 }

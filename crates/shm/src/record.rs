@@ -55,12 +55,10 @@ pub enum Record {
     Stamp(Option<Duration>),
     /// How much a capture contains of the next few sources' streams. All of them might not fit in the outbox.
     Taken(Vec<(Rank, Mark)>),
-    /// Why the capture that is being finished could not be restored. This completes a sentence about the rank.
-    Flawed(String),
+    /// On the capture that is being finished.
+    Judged(regrow_protocol::machine::Verdict),
     /// Files may have been written for the rank that its captures do not sync.
     LeftUnsynced,
-    /// The same, or else why it could not be restored on another machine.
-    Rooted(String),
     /// More bytes in the run that the last `Appended` to that rank was in.
     Extended {
         to: Rank,
@@ -79,8 +77,6 @@ pub enum Record {
         cleared: Clearance,
         at: Moment,
     },
-    /// Why a restore of the capture that is being finished might go wrong.
-    Reluctant(String),
     /// Why the restart of any rank would halt the job.
     ForbidsMoves(String),
 }

@@ -83,6 +83,7 @@ pub fn checkpoint_samples() -> Vec<Vec<u8>> {
         printed: Mark::START,
         unrepeated: Default::default(),
         image_len: 70,
+        verdict: Default::default(),
         exit: None,
     });
     vec![[&4196u16.to_le_bytes()[..], &(manifest.len() as u64).to_le_bytes(), &manifest].concat()]

@@ -45,6 +45,14 @@ fn board() -> Board<BorrowedFd<'static>> {
     Board(borrow(fd::BOARD))
 }
 
+impl crate::Outside {
+    /// Stands for the latest temporary file that the rank has made on an own disk, if that still has its name.
+    pub fn named_temporary(&self) -> Option<u64> {
+        let path = &self.files.own_disk.temporary;
+        rustix::fs::lstat(&path[..]).is_ok().then(|| super::claims::key(path))
+    }
+}
+
 /// A file on an own disk, and the host that has it.
 pub(super) type Root = (Vec<u8>, u32);
 
@@ -55,6 +63,8 @@ pub struct OwnDisk {
     pub(super) may_move: bool,
     /// One of the files that a move would leave behind, as of the last capture or command.
     root: Option<Root>,
+    /// The latest that it has made as `mkstemp` does.
+    temporary: Vec<u8>,
     /// Those that the rank has written since. Where the job directory is a copy, no list tells a successor of them.
     written: BTreeMap<Vec<u8>, u32>,
     /// The same on other kinds of file system, some of which may not be shared either.
@@ -219,7 +229,9 @@ impl Session<'_> {
         self.note_if_in_system(&found.at.path);
         if let Some(host) = found.at.host {
             self.outside.files.own_disk.remember(found.at.path.clone(), host);
-            if !is_temporary {
+            if is_temporary {
+                self.outside.files.own_disk.temporary.clone_from(&found.at.path);
+            } else {
                 self.warn_of_own_disk(&found.at.path);
             }
         } else {

@@ -36,6 +36,8 @@ pub struct RankState {
     pub number: u64,
     /// The positions that the rank's stdout and stderr had reached.
     pub printed: [u64; 2],
+    pub verdict: regrow_protocol::machine::Verdict,
+    /// What it needs from outside.
     pub open_files: Vec<regrow_undo::copies::OpenFile>,
     /// The numbers of the latest `SIGUSR1` and `SIGUSR2` that had been offered to the rank.
     pub user_signals: [u64; 2],

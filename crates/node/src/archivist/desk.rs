@@ -171,7 +171,13 @@ impl Desk {
         }
         let write = |_| {
             let open_files = Undo::in_job(self.job.path()).look_at(&open_files, is_last)?;
-            let state = RankState { number: id.number, printed, open_files, user_signals };
+            let state = RankState {
+                number: id.number,
+                printed,
+                verdict: (*checkpoint.manifest.verdict).clone(),
+                open_files,
+                user_signals,
+            };
             let file = directory.write_part(id.rank, state, source.len(), read, is_wanted)?;
             if !is_last {
                 // It may never be read, and would push the program's files out of memory.

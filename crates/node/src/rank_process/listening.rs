@@ -5,7 +5,7 @@ use super::{Phase, RankProcess};
 use crate::process::{Death, Process};
 use crate::tokens;
 use mio::Registry;
-use regrow_protocol::machine::{Exit, RankEvent, TICK};
+use regrow_protocol::machine::{Exit, RankEvent, TICK, Verdict};
 use regrow_protocol::rank::{Capture, Report};
 use regrow_protocol::receipt::{Deliveries, Receipt};
 use regrow_protocol::roster::{Circumstance, Doubt, Proposal};
@@ -250,7 +250,7 @@ impl RankProcess {
             }
             Record::Stamp(written) => self.unsaved.stamp(written),
             Record::Paused => {
-                (self.flaw, self.rooting) = (None, None);
+                self.verdict = Verdict::Sound;
                 self.open_files.clear();
                 news.events.extend(self.link.end_isolation().then_some(RankEvent::UsedOutside));
             }
@@ -258,12 +258,7 @@ impl RankProcess {
                 self.open_files.push(regrow_undo::copies::OpenFile::decode(&file).ok_or(Corrupt)?);
             }
             Record::LeftUnsynced => self.has_left_unsynced = true,
-            Record::Flawed(flaw) => self.flaw = Some(flaw),
-            Record::Rooted(reason) => {
-                self.rooting = Some(reason.clone());
-                news.events.push(RankEvent::Rooted(reason));
-            }
-            Record::Reluctant(reason) => news.events.push(RankEvent::Reluctant(reason)),
+            Record::Judged(verdict) => self.verdict = verdict,
             Record::Resumed { after } => self.pauses.add(after),
             Record::Captured { image_len, .. }
                 if self.staging.file.file().metadata().is_ok_and(|staging| image_len > staging.len()) =>
@@ -275,8 +270,6 @@ impl RankProcess {
             Record::Captured { unreplayed, deliveries, image_len } => {
                 let capture = Capture { taken: std::mem::take(&mut self.taken), unreplayed, deliveries };
                 (self.is_capturing, self.warming) = (false, None);
-                self.rooted = self.rooting.clone().or(self.rooted.take());
-                self.was_flawed |= self.flaw.is_some();
                 if let Some(inherited) = self.inherited.take() {
                     // The rank keeps the file open.
                     let _ = inherited.set_len(0);
@@ -285,8 +278,11 @@ impl RankProcess {
                 self.witness.wrote = 0;
                 if self.board.has_standing_passing_fence() {
                     let reason = "has just done something that cannot be repeated".into();
-                    news.events.extend([RankEvent::StillFenced, RankEvent::Reluctant(reason)]);
+                    self.verdict.worsen(Verdict::Risky(reason));
+                    news.events.push(RankEvent::StillFenced);
                 }
+                self.worst_verdict.worsen(self.verdict.clone());
+                news.events.push(RankEvent::Judged(self.verdict.clone()));
                 news.events.push(RankEvent::Captured { capture, image_len });
             }
             Record::Effect => self.push_after_misses(RankEvent::Effect, self.link.missed(), news),

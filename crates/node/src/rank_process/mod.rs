@@ -39,7 +39,7 @@ use crate::tokens;
 use mio::Registry;
 use regrow_job::Pauses;
 use regrow_job::binding::Cpu;
-use regrow_protocol::machine::{Misses, RankEvent};
+use regrow_protocol::machine::{Misses, RankEvent, Verdict};
 use regrow_protocol::message::Pressure;
 use regrow_protocol::receipt::Receipt;
 use regrow_protocol::roster::{Doubt, Proposal};
@@ -77,6 +77,7 @@ pub struct SpawnConfig<'a> {
     /// See [`Board::pause`].
     pub pause: [u64; 2],
     pub ranks_here: u64,
+    pub has_been_here: bool,
     pub cpus: Vec<Cpu>,
     pub carrying: regrow_protocol::carry::Settings,
     pub launcher: &'a Arc<Launcher>,
@@ -98,12 +99,10 @@ pub struct RankProcess {
     pub gauges: Gauges,
     pub unsaved: Unsaved,
     pub held_time: HeldTime,
-    /// Why its latest capture, or its durable checkpoint, could not be restored on another machine.
-    pub rooted: Option<String>,
-    /// The same for the latest capture alone, which may be under way.
-    rooting: Option<String>,
-    /// Whether one of those could not be restored even on this machine.
-    pub was_flawed: bool,
+    /// On its latest capture, which may be under way.
+    pub verdict: Verdict,
+    /// On that and on its durable checkpoint, to either of which a failure may take it back.
+    pub worst_verdict: Verdict,
     /// Of the latest checkpoint that was pinned.
     pub image_len: u64,
     /// The receipts that that covers, until it is durable.
@@ -114,8 +113,6 @@ pub struct RankProcess {
     /// Until it has been restored.
     promise: Option<Arc<admission::Promise>>,
     pub pinned: Option<Arc<Pinned>>,
-    /// Why the latest capture could not be restored.
-    pub flaw: Option<String>,
     /// At its latest capture.
     pub open_files: Vec<regrow_undo::copies::OpenFile>,
     pub has_left_unsynced: bool,
@@ -237,6 +234,10 @@ impl RankProcess {
             let (job, board) = (spawn_config.job.clone(), Board(board.0.try_clone()?));
             crate::blocking::spawn("arrival", move |blocking| own_disks::arrive(&job, &board, blocking))?;
         }
+        // Elsewhere, whatever rooted it has been left behind already.
+        let verdict = checkpoint
+            .filter(|_| spawn_config.has_been_here)
+            .map_or(Verdict::Sound, |it| (*it.manifest.verdict).clone());
         let image_len = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.image_len);
         let input = Arc::<input::Input>::default();
         let spawn = {
@@ -294,16 +295,14 @@ impl RankProcess {
             gauges: Gauges::new(incarnation_id.incarnation > 0, spawn_config.now),
             unsaved: Unsaved::default(),
             held_time: HeldTime::default(),
-            rooted: None,
-            was_flawed: false,
-            rooting: None,
+            verdict: verdict.clone(),
+            worst_verdict: verdict,
             image_len,
             stored_lens: [0, image_len],
             promise: Some(promise),
             staging,
             captured_receipts: None,
             pinned: checkpoint.map(Fetched::pin),
-            flaw: None,
             open_files: Vec::new(),
             has_left_unsynced: false,
             left: BTreeMap::new(),
@@ -387,8 +386,7 @@ impl RankProcess {
     /// Until now, a failure would have gone back to the checkpoint before, with its flaws.
     pub fn note_capture_durable(&mut self) {
         self.board.set_capture_durable(true);
-        self.rooted.take_if(|_| self.rooting.is_none());
-        self.was_flawed &= self.flaw.is_some();
+        self.worst_verdict = self.verdict.clone();
     }
 
     pub fn check_start(&mut self, now: Time) -> Option<Proposal> {

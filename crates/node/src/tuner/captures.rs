@@ -44,7 +44,7 @@ impl Captures {
             });
             let incarnation_id = rank_process.incarnation_id;
             // A rank whose checkpoint is flawed has nothing to lose by another.
-            let is_pressing = rank_process.was_flawed
+            let is_pressing = rank_process.worst_verdict.flaw().is_some()
                 || rank_process.board.awaits_checkpoint()
                 || machine.is_checkpoint_pressing(incarnation_id.rank);
             rank_process.staging.gate().set_pressing(is_pressing && share.is_none());
@@ -79,7 +79,7 @@ fn has_regained_room(rank_process: &mut RankProcess, size: u64, share: Option<u6
     };
     // An image that proved larger than its estimate would only be refused again.
     let fits = |refused: &mut u64| *refused <= share.max(size + size / 16);
-    rank_process.was_flawed && is_settled && refused.take_if(fits).is_some()
+    rank_process.worst_verdict.flaw().is_some() && is_settled && refused.take_if(fits).is_some()
 }
 
 /// The share of a rank whose machine seems to have no room, if a checkpoint would do no harm all the same.

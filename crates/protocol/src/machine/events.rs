@@ -33,10 +33,8 @@ pub enum RankEvent {
     HelperWantsLease,
     /// Comes before a capture, if the rank has used a file or a child since [`isolate`](super::RankProcesses::isolate).
     UsedOutside,
-    /// Comes just before a capture that could not be restored on another machine, and says why.
-    Rooted(String),
-    /// Likewise if it only might not be, which is enough to refuse a move that nobody has asked for.
-    Reluctant(String),
+    /// Comes just before a capture that is not sound.
+    Judged(super::Verdict),
     /// A fence stands that the capture which follows does not end.
     StillFenced,
     /// It answered [`request_capture`](super::RankProcesses::request_capture).

@@ -1,6 +1,6 @@
 //! What a checkpoint holds besides the rank's memory.
 
-use super::Unrepeated;
+use super::{Unrepeated, Verdict};
 use crate::{Destination, Mark, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,6 +19,7 @@ pub struct Manifest {
     pub unrepeated: Box<Unrepeated>,
     /// The size of the process image.
     pub image_len: u64,
+    pub verdict: Box<Verdict>,
     /// Set if the rank had exited. There is then no image.
     pub exit: Option<Exit>,
 }

@@ -33,6 +33,7 @@ mod stderr;
 mod stretches;
 mod sweeps;
 mod tree;
+mod verdict;
 mod wait_for_probe;
 mod window;
 mod world;
@@ -44,6 +45,7 @@ pub use misses::Misses;
 pub use standstill::{HAS_WAITED, STANDSTILL};
 pub use stderr::Unrepeated;
 pub use stretches::Stretch;
+pub use verdict::Verdict;
 pub use world::{
     ArchiveStore, Assurance, Config, Consensus, Lanes, Limits, Network, OutletState, Peer, RankProcesses,
     RingState, Rings, SenderLogs, Vaults, World,

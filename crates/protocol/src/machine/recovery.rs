@@ -43,6 +43,7 @@ pub struct Inheritance {
     pub sealed: Time,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only ever returned")]
 pub enum Progress {
     Working,
     Done(Inheritance),

@@ -46,6 +46,7 @@ fn restored_after(earlier: Option<&Manifest>, tails: &[Tail], script: &[Receipt]
         printed,
         unrepeated: earlier.map(|it| it.unrepeated.clone()).unwrap_or_default(),
         image_len: 1,
+        verdict: Default::default(),
         exit: None,
     };
     lone.step(|machine, _, _| assert!(machine.handle_fetched(checkpoint(0, 1), &manifest)));

@@ -64,7 +64,7 @@ fn a_rank_that_could_not_be_restored_elsewhere_refuses_and_runs_on() {
     let mut lone = running(config());
     drain(&mut lone);
     lone.wait(SECOND);
-    lone.rank(0, RankEvent::Rooted("has a socket open".into()));
+    lone.rank(0, RankEvent::Judged(regrow_protocol::machine::Verdict::Rooted("has a socket open".into())));
     let reason = "could not be restored elsewhere, because it has a socket open".into();
     assert_eq!(
         proposed(&capture(&mut lone, 0)),

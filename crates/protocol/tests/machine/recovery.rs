@@ -55,6 +55,7 @@ fn manifest(receipts: u64) -> Manifest {
         printed: regrow_protocol::Mark::START,
         unrepeated: Default::default(),
         image_len: 1,
+        verdict: Default::default(),
         exit: None,
     }
 }

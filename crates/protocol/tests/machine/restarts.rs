@@ -47,6 +47,7 @@ fn a_checkpoint_that_was_loaded_for_an_earlier_incarnation_does_not_count() {
         printed: regrow_protocol::Mark::START,
         unrepeated: Default::default(),
         image_len: 1000,
+        verdict: Default::default(),
         exit: None,
     };
     assert!(!lone.machine.handle_loaded(incarnation_id(1), 1, &manifest));

@@ -137,6 +137,19 @@ fn plan(
         binding::check(&description, &options.on)?.inspect(|text| say(format_args!("warning: {text}")));
         checks::system_if_used(&description)?;
     }
+    let is_kept = |old: &Founder| {
+        let is_same = |new: &Founder| {
+            new.address.ip() == old.address.ip() || [old, new].iter().all(|it| it.address.ip().is_loopback())
+        };
+        description.hosts.iter().any(is_same)
+    };
+    let rooted =
+        choice.labels.iter().enumerate().find_map(|(rank, it)| Some((rank, it.state.verdict.roots()?)));
+    if let Some((rank, roots)) = rooted.filter(|_| !last.description().hosts.iter().all(is_kept)) {
+        say(format_args!(
+            "warning: rank {rank} {roots}. On another computer it may halt the job, or leave a doubt"
+        ));
+    }
     let lack = inputs::finding(last, &files, &choice)?;
     Ok(Ok(Plan { choice, description, files, lack }))
 }

@@ -69,6 +69,7 @@ impl HostedRank {
         if self.is_past_output {
             self.unrepeated.forget_lines();
         }
+        let verdict = std::mem::take(&mut self.verdict);
         self.pin(
             Manifest {
                 receipts,
@@ -78,12 +79,13 @@ impl HostedRank {
                 printed: self.printed,
                 unrepeated: Box::new(self.unrepeated.for_checkpoint()),
                 image_len,
+                verdict: Box::new(verdict.clone()),
                 exit: None,
             },
             cx,
         );
         self.announce(cx);
-        self.hold_if_moving(cx);
+        self.hold_if_moving(&verdict, cx);
     }
 
     pub fn handle_deposit_failure(
@@ -294,6 +296,7 @@ impl HostedRank {
                         printed: self.printed,
                         unrepeated: Box::new(self.unrepeated.for_checkpoint()),
                         image_len: 0,
+                        verdict: Default::default(),
                         exit: Some(exit),
                     },
                     cx,

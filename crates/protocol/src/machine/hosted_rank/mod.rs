@@ -72,6 +72,8 @@ pub struct HostedRank {
     is_past_output: bool,
     /// From [`RankEvent::StillFenced`] until its capture.
     is_still_fenced: bool,
+    /// On the capture that is about to be reported.
+    verdict: super::Verdict,
     wait_for_probe: WaitForProbe,
     overtaking: Overtaking,
     schedule: Schedule,
@@ -161,6 +163,7 @@ impl HostedRank {
             on_new_ground: false,
             is_past_output: false,
             is_still_fenced: false,
+            verdict: Default::default(),
             wait_for_probe: WaitForProbe::default(),
             overtaking: Overtaking::default(),
             schedule: Schedule::new(cx.now),
@@ -378,8 +381,7 @@ impl HostedRank {
             RankEvent::UsedOutside => self.note_outside_use(),
             RankEvent::Captured { capture, image_len } => self.handle_capture(capture, image_len, cx),
             RankEvent::StillFenced => self.is_still_fenced = true,
-            RankEvent::Rooted(reason) => self.moving.note_roots(reason),
-            RankEvent::Reluctant(reason) => self.moving.note_reluctance(reason),
+            RankEvent::Judged(verdict) => self.verdict = verdict,
             RankEvent::WantsCheckpoint => {
                 // The rank waits for it, so the need must outlast whatever is in the way now.
                 self.need_checkpoint(crate::message::Pressure::Filling, cx);

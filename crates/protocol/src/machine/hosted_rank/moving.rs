@@ -7,7 +7,7 @@
 
 use super::{HostedRank, NO_ROOM, Stage};
 use crate::Time;
-use crate::machine::{Context, RankEvent, World};
+use crate::machine::{Context, RankEvent, Verdict, World};
 use crate::message::Pressure;
 use crate::roster::Proposal;
 use std::time::Duration;
@@ -22,10 +22,6 @@ pub struct Moving {
     /// The drain or move that it is getting ready for, and since when.
     order: Option<(u64, Time)>,
     step: Step,
-    /// Why the capture that is about to be reported could not be restored.
-    roots: Option<String>,
-    /// Why it might not be.
-    reluctance: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -67,14 +63,6 @@ impl Moving {
         }
         None
     }
-
-    pub fn note_roots(&mut self, reason: String) {
-        self.roots = Some(reason);
-    }
-
-    pub fn note_reluctance(&mut self, reason: String) {
-        self.reluctance = Some(reason);
-    }
 }
 
 impl HostedRank {
@@ -104,9 +92,9 @@ impl HostedRank {
     }
 
     /// Call once a capture has been pinned.
-    pub(super) fn hold_if_moving(&mut self, cx: &mut Context<impl World>) {
-        let risk = self.risk_of_unasked_move(cx);
-        match (&self.moving.step, self.moving.roots.take()) {
+    pub(super) fn hold_if_moving(&mut self, verdict: &Verdict, cx: &mut Context<impl World>) {
+        let risk = self.risk_of_unasked_move(verdict, cx);
+        match (&self.moving.step, verdict.roots()) {
             (Step::Staying | Step::Waiting | Step::Held { .. }, _) => {}
             (_, Some(roots)) => {
                 self.refuse_to_move(format!("could not be restored elsewhere, because it {roots}"), cx)
@@ -117,8 +105,9 @@ impl HostedRank {
         }
     }
 
-    fn risk_of_unasked_move(&mut self, cx: &Context<impl World>) -> Option<String> {
-        let (reluctance, moves) = (self.moving.reluctance.take(), &cx.roster.balance.moves);
+    fn risk_of_unasked_move(&self, verdict: &Verdict, cx: &Context<impl World>) -> Option<String> {
+        let reluctance = if let Verdict::Risky(reason) = verdict { Some(reason.clone()) } else { None };
+        let moves = &cx.roster.balance.moves;
         let to = *moves.get(&self.incarnation_id.rank)?;
         let ranks = moves.values().filter(|&&other| other == to).count() + cx.roster.ranks.on(to).count();
         let image_len = self.checkpoint_replicator.latest().map_or(0, |(_, manifest)| manifest.image_len);
