@@ -38,8 +38,8 @@ impl Drop for Sweeper {
 
 /// `regrow __sweep`: its stdin becomes ready when the daemon has gone.
 pub fn sweep() -> ! {
-    // A scheduler sends these to all of a job's processes, before it kills those that are left.
-    for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2] {
+    // These reach all of a job's processes without ending it. After those that do, the daemon clears its own store.
+    for signal in [libc::SIGHUP, libc::SIGUSR1, libc::SIGUSR2] {
         let _ = signal_hook::flag::register(signal, Default::default());
     }
     let (store, daemon) = (std::env::var_os(STORE).map(PathBuf::from), io::stdin());
