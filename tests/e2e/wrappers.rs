@@ -94,7 +94,10 @@ fn a_restored_script_goes_on_as_under_mpich_when_a_command_is_killed() {
 fn a_script_goes_on_as_under_mpich_when_its_program_dies_before_mpi_init() {
     assert_goes_on_as_under_mpich(run("-n 1", "early"), "early", Signal::SEGV);
     for how in ["early-peeking", "early-unwatched", "early-beside"] {
-        assert_goes_on_as_under_mpich(run("-n 1", how), how, Signal::KILL);
+        let mut job = run("-n 1", how);
+        // Before this line the script may have made no change, and the rank would rightly start afresh.
+        (how == "early-beside").then(|| job.wait_for_line("beside"));
+        assert_goes_on_as_under_mpich(job, how, Signal::KILL);
     }
 }
 
