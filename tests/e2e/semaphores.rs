@@ -121,10 +121,8 @@ fn known_issue_a_job_survives_a_failure_with_a_semaphore_that_was_made_with_ever
     assert!(job.finish().stdout.contains("count 0\n"));
 }
 
-/// A known issue. The kernel kills the rank in place of running the trap.
 #[test]
-#[should_panic(expected = "the program is blamed")]
-fn known_issue_the_program_is_not_blamed_if_it_blocks_every_signal_after_making_a_semaphore() {
+fn the_program_is_not_blamed_if_it_blocks_every_signal_after_making_a_semaphore() {
     let mut job = counting("masked-later", "1h");
     job.kill_rank(0).tell("again").tell("stop");
     job.wait("the job to end", |job| job.has_ended().then_some(()));

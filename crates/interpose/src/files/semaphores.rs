@@ -108,6 +108,11 @@ pub fn before_action(call: Syscall) {
     }
 }
 
+/// Those that no thread may begin to block now.
+pub fn signals_of_trap() -> u64 {
+    u64::from(IS_TRAPPING.load(Relaxed)) << (SIGSEGV - 1)
+}
+
 /// The kernel would then kill the rank in place of running the trap, and the program would be blamed.
 fn is_fault_blocked() -> bool {
     let mut mask = 0u64;

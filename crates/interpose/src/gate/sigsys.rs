@@ -59,7 +59,8 @@ pub fn pass_on(signal: c_int, info: &mut siginfo_t, context: &mut ucontext_t) {
 
 /// Deals with a call that would take `SIGSYS` from the gate. `make` gets the call as it has to be.
 pub fn keep_apart(call: Syscall, make: impl FnOnce(Syscall) -> Returned) -> Option<Returned> {
-    let without_bit = |set: u64| (set & BIT != 0).then_some(set & !BIT);
+    let bits = BIT | crate::files::semaphores::signals_of_trap();
+    let without_bit = |set: u64| (set & bits != 0).then_some(set & !bits);
     let at = match call.number {
         _ if OWNER.load(Relaxed) == 0 => return None,
         SYS_rt_sigaction if call.int(0) == SIGSYS => {
