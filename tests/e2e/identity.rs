@@ -147,3 +147,11 @@ fn a_kept_program_is_started_once_nobody_has_it_open_for_writing() {
     let scratch = tempfile::tempdir().unwrap();
     assert_eq!(showing("guard", line, &scratch).stop().stdout, "guarded\n".repeat(2));
 }
+
+#[test]
+fn a_page_that_was_guarded_is_so_after_a_restore() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut job = showing("guard", "exec", &scratch);
+    kill_after_first_line(&mut job);
+    assert_eq!(job.stop().stdout, "guarded\n".repeat(2));
+}

@@ -1,6 +1,7 @@
 /* Writes a line to a file from a stack that has 8 KiB left, and says whether the memory below that has changed.
  *
  *   coroutine  on a stack of makecontext's
+ *   unknown    on one that was not known to be small
  *   thread     at the end of a thread's
  *   handlers   in a signal's handler, and in another that interrupts it */
 #define _GNU_SOURCE
@@ -36,7 +37,10 @@ int main(int argc, char **argv) {
     log_line();
     memset(memory, 1, BELOW);
     stack_t small = {.ss_sp = stack, .ss_size = ROOM}, shown;
-    if (!strcmp(argv[1], "coroutine")) {
+    int is_unknown = !strcmp(argv[1], "unknown");
+    if (is_unknown || !strcmp(argv[1], "coroutine")) {
+        // Only the top of the stack is used.
+        if (is_unknown) small.ss_sp = (void *)((long)stack - (1 << 20)), small.ss_size += 1 << 20;
         ucontext_t caller, coroutine;
         getcontext(&coroutine);
         coroutine.uc_stack = small, coroutine.uc_link = &caller;

@@ -10,6 +10,19 @@ fn a_file_can_be_written_from_a_stack_that_has_eight_kib_left() {
 }
 
 #[test]
+fn the_main_threads_calls_keep_off_a_stack_whose_size_is_not_known() {
+    assert_eq!(
+        Job::run("-n 1", &Program::new("small_stacks.c", "unknown")).finish().stdout,
+        "0 bytes changed\n"
+    );
+}
+
+#[test]
+fn the_main_threads_calls_leave_nothing_deep_in_its_stack() {
+    assert_eq!(Job::run("-n 1", &Program::new("deep_leavings.c", "")).finish().stdout, "");
+}
+
+#[test]
 fn a_reduction_in_fortran_can_pass_an_internal_procedure() {
     assert_eq!(Job::run("-n 2", &Program::new("internal_op.f90", "")).finish().stdout, "sum 2.0\nsum 2.0\n");
 }

@@ -1,12 +1,16 @@
 //! A diverted call needs over 8 KiB of stack, which is all that a handler, a coroutine or a thread may have.
 //!
+//! What it leaves there also differs in replay, and programs send uninitialised arrays. So the recorded thread's calls move to
+//! a stack of Regrow's as soon as the registers are saved.
+//!
 //! A small stack for signals is replaced by a larger one of Regrow's. A call could not leave it for another, since the
-//! kernel would start the next handler at its top. Once a rank has made a small stack of any other kind, each of its
-//! diverted calls moves to a spare one as soon as the registers are saved.
+//! kernel would start the next handler at its top. Once a rank has made a small stack of any other kind, its other
+//! threads' calls move to spare ones.
 
 use crate::syscall::{Returned, Syscall, raw};
 use crate::threads;
 use libc::{SS_DISABLE, SS_ONSTACK, SYS_clone3, SYS_sigaltstack, stack_t, ucontext_t};
+use rustix::mm::{MprotectFlags, mprotect};
 use std::alloc::{Layout, alloc, dealloc};
 use std::arch::naked_asm;
 use std::cell::Cell;
@@ -20,6 +24,14 @@ const SPARE: Layout = Layout::new::<[u128; 1 << 16]>();
 const FOR_SIGNALS: Layout = Layout::new::<[u128; 2 * ROOMY / size_of::<u128>()]>();
 const NONE: stack_t = stack_t { ss_sp: null_mut(), ss_flags: SS_DISABLE, ss_size: 0 };
 
+/// The recorded thread's is as large as a main stack usually is, for the sake of handlers.
+const OWN_SIZE: usize = 8 << 20;
+const GUARD: usize = 1 << 20;
+
+static OWN: AtomicPtr<u8> = AtomicPtr::new(null_mut());
+/// It stays set if a handler leaves by `longjmp`. Calls are then made as another thread's are.
+static IS_OWN_IN_USE: AtomicBool = AtomicBool::new(false);
+static HAS_ANY_FOR_SIGNALS: AtomicBool = AtomicBool::new(false);
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 static SPARES: [AtomicPtr<u8>; 16] = [const { AtomicPtr::new(null_mut()) }; 16];
 
@@ -28,9 +40,15 @@ thread_local! {
     static REPLACED: Cell<(*mut u8, stack_t)> = const { Cell::new((null_mut(), NONE)) };
 }
 
-/// Runs `action` on a spare stack, unless this one will do.
+/// Runs `action` on a stack of Regrow's, unless this one will do.
 #[inline]
 pub fn elsewhere<T>(action: impl FnOnce() -> T) -> Option<T> {
+    if let Some(own) = threads::is_recorded_thread().then(take_own).flatten() {
+        // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
+        let result = unsafe { psm::on_stack(own, OWN_SIZE, action) };
+        IS_OWN_IN_USE.store(false, SeqCst);
+        return Some(result);
+    }
     let spare = HAS_ANY.load(Relaxed).then(take_spare)??;
     // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
     let result = unsafe { psm::on_stack(spare, SPARE.size(), action) };
@@ -41,14 +59,34 @@ pub fn elsewhere<T>(action: impl FnOnce() -> T) -> Option<T> {
     Some(result)
 }
 
+fn may_leave() -> bool {
+    let mut present = NONE;
+    if HAS_ANY_FOR_SIGNALS.load(Relaxed) {
+        raw(SYS_sigaltstack, [0, &raw mut present as usize, 0, 0]);
+    }
+    present.ss_flags & SS_ONSTACK == 0 && !threads::is_inside() && threads::is_rank()
+}
+
+#[inline(never)]
+fn take_own() -> Option<*mut u8> {
+    Some(OWN.load(Relaxed)).filter(|own| !own.is_null() && may_leave() && !IS_OWN_IN_USE.swap(true, SeqCst))
+}
+
+/// Call as the process becomes the rank.
+pub fn make_own() {
+    let layout = Layout::from_size_align(GUARD + OWN_SIZE, 4096).expect("it is small");
+    // SAFETY: the layout has a size, and its lowest pages are never used or freed.
+    unsafe {
+        let start = if OWN.load(Relaxed).is_null() { alloc(layout) } else { return };
+        if !start.is_null() && mprotect(start.cast(), GUARD, MprotectFlags::empty()).is_ok() {
+            OWN.store(start.add(GUARD), Relaxed);
+        }
+    }
+}
+
 #[inline(never)]
 fn take_spare() -> Option<*mut u8> {
-    if threads::is_inside() || !threads::is_rank() {
-        return None;
-    }
-    let mut present = NONE;
-    raw(SYS_sigaltstack, [0, &raw mut present as usize, 0, 0]);
-    (present.ss_flags & SS_ONSTACK == 0).then_some(())?;
+    may_leave().then_some(())?;
     // SAFETY: the layout has a size.
     let new = std::iter::once_with(|| unsafe { alloc(SPARE) });
     SPARES.iter().map(|slot| slot.swap(null_mut(), SeqCst)).chain(new).find(|spare| !spare.is_null())
@@ -57,6 +95,14 @@ fn take_spare() -> Option<*mut u8> {
 /// Comes before any diverted call. The result is the call's, if it has been made.
 pub fn before_call(call: &Syscall) -> Option<Returned> {
     const STACK_SIZE: usize = 6;
+    const MADV_GUARD_INSTALL: i32 = 102;
+    // No checkpoint holds such a guard. Older kernels refuse it too, so the C library goes on to `mprotect`.
+    if call.number == libc::SYS_madvise
+        && call.int(2) == MADV_GUARD_INSTALL
+        && (threads::is_rank() || crate::script::is_watched())
+    {
+        return Some(crate::syscall::failure(libc::EINVAL));
+    }
     if call.number == SYS_clone3
         && call.input::<[usize; 8]>(0).is_some_and(|it| {
             (1..ROOMY).contains(&it[STACK_SIZE]) && it[0] & libc::CLONE_THREAD as usize != 0
@@ -70,6 +116,7 @@ pub fn before_call(call: &Syscall) -> Option<Returned> {
 #[inline(never)]
 fn set_for_signals(call: &Syscall) -> Returned {
     let ((mut own, shown), asked, mut old) = (REPLACED.get(), call.input::<stack_t>(0), NONE);
+    HAS_ANY_FOR_SIGNALS.fetch_or(asked.is_some(), Relaxed);
     // With `SS_AUTODISARM` a handler may keep its stack for as long as it likes, so that is treated as a coroutine's.
     let small =
         asked.filter(|it| it.ss_flags & SS_DISABLE == 0 && (libc::MINSIGSTKSZ..ROOMY).contains(&it.ss_size));

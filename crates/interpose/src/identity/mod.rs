@@ -38,6 +38,7 @@ use crate::syscall::{Returned, Syscall};
 impl Session<'_> {
     /// Call as the process becomes the rank.
     pub(crate) fn learn_identity(&mut self) {
+        crate::gate::small_stacks::make_own();
         self.learn_ids();
         self.learn_home();
         tell_commands();
