@@ -51,6 +51,15 @@ fn arrays_that_an_assignment_has_allocated_and_pointers_to_components_are_right_
 }
 
 #[test]
+fn a_pointer_to_a_component_is_right_whatever_the_records_hold_and_however_few_they_are() {
+    let scratch = tempdir().unwrap();
+    for (source, said) in [("salinity.f90", "wrong 0\n"), ("few_cells.f90", "")] {
+        let path = build("gfortran", &repository().join("tests/programs").join(source), &scratch);
+        assert_eq!(Job::run("-n 2", &Program { path, args: String::new() }).finish().stdout, said.repeat(2));
+    }
+}
+
+#[test]
 fn a_section_of_components_from_flang_outlasts_the_call() {
     assert_right("flang-new-19", &COMPONENTS);
 }

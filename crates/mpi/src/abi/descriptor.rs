@@ -79,8 +79,7 @@ impl Array<'_> {
         // SAFETY: in each layout, three words for each dimension begin there.
         let dimensions = unsafe { std::slice::from_raw_parts(words.add(first).cast(), rank) };
         if let Layout::Gfortran { span } = &mut layout {
-            // SAFETY: the caller's promise.
-            *span = unsafe { true_span(base, element_len as isize, *span, dimensions) };
+            *span = true_span(base, element_len as isize, *span, dimensions);
         }
         Some(Self { base, element_len, layout, dimensions })
     }

@@ -11,20 +11,15 @@ use crate::error::end_job;
 const PAGE: usize = 4096;
 /// The C library keeps a block's size in the word before it, with flags in the low bits.
 const FLAGS: usize = 7;
+const FOLLOWS_USED: usize = 1;
 const HAS_OWN_MAPPING: usize = 2;
 const BLOCK_ALIGNMENT: usize = 16;
 const SMALLEST_BLOCK: usize = 32;
+/// So many blocks beyond an array must follow each other, before its own data is ruled out as their sizes.
+const PROOF: usize = 8;
 
 /// `dimensions` has each one's stride and bounds.
-///
-/// # Safety
-/// `base` is the address of an array's first element.
-pub unsafe fn true_span(
-    base: *mut u8,
-    element_len: isize,
-    stated: isize,
-    dimensions: &[[isize; 3]],
-) -> isize {
+pub fn true_span(base: *mut u8, element_len: isize, stated: isize, dimensions: &[[isize; 3]]) -> isize {
     if stated <= element_len {
         return element_len;
     }
@@ -34,12 +29,14 @@ pub unsafe fn true_span(
         last += stride * (upper - lower);
         count *= (upper - lower + 1).max(0);
     }
-    let distance = last.checked_mul(stated).filter(|&it| count > 1 && is_mapped(base.wrapping_offset(it)));
-    let Some(distance) = distance else { return element_len };
-    // SAFETY: the caller's promise.
-    match is_dense.then(|| unsafe { block_made_for(base, (count * element_len) as usize) }).flatten() {
+    if !last.checked_mul(stated).is_some_and(|it| count > 1 && is_mapped(base.wrapping_offset(it))) {
+        return element_len;
+    }
+    let [whole, of_records] = [element_len, stated].map(|span| count.saturating_mul(span) as usize);
+    match is_dense.then(|| block_made_for(base, whole, of_records)).flatten() {
         None => stated,
-        Some(room) if (distance + element_len) as usize > room => element_len,
+        Some(_) if super::compilers::are_all_12() => stated,
+        Some(room) if of_records > room => element_len,
         Some(_) => end_job(
             ERR_BUFFER,
             "The program passed mpi_f08 an array whose descriptor gfortran may have left incomplete. If an assignment \
@@ -50,22 +47,42 @@ pub unsafe fn true_span(
 
 /// The room in the block at `base`, if `malloc` has made one there for `len` bytes.
 ///
-/// # Safety
-/// `base` is the address of an array's first element.
-unsafe fn block_made_for(base: *mut u8, len: usize) -> Option<usize> {
-    let header = base.cast::<usize>().wrapping_sub(1);
-    if !base.addr().is_multiple_of(BLOCK_ALIGNMENT) || !is_mapped(header.cast()) {
-        return None;
-    }
-    // SAFETY: it is aligned and mapped.
-    let word = unsafe { header.read_volatile() };
-    let (overhead, rounding) = if word & HAS_OWN_MAPPING != 0 && base.addr() % PAGE == 16 {
-        (16, PAGE)
-    } else {
-        (8, SMALLEST_BLOCK)
+/// The word before a component is the program's, and may be any number. So may the next `doubtful` bytes. But only a true size
+/// leads from block to block beyond those, or to the end of the heap.
+fn block_made_for(base: *mut u8, len: usize, doubtful: usize) -> Option<usize> {
+    let header = |at: usize| {
+        let word = word_at(base.wrapping_add(at).cast::<usize>().wrapping_sub(1))?;
+        let size = word & !FLAGS;
+        (size >= SMALLEST_BLOCK && size.is_multiple_of(BLOCK_ALIGNMENT)).then_some((size, word & FLAGS))
     };
-    let room = (word & !FLAGS).checked_sub(overhead)?;
-    (len..len + rounding + overhead).contains(&room).then_some(room)
+    let (size, flags) = base.addr().is_multiple_of(BLOCK_ALIGNMENT).then(|| header(0))??;
+    let needed = (len + 8).next_multiple_of(BLOCK_ALIGNMENT).max(SMALLEST_BLOCK);
+    if flags & HAS_OWN_MAPPING != 0 {
+        let is_true = flags == HAS_OWN_MAPPING
+            && base.addr() % PAGE == 16
+            && size == (needed + 8).next_multiple_of(PAGE);
+        return is_true.then_some(size - 16);
+    }
+    ((needed..needed + SMALLEST_BLOCK).contains(&size) && header(size)?.1 & FOLLOWS_USED != 0)
+        .then_some(())?;
+    let (mut at, mut beyond) = (size, 0);
+    while beyond < PROOF {
+        at = at.checked_add(header(at).filter(|it| it.1 & HAS_OWN_MAPPING == 0)?.0)?;
+        beyond += usize::from(at > doubtful);
+        let end = base.wrapping_add(at - 16);
+        if end.addr().is_multiple_of(PAGE) && is_mapped(end.wrapping_sub(1)) && header(at).is_none() {
+            break;
+        }
+    }
+    Some(size - 8)
+}
+
+fn word_at(address: *const usize) -> Option<usize> {
+    // SAFETY: the kernel reads the word, and then refuses the first argument. It is read here only if it could be there.
+    unsafe {
+        libc::syscall(libc::SYS_rt_sigprocmask, -1, address, 0usize, 8usize);
+        (!address.is_null() && *libc::__errno_location() == libc::EINVAL).then(|| address.read_volatile())
+    }
 }
 
 fn is_mapped(address: *mut u8) -> bool {
@@ -107,6 +124,17 @@ mod tests {
     #[should_panic(expected = "the unset span was believed")]
     fn known_issue_a_section_of_an_allocated_array_has_whole_elements_whatever_its_span_says() {
         assert_eq!(span_of(8000, 8, 16, [2, 1, 4]), 8, "the unset span was believed");
+    }
+
+    #[test]
+    fn a_pointer_keeps_its_span_whatever_the_component_before_it_holds() {
+        for (count, step) in [(2, 0), (3, 1), (10, 0), (10, 1), (10, 16), (11, 0), (40, 0)] {
+            for first in 0..2000 {
+                let mut cells = Vec::from_iter((0..count).map(|at| [1, first + step * at, 35, 9]));
+                let salt = cells.as_mut_ptr().cast::<u8>().wrapping_add(16);
+                assert_eq!(true_span(salt, 8, 32, &[[1, 1, count]]), 32, "{count} cells from {first}");
+            }
+        }
     }
 
     #[test]
