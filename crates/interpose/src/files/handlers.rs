@@ -47,6 +47,8 @@ fn is_transient(call: Syscall) -> Option<bool> {
         _ if children::pipes::is_vector_for_logs(call) => Some(false),
         _ if !route::takes_descriptor(call) || !concerns_us(call) => None,
         (SYS_getcwd | SYS_fstat | SYS_fstatfs | SYS_ioctl | SYS_pread64 | SYS_preadv, _) => None,
+        // A reserved number is none of the program's. A restore's own files get those if the program has all that are lower.
+        (SYS_close, _) if !is_listed(call.int(0)) => None,
         (SYS_fsync | SYS_fdatasync, _) => None,
         (SYS_fcntl, _) if matches!(call.int(1), F_GETFD | F_SETFD | F_GETFL) => None,
         (SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate, _) => Some(true),
