@@ -155,3 +155,29 @@ fn a_page_that_was_guarded_is_so_after_a_restore() {
     kill_after_first_line(&mut job);
     assert_eq!(job.stop().stdout, "guarded\n".repeat(2));
 }
+
+#[test]
+fn a_rank_that_has_over_a_thousand_files_open_is_restored() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut job = showing("files", "ulimit -S -n 2048; exec", &scratch);
+    job.wait_for_line("120 found").stop_with_archive();
+    job.resume("");
+    assert_eq!(job.stop().read("station"), "xx");
+}
+
+#[test]
+fn a_moved_rank_is_given_the_interfaces_again_that_it_has_printed() {
+    let wrapper = format!("exec {} interfaces", Program::new("own_names.c", "").path.display());
+    let options = format!("{SPARE} --checkpoint-every 1h");
+    assert_says_after(":", &options, &wrapper, "", "lose b; finish", &["lo 127.0.0.1", "exit 0"]);
+}
+
+#[test]
+fn a_restored_script_knows_itself_by_its_first_id() {
+    let scratch = tempfile::tempdir().unwrap();
+    let line = r#"exec perl -e '$first = "$$"; $SIG{USR1} = sub { print "signalled\n" }; system @ARGV;
+        kill USR1, $$ if $$ == $first && -d "/proc/$$/fd"'"#;
+    let mut job = showing("guard", line, &scratch);
+    kill_after_first_line(&mut job);
+    assert_eq!(job.stop().stdout, "guarded\nguarded\nsignalled\n");
+}

@@ -1,8 +1,10 @@
 /* Uses a name of its own in the way that its argument says. */
 #define _GNU_SOURCE
 #include "testing.h"
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <sched.h>
 #include <sys/stat.h>
@@ -36,6 +38,14 @@ int main(int argc, char **argv) {
         long len = read(open(argv[0], O_RDONLY), own, sizeof own);
         REQUIRE(read(open("/proc/self/exe", O_RDONLY), shown, sizeof shown) == len && !memcmp(shown, own, len), "/proc/self/exe has other bytes");
         REQUIRE(!stat("/proc/self/exe", &status) && status.st_size == len, "/proc/self/exe has another length");
+        REQUIRE(realpath("/proc/self/exe", shown) && !strcmp(shown, realpath(argv[0], own)), "/proc/self/exe leads elsewhere");
+    } else if (!strcmp(argv[1], "interfaces")) {
+        struct ifaddrs *all;
+        REQUIRE(!getifaddrs(&all), "it has no interfaces");
+        for (struct ifaddrs *it = all; it; it = it->ifa_next)
+            if (it->ifa_addr && it->ifa_addr->sa_family == AF_INET)
+                printf("%s %s\n", it->ifa_name, inet_ntoa(((struct sockaddr_in *)it->ifa_addr)->sin_addr));
+        freeifaddrs(all), fflush(stdout), await_go();
     } else if (!strcmp(argv[1], "cpu")) {
         cpu_set_t cpus;
         await_go();

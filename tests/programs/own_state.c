@@ -19,6 +19,10 @@ static __attribute__((noinline)) long use_stack(long len) {
 static void show(const char *what, int is_late) {
     if (!strcmp(what, "random")) {
         printf("%lx %lx\n", ((long *)getauxval(AT_RANDOM))[0], ((long *)getauxval(AT_RANDOM))[1]);
+    } else if (!strcmp(what, "files")) {
+        static FILE *last;
+        for (int at = 0; at < 1100 && !is_late; at++) last = fopen("station", "a");
+        printf("%d %s\n", fputc('x', last) + fflush(last), realpath("/proc/self/cwd", NULL) ? "found" : "lost");
     } else if (!strcmp(what, "guard")) {
         printf("%s\n", mincore(guarded, 1, (void *)guarded) ? "guarded" : "open");
     } else {
@@ -43,7 +47,7 @@ int main(int argc, char **argv) {
     guarded = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (madvise(guarded, 4096, GUARD_INSTALL)) mprotect(guarded, 4096, PROT_NONE);
     pthread_create(&thread, NULL, idle, NULL);
-    start(&argc, &argv, 1, "random|guard|stack");
+    start(&argc, &argv, 1, "random|files|guard|stack");
     show(argv[1], 0);
     while (!is_told("stop")) usleep(5000);
     show(argv[1], 1);

@@ -110,7 +110,7 @@ pub fn translate_group(call: Syscall) -> Option<Returned> {
 
 #[unsafe(no_mangle)]
 pub extern "C" fn getpid() -> libc::pid_t {
-    if threads::is_rank() { PID.load(Relaxed) } else { real_pid() }
+    if threads::is_rank() { PID.load(Relaxed) } else { super::script::shown_pid() }
 }
 
 #[unsafe(no_mangle)]

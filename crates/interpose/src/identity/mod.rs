@@ -13,6 +13,8 @@
 //! | the ids of the process, its parent, group, session and threads | the first ones | `ids` |
 //! | the same in `/proc` | the first ones | `procfs` |
 //! | the rank's id, to its commands | the first one | `commands` |
+//! | the id of a restored script, to itself | the first one | `script` |
+//! | the network's interfaces | the present ones, with a receipt | `interfaces` |
 //! | clocks, and each thread's processor time | they go on from where they were | `time` |
 //! | device and inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
 //! | the environment, the umask, soft limits and addresses | the first ones | the image, or the daemon |
@@ -25,8 +27,10 @@ pub mod cpus;
 mod executable;
 mod home;
 mod ids;
+mod interfaces;
 mod listing;
 mod procfs;
+pub mod script;
 
 pub use commands::watch;
 pub use ids::*;
@@ -58,6 +62,7 @@ pub fn tell_commands() {
 #[inline(never)]
 pub fn answer(call: Syscall) -> Option<Returned> {
     match call.number {
+        _ if let Some(result) = script::translate(call) => Some(result),
         libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => cpus::answer(call),
         libc::SYS_clone | libc::SYS_clone3 | libc::SYS_fork | libc::SYS_vfork => commands::spare_first_ids(),
         libc::SYS_fcntl => set_owner(call),

@@ -20,6 +20,11 @@ pub fn in_own_proc(path: &[u8]) -> Option<&[u8]> {
     id_in(path, b"/proc/").filter(|&(pid, _)| pid == PID.load(Relaxed)).map(|(_, rest)| rest)
 }
 
+/// `/proc/PID` is a directory, but `/proc/self` is a link to that.
+fn past_link(rest: &[u8]) -> &[u8] {
+    if rest.is_empty() { b"/." } else { rest }
+}
+
 /// The path that the kernel knows, with its NUL, if `path` has the id of the rank or of one of its threads.
 pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
     // Each thread has a hidden directory beside the process's, of which these two files describe the whole process.
@@ -29,9 +34,9 @@ pub fn real_path(path: &[u8]) -> Option<Vec<u8>> {
     {
         let is_of_all = tid == threads::real_pid() || rest == b"/stat" || rest.starts_with(b"/task");
         let task = if is_of_all { String::new() } else { format!("/task/{tid}") };
-        return Some([b"/proc/self", task.as_bytes(), rest, b"\0"].concat());
+        return Some([b"/proc/self", task.as_bytes(), past_link(rest), b"\0"].concat());
     }
-    let rest = in_own_proc(path).or_else(|| path.strip_prefix(b"/proc/self"))?;
+    let rest = in_own_proc(path).map(past_link).or_else(|| path.strip_prefix(b"/proc/self"))?;
     let real = match id_in(rest, b"/task/") {
         Some((tid, rest)) => [format!("/proc/self/task/{}", meant_thread(tid)).as_bytes(), rest].concat(),
         None => [b"/proc/self", rest].concat(),

@@ -344,12 +344,14 @@ fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Opti
         leaves_out_children: true,
         ..Options::default()
     };
+    let pid = crate::identity::script::shown_pid();
     match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
         Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),
         Err(error) => refusal(&error.to_string()),
         Ok(Captured::Restored) => {
             // Its descriptor did not come back.
             std::mem::forget(file);
+            crate::identity::script::keep_pid(pid);
             board().set_former_ids(&[ids, others].concat());
             LOST_CHILDREN.iter().zip(others).for_each(|(lost, &pid)| lost.store(pid as i32, Relaxed));
             die_with_parent();

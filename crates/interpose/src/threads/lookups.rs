@@ -18,7 +18,7 @@ pub fn interrupt(handler: impl FnOnce()) {
     with(false, handler);
 }
 
-fn with<T>(is_lookup: bool, action: impl FnOnce() -> T) -> T {
+pub fn with<T>(is_lookup: bool, action: impl FnOnce() -> T) -> T {
     let before = IS_UNDER_WAY.replace(is_lookup);
     let result = action();
     IS_UNDER_WAY.set(before);

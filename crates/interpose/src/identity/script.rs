@@ -1,0 +1,37 @@
+//! A restored process of the script goes on knowing itself by its first id.
+
+use super::ids::arguments_with_ids;
+use super::procfs::id_in;
+use crate::route;
+use crate::syscall::{Returned, Syscall};
+use crate::threads::real_pid;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+static FIRST: AtomicI32 = AtomicI32::new(0);
+/// Zero until it has been restored. Its children have other ids.
+static RESTORED: AtomicI32 = AtomicI32::new(0);
+
+/// Call in the restored process, with what [`shown_pid`] gave before its capture.
+pub fn keep_pid(first: i32) {
+    FIRST.store(first, Relaxed);
+    RESTORED.store(real_pid(), Relaxed);
+}
+
+pub fn shown_pid() -> i32 {
+    let real = real_pid();
+    if real == RESTORED.load(Relaxed) { FIRST.load(Relaxed) } else { real }
+}
+
+/// Makes a call that has the first id.
+#[inline(never)]
+pub fn translate(call: Syscall) -> Option<Returned> {
+    let (first, real) = (FIRST.load(Relaxed), RESTORED.load(Relaxed));
+    (first != real && real == real_pid()).then_some(())?;
+    let Some(place) = route::place_of(call) else {
+        let at = arguments_with_ids(call).find(|&at| call.int(at) == first)?;
+        return Some(route::make(call.with(at, real as usize)));
+    };
+    let (_, rest) = id_in(call.path(place.argument), b"/proc/").filter(|it| it.0 == first)?;
+    let path = [format!("/proc/{real}").as_bytes(), rest, b"\0"].concat();
+    Some(route::make(call.with(place.argument, path.as_ptr() as usize)))
+}
