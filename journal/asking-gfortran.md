@@ -12,3 +12,5 @@ A descriptor does not say whether its array is [a copy that ends with the call](
 | **Mend each line's calls,** found by `-fverbose-asm` in a second compilation | Chosen. It was right with 13.4 and 15.3 at `-O0`, at `-O3 -g` and with `-flto` |
 
 The dumps have no promised format. What is not recognized is left to the library's own checks.
+
+An independent test found that CMake did not recognize a wrapped linker in the output of `-v`, and that the dumps' random path was in `compiler_options()`. A command that only links is not wrapped, and the path is a descriptor's.

@@ -38,6 +38,9 @@ int main(int argc, char **argv) {
         long len = read(open(argv[0], O_RDONLY), own, sizeof own);
         REQUIRE(read(open("/proc/self/exe", O_RDONLY), shown, sizeof shown) == len && !memcmp(shown, own, len), "/proc/self/exe has other bytes");
         REQUIRE(!stat("/proc/self/exe", &status) && status.st_size == len, "/proc/self/exe has another length");
+        struct stat of_open;
+        REQUIRE(!fstat(open("/proc/self/exe", O_RDONLY), &of_open) && of_open.st_ino == status.st_ino && of_open.st_size == len
+                && !memcmp(&of_open.st_mtim, &status.st_mtim, sizeof status.st_mtim), "/proc/self/exe is another file when open");
         REQUIRE(realpath("/proc/self/exe", shown) && !strcmp(shown, realpath(argv[0], own)), "/proc/self/exe leads elsewhere");
     } else if (!strcmp(argv[1], "interfaces")) {
         struct ifaddrs *all;

@@ -7,6 +7,9 @@ use regrow_code::Alteration;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use std::mem::offset_of;
 use std::os::fd::{IntoRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+static HAS_OPENED: AtomicBool = AtomicBool::new(false);
 
 fn is_named(call: Syscall) -> bool {
     route::place_of(call).is_some_and(|place| code::is_kept_executable(call.path(place.argument)))
@@ -26,6 +29,7 @@ fn open_kept() -> rustix::io::Result<(OwnedFd, Alteration)> {
 pub fn open(call: Syscall) -> Option<Returned> {
     let flags = files::flags_of(call, route::place_of(call)?)?;
     (flags & (O_ACCMODE | O_PATH | O_DIRECTORY | O_NOFOLLOW) == 0 && is_named(call)).then_some(())?;
+    HAS_OPENED.store(true, Relaxed);
     let _lifted = crate::lift_limits();
     let flags = if flags & O_CLOEXEC == 0 { MemfdFlags::empty() } else { MemfdFlags::CLOEXEC };
     let copy = rustix::fs::memfd_create([super::home::COPY_OF, b"exe"].concat(), flags).and_then(|copy| {
@@ -37,6 +41,21 @@ pub fn open(call: Syscall) -> Option<Returned> {
         rustix::fs::seek(&copy, rustix::fs::SeekFrom::Start(0)).map(|_| copy)
     });
     Some(copy.map_or_else(|errno| failure(errno.raw_os_error()), |copy| copy.into_raw_fd().into()))
+}
+
+/// An open one has the status that its path has, and not that of a new file in memory.
+#[inline(never)]
+pub fn examine(call: Syscall) -> Option<Returned> {
+    let by_path = match call.number {
+        _ if !HAS_OPENED.load(Relaxed) => return None,
+        libc::SYS_fstat => Syscall { number: libc::SYS_newfstatat, ..call }.with(2, call.args[1]).with(3, 0),
+        libc::SYS_newfstatat if call.path(1).is_empty() => call.with(3, 0),
+        libc::SYS_statx if call.path(1).is_empty() => call.with(2, 0),
+        _ => return None,
+    };
+    (files::path_of(call.int(0)) == [b"/memfd:", super::home::COPY_OF, b"exe (deleted)"].concat()).then(
+        || route::make(by_path.with(0, libc::AT_FDCWD as usize).with(1, c"/proc/self/exe".as_ptr() as usize)),
+    )
 }
 
 /// Comes after a call that may ask for its length. `result` is the call's, if that has been made.

@@ -70,6 +70,7 @@ pub fn answer(call: Syscall) -> Option<Returned> {
         libc::SYS_sendto => addresses::reach(call, 4),
         _ => home::open(call)
             .or_else(|| executable::open(call))
+            .or_else(|| executable::examine(call))
             .or_else(|| procfs::read_link(call))
             .or_else(|| procfs::list_threads(call))
             .or_else(|| commands::answer(call)),

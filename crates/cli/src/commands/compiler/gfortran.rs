@@ -6,8 +6,9 @@ use crate::launch::installation::Installation;
 use crate::words::{Result, refusal};
 use std::ffi::OsString;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub const COMMAND: &str = "__gfortran";
@@ -30,7 +31,13 @@ pub fn step(mut words: Vec<OsString>) -> Result<i32> {
         return Err(failed(Command::new(&program).args(words.iter().skip(1)).exec()));
     };
     let scratch = tempfile::tempdir().or_else(|_| tempfile::tempdir_in(".")).map_err(failed)?;
-    let file = |name| scratch.path().join(name);
+    // Programs can show their compiler's options, so those must be the same in every build. The copy is inherited.
+    let directory = std::fs::File::open(&scratch)
+        .and_then(|it| Ok(rustix::io::fcntl_dupfd_cloexec(it, 99)?))
+        .map_err(failed)?;
+    rustix::io::fcntl_setfd(&directory, rustix::io::FdFlags::empty())
+        .map_err(|errno| failed(errno.into()))?;
+    let file = |name| PathBuf::from(format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()));
     let output = std::mem::replace(&mut words[at], file("assembly").into());
     let compile = |flags: &[String]| {
         let status = Command::new(&program).args(&words[1..]).args(flags).status().map_err(failed)?;

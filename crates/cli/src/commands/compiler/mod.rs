@@ -109,7 +109,8 @@ fn plan(
     let command = |links: bool| [&compiler[..], &compile, &own, if links { &link } else { &[] }].concat();
     let Some(question) = question else {
         let mut command = command(has_input && !stops_early);
-        if is_gfortran(&compiler) && has_input {
+        // CMake finds Fortran's libraries in the linker's line from `-v`, which must begin with the linker.
+        if is_gfortran(&compiler) && own.iter().any(|arg| may_name_fortran(arg)) {
             let wrapper = format!("{},{}", installation.executable.display(), gfortran::COMMAND);
             command.splice(compiler.len()..compiler.len(), ["-wrapper".to_owned(), wrapper]);
         }
@@ -136,6 +137,12 @@ fn refuses_mismatches(compiler: &[String]) -> bool {
         String::from_utf8_lossy(&output.stdout).trim().split('.').next()?.parse().ok()
     };
     is_gfortran(compiler) && version().is_none_or(|major| major >= 10)
+}
+
+fn may_name_fortran(arg: &str) -> bool {
+    arg.starts_with("-x")
+        || arg.starts_with('@')
+        || arg.rsplit_once('.').is_some_and(|it| it.1.starts_with(['f', 'F']))
 }
 
 fn is_gfortran(compiler: &[String]) -> bool {
@@ -178,6 +185,16 @@ mod tests {
         );
         assert_eq!(planned(Language::C, "-c a.c -cc=clang"), "run clang -I/p/include -c a.c");
         assert_eq!(planned(Language::C, "-v"), "run cc -I/p/include -v");
+    }
+
+    #[test]
+    fn gfortrans_steps_are_wrapped_unless_it_only_links() {
+        let is_wrapped =
+            |line| planned(Language::Fortran, &format!("-fc=gfortran {line}")).contains("-wrapper");
+        assert_eq!(
+            ["-c a.F90", "-x f95 a", "@words", "-v a.f90.o -o a"].map(is_wrapped),
+            [true, true, true, false]
+        );
     }
 
     #[test]
