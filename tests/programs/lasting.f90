@@ -22,6 +22,8 @@ contains
     integer, allocatable :: wet(:)
     type(cell) :: cells(4)
     type(MPI_Request) :: request
+    call MPI_Igather([integer ::], 0, MPI_INTEGER, got, 0, MPI_INTEGER, 0, MPI_COMM_SELF, request)
+    call MPI_Wait(request, MPI_STATUS_IGNORE)
     wet = pack(field, field > 0)
     if (MPI_SUBARRAYS_SUPPORTED) call MPI_Irecv(cells%salt, 4, MPI_INTEGER, 0, 1, MPI_COMM_SELF, request)
     call MPI_Irecv(counted_from_zero(), 4, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request)

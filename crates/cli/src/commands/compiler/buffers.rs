@@ -101,7 +101,8 @@ impl<'a> Function<'a> {
     }
 
     fn argument(&self, descriptor: &str) -> Argument {
-        if descriptor.starts_with("atmp.") {
+        let is_empty = self.values(descriptor, "dim[0].ubound") == ["-1"];
+        if descriptor.starts_with("atmp.") && !is_empty {
             let is_pointer = self.values(descriptor, "data") == ["0B"] && !self.freed.contains(descriptor);
             return if is_pointer { Argument::Returned } else { Argument::Copy };
         }

@@ -32,7 +32,7 @@ pub fn step(mut words: Vec<OsString>) -> Result<i32> {
     };
     let scratch = tempfile::tempdir().or_else(|_| tempfile::tempdir_in(".")).map_err(failed)?;
     // Programs can show their compiler's options, so those must be the same in every build. The copy is inherited.
-    let directory = std::fs::File::open(&scratch)
+    let directory = regrow_nfs::open(&scratch)
         .and_then(|it| Ok(rustix::io::fcntl_dupfd_cloexec(it, 99)?))
         .map_err(failed)?;
     rustix::io::fcntl_setfd(&directory, rustix::io::FdFlags::empty())
