@@ -449,6 +449,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A few of thousands of ranks could not start](bugs/kept-program-is-busy.md) | a kept copy was still open for writing |
 | [A restarted rank lost settings of its process](bugs/restart-loses-settings.md) | `taskset`, `mlockall`, its CPU's number and `AT_RANDOM` |
 | [AddressSanitizer did not start](bugs/address-sanitizer-does-not-start.md) | it wants to be the first library |
+| [`mpi_f08` sent other components from a pointer](bugs/f08-drops-a-pointers-span.md) | a component was taken for the size of a block |
+| [A thousand open files halted every restore](bugs/thousand-open-files-halt-every-restore.md) | Regrow's own `close` was taken for a handler's |
+| [`realpath` failed under `/proc/self`](bugs/realpath-of-proc-self-fails.md) | `/proc/PID` was a link to itself |
+| [A restored wrapper had another id](bugs/restored-wrapper-has-another-pid.md) | only the rank kept its own |
+| [The list of interfaces was not recorded](bugs/list-of-interfaces-is-not-recorded.md) | the C library asks through a socket |
 | [`PMPI_` calls from `mpi_f08` gave zeroes](bugs/f08-pmpi-calls-give-wrong-answers.md) | the modules lacked names |
 | [A copy of a job wrote into the original](bugs/copy-writes-into-the-original.md) | the working directory was not among a rank's open files |
 | [A restored backup never resumed](bugs/restored-backup-never-resumes.md) | its ranks looked for the old working directory |

@@ -21,6 +21,8 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Packets that are played back, and metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.
+- A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
+- A pointer into two or three small records, which needs gfortran 13 or later.
 - A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
 - A synchronous send to oneself that tests as incomplete after a recovery. It has shown only by chance.

@@ -37,7 +37,7 @@ The tester also counted in semaphores from two threads through kills, a lost mac
 - One failure halts the job if replay comes to a use of a semaphore that still has a name, as those of Python's `spawn` and `forkserver` do, or to a child that had one.
 - So does a failure between `sem_open` and `sem_unlink`, or on a kernel that grants no leases.
 - As with a scratch file, the lease does not show a process that has looked the name up before the `unlink`, and is held up inside that `open` until after the lease. Nor does it show another process's descriptor of `O_PATH`.
-- A failure halts the job if replay opens a semaphore with `SIGSEGV` blocked. If only the thread that uses it blocks that, or does so later, the job ends with 139 in place of the halt.
+- A failure halts the job if replay opens a semaphore with `SIGSEGV` blocked. If only the thread that uses it had blocked that, the job ends with 139 in place of the halt. While replay has such a page, no thread can begin to block it.
 
 ## Cost
 
@@ -46,7 +46,7 @@ Receipts of `sem_unlink` and `sem_close` have changed, and an image has a new ki
 
 ## Test
 
-`semaphores::`, of which six are expected to fail. In those, a descriptor with `O_PATH` stands for an `open` that is held up, and a seccomp filter for a kernel without leases. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.
+`semaphores::`, of which some are expected to fail. In those, a descriptor with `O_PATH` stands for an `open` that is held up, and a seccomp filter for a kernel without leases. Those that survive a failure or a stop with a semaphore of the rank's own failed without the fix. The tester's programs with a lock and with `tqdm` now survive.
 `a_program_that_blocks_every_signal_is_not_blamed_for_a_semaphores_halt` and the test after it failed without the tester's fixes. The inode numbers have only a unit test, in `table.rs`, and were checked by hand with a new mount of `/dev/shm`.
 
 A second independent tester counted in nameless semaphores and made new ones through kills and resumes, some with a new `/dev/shm`, and every count was right.
