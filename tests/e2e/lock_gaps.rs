@@ -38,6 +38,17 @@ fn a_script_does_not_overwrite_what_an_outsider_wrote_during_a_recovery() {
 }
 
 #[test]
+fn a_script_does_not_overwrite_an_old_file_that_an_outsider_moved_in_during_a_recovery() {
+    let mut job = guarded("");
+    fs::write(job.path("draft"), "o").unwrap();
+    fs::File::open(job.path("draft")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    fs::rename(job.pause_rank(0).path("draft"), job.path("count")).unwrap();
+    job.kill_rank(0).tell("stop");
+    assert_eq!(job.assert_halts(&["holding a lock on", "/count", "no rank"]).read("count"), "o");
+}
+
+#[test]
 fn a_lock_that_only_the_script_had_leaves_a_doubt_after_a_resume() {
     let mut job = guarded("--env ALONE=1");
     job.stop_with_archive();
@@ -94,5 +105,6 @@ fn known_issue_a_script_does_not_overwrite_an_outsiders_update_that_has_an_old_t
     update_from_outside(&mut job);
     fs::File::open(job.path("count")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     job.resume("");
-    assert!(job.stop().read("count").contains('o'), "the outsider's update is lost");
+    let outcome = job.stop_with_doubt("/count, and a process that is no rank has changed that since");
+    assert!(outcome.read("count").contains('o'), "the outsider's update is lost");
 }

@@ -28,6 +28,8 @@ use std::time::Duration;
 
 /// What claims call a file's times, among its attributes.
 pub const TIMES: &[u8] = b"times";
+/// Likewise all its other attributes, each of which has a range.
+pub const ATTRIBUTES: &[u8] = b"attributes";
 /// How long a rival that failed too is given to find out what it had done.
 const PATIENCE: (u32, Duration) = (40, Duration::from_millis(50));
 
@@ -73,7 +75,10 @@ impl Edit {
         let (file, status) = (Location::of(opened.as_fd())?, rustix::fs::fstat(&opened)?);
         let (size, is_regular) = (status.st_size as u64, status.st_mode & S_IFMT == S_IFREG);
         let bytes = |range| Claim { key: file.key(), range, action: Action::Write };
-        let attribute = |name: &[u8]| Claim::whole(key(&(file.id, name)), Action::Write);
+        let attribute = |name: &[u8]| {
+            let place = key(&name) / 2;
+            Claim { key: key(&(file.id, ATTRIBUTES)), range: place..place + 1, action: Action::Write }
+        };
         let [_, second, start, len, ..] = call.args.map(|argument| argument as u64);
         let (end, mode) = (start.saturating_add(len), call.int(1) & !FALLOC_FL_KEEP_SIZE);
         let (claim, witness, is_void) = match call.number {
@@ -89,7 +94,9 @@ impl Edit {
                 let value = rustix::fs::getxattr(proc_path(opened.as_raw_fd()), call.path(1), &mut [0; 0]);
                 (attribute(call.path(1)), value.is_ok().into(), false)
             }
-            SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => (attribute(TIMES), 0, false),
+            SYS_utime | SYS_utimes | SYS_utimensat | SYS_futimesat => {
+                (Claim::whole(key(&(file.id, TIMES)), Action::Write), 0, false)
+            }
             _ => (attribute(b"owner and mode"), 0, false),
         };
         Ok(Edit { file, claim, witness, is_void })

@@ -469,6 +469,14 @@ impl Log {
         Ok(self.has_entry(|rank| rank != self.rank, 0, removes)? == Some(true))
     }
 
+    pub(super) fn may_have_removed_a_name(&self, since: Tick) -> Result<bool> {
+        let any = [Claim::whole(EVERYTHING, Action::Write)];
+        let removes =
+            |entry: &Entry| entry.overlapping(&any, since).any(|it| it.action == Action::RemoveName);
+        Ok(self.open_rivals(&any)?.iter().any(|it| it.action == Action::RemoveName)
+            || self.has_entry(|_| true, since, removes)? != Some(false))
+    }
+
     /// Whether another rank or a child may have made or removed a name in the directory of `name`, since that tick and time.
     pub(super) fn has_changed_names(&self, name: Claim, since: Tick, time: Duration) -> Result<bool> {
         let (any, is_of_name) = ([Claim { key: EVERYTHING, ..name }], |it: &Claim| {

@@ -5,9 +5,9 @@
 //! explain that, or the rank had opened that very version before it failed. The job halts instead. If the gap is that
 //! of a stop it gets a doubt, since every resume would halt again.
 
-use super::change::{TIMES, at};
+use super::change::{ATTRIBUTES, TIMES, at};
 use super::claims::{Action, Claim, Key, Log, Tick, key};
-use super::file_times::{SKEW, calendar};
+use super::file_times::{FileTime, SKEW, calendar};
 use super::location::{Location, reopen};
 use super::table::{Found, Kind, State, Version, examine, inode_of, time_of, version, version_of};
 use super::{Place, flags_of, second_place, show};
@@ -15,7 +15,7 @@ use crate::syscall::{Syscall, borrow};
 use crate::{Session, doubt};
 use regrow_shm::{Board, fd};
 use regrow_undo::inputs::Input;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -97,18 +97,32 @@ fn changes_to(at: &Location) -> [Claim; 3] {
         .map(|it| Claim::whole(it, Action::Write))
 }
 
+/// With those go the ones that leave its time of modification.
+fn changes_to_inode(at: &Location) -> Vec<Claim> {
+    let name = at.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    let others = [key(&name), key(&(at.id, ATTRIBUTES))].map(|it| Claim::whole(it, Action::Write));
+    [&changes_to(at)[..], &others].concat()
+}
+
+/// As it was before a resume put the file back.
+fn time_of_change(status: &Statx) -> Result<FileTime> {
+    let time = (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
+    let board = Board::lent().or_else(Board::inherited).filter(|it| it.rolled_back().contains(&time.0));
+    let shown = |board: Board<_>| regrow_undo::Moment::Change.shown(status.stx_ino, time, &board.undo());
+    board.map_or(Ok(time), shown).map(|(seconds, nanoseconds)| FileTime::new(seconds, nanoseconds))
+}
+
 impl Moment {
-    /// Whether the job may have changed the file since. The rank's own claims count only from `own` on.
-    fn explains(&self, log: &Log, at: &Location, own: Tick) -> Result<bool> {
-        let changes = changes_to(at);
+    /// Whether the job may have made one of these changes since. The rank's own claims count only from `own` on.
+    fn explains(&self, log: &Log, changes: &[Claim], own: Tick) -> Result<bool> {
         if let Some((directory, tick)) = &self.earlier_leg {
             let mut earlier = Log::default();
             earlier.directory = directory.clone();
-            if earlier.may_have_claimed(&changes, |_| *tick)? {
+            if earlier.may_have_claimed(changes, |_| *tick)? {
                 return Ok(true);
             }
         }
-        log.may_have_claimed(&changes, |rank| if rank == log.rank { self.tick.max(own) } else { self.tick })
+        log.may_have_claimed(changes, |rank| if rank == log.rank { self.tick.max(own) } else { self.tick })
     }
 }
 
@@ -148,13 +162,20 @@ fn find_intruded<'a>(
     is_cleared: impl Fn(&Entry) -> bool,
 ) -> Result<(Option<Intrusion<'a>>, Option<Entry>)> {
     let status = examine(file, b"")?;
-    let time = time_of(version_of(&status));
+    let meets_a_gap =
+        |time: FileTime| gaps.iter().any(|gap| time.end() > gap.start.time && time.0 < gap.end + SKEW);
+    // `mv`, `cp -p` and `rsync` leave an old time of modification.
+    let modified = time_of(version_of(&status));
+    let is_modified = meets_a_gap(modified);
+    // Nothing claims a file that gets a second name, or that a successor opens despite its mode.
+    let is_plain = status.stx_nlink == 1 && status.stx_mode & 0o600 == 0o600;
+    let time = if is_modified || !is_plain { modified } else { time_of_change(&status)? };
     let (changed, is_proof) = (time.0..time.end(), time.is_proof());
     // To create a file claims only its name.
     let has_bytes = u32::from(status.stx_mode) & libc::S_IFMT == libc::S_IFREG
         && status.stx_size > 0
         && status.stx_nlink > 0;
-    if !has_bytes || gaps.iter().all(|gap| changed.end <= gap.start.time || gap.end + SKEW <= changed.start) {
+    if !has_bytes || !meets_a_gap(time) {
         return Ok((None, None));
     }
     let at = Location::of(file)?;
@@ -166,7 +187,15 @@ fn find_intruded<'a>(
         // The rank's own changes before the failure cannot explain a later time.
         let before = changed.start.saturating_sub(if at.host.is_some() { Duration::ZERO } else { SKEW });
         let own = log.after_predecessors(&changes_to(&at), inode_of(&status).0, before)?;
-        if !gap.start.explains(log, &at, own.unwrap_or(0))? {
+        let is_explained = match is_modified {
+            true => gap.start.explains(log, &changes_to(&at), own.unwrap_or(0))?,
+            false => {
+                gap.start.explains(log, &changes_to_inode(&at), 0)?
+                // That may have been another of its names.
+                || log.may_have_removed_a_name(gap.start.tick)?
+            }
+        };
+        if !is_explained {
             return Ok((Some((gap, at)), is_proof.then_some(entry)));
         }
     }
@@ -288,7 +317,7 @@ impl Session<'_> {
         if is_ordinary
             && !is_unchanged
             && !seen.input.is_some_and(|input| self.holds_input(borrow(fd), &input))
-            && !self.in_job_directory(|log| gap.start.explains(log, &gap.locked, 0))
+            && !self.in_job_directory(|log| gap.start.explains(log, &changes_to(&gap.locked), 0))
             && let Err(reason) = gap.report("a process that is no rank has changed that since")
         {
             self.recorder.halt(reason);
