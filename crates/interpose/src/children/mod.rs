@@ -245,6 +245,7 @@ pub fn leave(call: Syscall) -> Option<Returned> {
             session.halt_for_child();
         }
         session.settle();
+        session.delete_all_hidden();
         session.require_no_late_call(true);
         if call.number != SYS_exit_group && !session.recorder.has_joined() {
             session.become_script();

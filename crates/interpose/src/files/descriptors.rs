@@ -300,7 +300,7 @@ impl Session<'_> {
             self.settle();
         }
         self.release_locks(fd);
-        self.outside.files.table.remove(fd);
+        self.unlist(fd);
     }
 
     /// Spares the descriptors that link the rank to its daemon.

@@ -30,6 +30,7 @@ mod descriptors;
 mod early_mappings;
 mod file_times;
 pub mod handlers;
+mod hidden;
 mod inputs;
 pub mod inventory;
 mod kept_reads;
@@ -109,6 +110,7 @@ pub const MOST_RECORDED: usize = 128 << 10;
 pub struct Files {
     table: Table,
     run: write::Run,
+    hidden: hidden::Hidden,
     appenders: append::Appenders,
     /// For the next call that is made under the lease.
     pub(crate) bound: Option<append::Bound>,
@@ -143,6 +145,7 @@ impl Files {
         Files {
             table: Table::default(),
             run: write::Run::default(),
+            hidden: hidden::Hidden::new(),
             appenders: append::Appenders::default(),
             bound: None,
             windows: read_ahead::Windows::default(),

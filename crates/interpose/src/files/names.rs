@@ -153,6 +153,11 @@ impl Session<'_> {
         let intent = self.announce_names(call, [place], asked);
         let name = &intent.before.1[0];
         let kept = self.keep_if_private(name.shown());
+        if kept.is_none()
+            && let Some(result) = self.hide(call, place, name, asked)
+        {
+            return result;
+        }
         let semaphore = self.outside.files.open_semaphore(name);
         let mut claims = vec![name.claim(Action::RemoveName)];
         claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
