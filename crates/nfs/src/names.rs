@@ -72,7 +72,9 @@ pub fn is_regular_at(directory: BorrowedFd, path: &[u8]) -> bool {
 fn kind_at(directory: BorrowedFd, path: &[u8]) -> Option<FileType> {
     let above = &path[..path.iter().rposition(|&byte| byte == b'/').map_or(0, |slash| slash + 1)];
     let look = |path| glance_with(directory, path, ITSELF - AtFlags::SYMLINK_NOFOLLOW);
-    let (kind, is_nfs) = look(path).or_else(|_| look(above).map(|it| (FileType::RegularFile, it.1))).ok()?;
+    // A link that leads nowhere yet may lead to another file system.
+    let if_absent = || glance(directory, path).map_or(FileType::RegularFile, |it| it.0);
+    let (kind, is_nfs) = look(path).or_else(|_| look(above).map(|it| (if_absent(), it.1))).ok()?;
     is_nfs.then_some(kind)
 }
 
