@@ -14,4 +14,4 @@ The rank renames the file to a hidden name of its own, and deletes that when it 
 
 ## Test
 
-`tests/cases/check build nfs/deleted-open-file-halts-the-job nfs/deleted-open-file-is-lost-in-a-move`
+`tests/cases/check build nfs/deleted-open-file-halts-the-job nfs/deleted-open-file-is-left-by-a-lost-machine`

@@ -50,7 +50,8 @@ impl Session<'_> {
 
     /// The answer to a look at a file, which may be an error, but not one that says nothing of the file.
     pub(crate) fn despite_outage<T>(&mut self, doing: &str, look: impl Fn() -> Result<T>) -> Result<T> {
-        self.wait_out(doing, |_| match look() {
+        self.wait_out(doing, |session| match look() {
+            Err(Errno::STALE) if session.has_any_deleted_on_server() => Ok(look()),
             Err(errno) if is_outage(errno) => Err(errno),
             answer => Ok(answer),
         })
@@ -67,9 +68,13 @@ impl Session<'_> {
         if outage_of(result).is_none() {
             return result;
         }
-        self.wait_out(&format!("look at {}", String::from_utf8_lossy(file())), |_| {
+        let file = file();
+        self.wait_out(&format!("look at {}", String::from_utf8_lossy(file)), |session| {
             let result = call();
-            outage_of(result).map_or(Ok(result), Err)
+            let is_answer = |errno| {
+                errno == Errno::STALE && !file.starts_with(b"/") && session.has_any_deleted_on_server()
+            };
+            outage_of(result).filter(|&errno| !is_answer(errno)).map_or(Ok(result), Err)
         })
     }
 

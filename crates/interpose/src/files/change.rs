@@ -54,7 +54,13 @@ pub struct Edit {
 impl Edit {
     /// `None` if the call names no file, and so will fail. An error may have passed by the time that the call is made.
     pub fn of(call: Syscall, place: Option<Place>) -> rustix::io::Result<Option<Edit>> {
-        super::names::unless_absent(Edit::look(call, place))
+        let origin = place.map_or(Some(call.int(0)), |it| {
+            (!call.path(it.argument).starts_with(b"/")).then_some(it.directory)
+        });
+        match Edit::look(call, place) {
+            Err(rustix::io::Errno::STALE) if origin.is_some_and(super::nfs::is_deleted_on_server) => Ok(None),
+            looked => super::names::unless_absent(looked),
+        }
     }
 
     fn look(call: Syscall, place: Option<Place>) -> rustix::io::Result<Edit> {

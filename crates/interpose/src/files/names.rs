@@ -32,7 +32,16 @@ pub struct Name {
 }
 
 impl Name {
-    pub fn of(directory: i32, mut path: &[u8]) -> Result<Name> {
+    pub fn of(directory: i32, path: &[u8]) -> Result<Name> {
+        Name::look(directory, path).or_else(|errno| {
+            let is_gone = errno == rustix::io::Errno::STALE
+                && !path.starts_with(b"/")
+                && super::nfs::is_deleted_on_server(directory);
+            if is_gone { Ok(Name::default()) } else { Err(errno) }
+        })
+    }
+
+    fn look(directory: i32, mut path: &[u8]) -> Result<Name> {
         while let [rest @ .., b'/'] = path {
             path = rest;
         }

@@ -27,6 +27,18 @@ fn for_descriptor(fd: RawFd, action: impl FnOnce(BorrowedFd) -> Result<()>) -> R
     if fd < 0 { Ok(()) } else { only_outage(action(borrow(fd))) }
 }
 
+/// Whether an NFS server that answers for its mount no longer has the file or directory. That will not pass, as an outage does.
+pub fn is_deleted_on_server(fd: RawFd) -> bool {
+    let ask =
+        |from, path: &[u8], how| rustix::fs::statx(from, path, AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
+    let is_stale = || ask(at(fd), b"", AtFlags::STATX_FORCE_SYNC).err() == Some(Errno::STALE);
+    let is_served = |it| {
+        let mut mounts = super::writing_through::nfs_mounts_of(super::table::inode_of(&it).0).into_iter();
+        mounts.any(|top| ask(CWD, &top, AtFlags::STATX_FORCE_SYNC).is_ok())
+    };
+    is_stale() && ask(at(fd), b"", AtFlags::STATX_DONT_SYNC).is_ok_and(is_served) && is_stale()
+}
+
 /// Comes before a live call by any process of the job.
 pub fn refresh_for(call: Syscall) -> Result<()> {
     let first = match call.number {
@@ -99,16 +111,26 @@ pub fn prepare_for_others(call: Syscall) -> Result<()> {
 
 /// Makes a call of a script's or a child's, if `O_DIRECT` would change what that does.
 pub fn answer_for_others(call: Syscall) -> Option<Returned> {
-    let is_read = matches!(call.number, SYS_read | SYS_pread64) && call.int(0) >= 0 && call.args[1] != 0;
+    let is_vectored =
+        matches!(call.number, SYS_readv | SYS_preadv | SYS_preadv2) && call.args[2] <= UIO_MAXIOV as usize;
+    let is_read = (is_vectored || matches!(call.number, SYS_read | SYS_pread64))
+        && call.int(0) >= 0
+        && call.args[1] != 0;
     if !is_read || is_regular(borrow(call.int(0))) != Ok(true) {
         return set_appending(call).or_else(|| open_undelegated(call));
     }
+    let parts = match is_vectored {
+        true => Vec::from_iter(super::parts(call)),
+        // SAFETY: the kernel would fill this buffer.
+        false => vec![unsafe { crate::syscall::buffer(call.args[1], call.args[2].min(i32::MAX as usize)) }],
+    };
     // The kernel may zero bytes beyond the count.
-    let mut own = vec![0; call.args[2].min(i32::MAX as usize)];
-    let result = call.with(1, own.as_mut_ptr() as usize).with(2, own.len()).execute();
-    // SAFETY: the kernel would have filled this much of the buffer.
-    let given = unsafe { crate::syscall::buffer(call.args[1], result.max(0) as usize) };
-    given.copy_from_slice(&own[..given.len()]);
+    let mut own = vec![0; parts.iter().map(|it| it.len()).sum::<usize>().min(i32::MAX as usize)];
+    let whole = [own.as_mut_ptr() as usize, own.len()];
+    let [start, len] = if is_vectored { [&raw const whole as usize, 1] } else { whole };
+    let result = call.with(1, start).with(2, len).execute();
+    let mut rest = &own[..result.max(0) as usize];
+    parts.into_iter().for_each(|part| _ = std::io::Read::read(&mut rest, part));
     Some(result)
 }
 
@@ -168,14 +190,13 @@ pub(super) fn open_despite_creation(call: Syscall) -> Returned {
 }
 
 impl Session<'_> {
-    /// Whether an NFS server that answers for the file's directory no longer has the file. That will not pass, as an outage does.
     pub(super) fn is_deleted_on_server(&self, fd: RawFd) -> bool {
-        let directory = super::parent(&self.outside.files.table[fd].found.at.path);
-        // A stale file cannot be asked for its kind of file system, so that is learnt from the directory.
-        refresh_at(borrow(fd), b"") == Err(Errno::STALE)
-            && matches!(refresh_at(CWD, directory), Ok(()) | Err(Errno::NOENT))
-            && self.is_uncached(fd)
-            && refresh_at(borrow(fd), b"") == Err(Errno::STALE)
+        is_deleted_on_server(fd)
+    }
+
+    /// Whether `ESTALE` may be the answer for a file or a directory that the rank has open, or works in.
+    pub(crate) fn has_any_deleted_on_server(&self) -> bool {
+        self.outside.files.table.select(|it| it.found.at.host.is_none()).into_iter().any(is_deleted_on_server)
     }
 
     /// Live, before one of the rank's own calls.
@@ -183,6 +204,18 @@ impl Session<'_> {
         if refresh_for(call).is_err() {
             let name = place_of(call).map_or(&b"an open file"[..], |place| call.path(place.argument));
             self.wait_out(&format!("look at {}", show(name)), |_| refresh_for(call));
+        }
+        let (fd, table) = (call.int(0), &self.outside.files.table);
+        let is_look = matches!(call.number, SYS_fstat | SYS_lseek)
+            || matches!(call.number, SYS_newfstatat | SYS_statx) && call.path(1).is_empty();
+        if is_look
+            && fd >= 0
+            && table.contains(fd)
+            && table[fd].found.at.host.is_none()
+            && is_regular(borrow(fd)) != Ok(false)
+            && rustix::fs::fstat(borrow(fd)).err() == Some(Errno::STALE)
+        {
+            self.replace_stale_input(fd);
         }
     }
 

@@ -245,6 +245,20 @@ impl FileCall {
             && !board.is_dismissed()
             // `df` looks at every mount, and says which of them have failed.
             && !script::is_command(&["df"])
+            && ![Some(self.target), second_target(self.call)].into_iter().flatten().any(|it| self.is_deleted(it))
+    }
+
+    fn is_deleted(&self, target: Target) -> bool {
+        match target {
+            Target::Open(fd) => nfs::is_deleted_on_server(fd),
+            Target::Name(place) if let Some(fd) = descriptor_named(self.call, place) => {
+                nfs::is_deleted_on_server(fd)
+            }
+            Target::Name(place) => {
+                !self.call.path(place.argument).starts_with(b"/")
+                    && nfs::is_deleted_on_server(place.directory)
+            }
+        }
     }
 
     /// Fails if the server is out of reach. To ask it afresh about an open file would make NFS write that out each time.
