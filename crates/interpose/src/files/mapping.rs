@@ -960,6 +960,7 @@ impl Session<'_> {
 
     /// Call before the program goes on. Beyond the last receipt, nothing else would catch what it does with wrong bytes.
     pub fn check_mappings(&mut self, may_have_received: bool) {
+        self.refresh_mappings(may_have_received);
         if std::mem::take(&mut self.outside.files.has_learnt) || may_have_received {
             let followed = self.outside.files.mappings.iter().filter(|(_, mapping)| mapping.pages.is_some());
             Vec::from_iter(followed.map(|(&slot, _)| slot)).into_iter().for_each(|slot| self.follow(slot));

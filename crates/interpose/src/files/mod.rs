@@ -45,6 +45,7 @@ mod lock_holders;
 mod lock_records;
 mod locks;
 pub mod machine;
+mod mapped_on_nfs;
 mod mapped_pages;
 pub mod mapped_words;
 mod mapping;
@@ -122,6 +123,7 @@ pub struct Files {
     /// The files that the rank has created since it last communicated, which it cannot have told anybody of.
     unannounced: Vec<table::Inode>,
     mappings: mapping::Mappings,
+    mapped_on_nfs: mapped_on_nfs::MappedOnNfs,
     pub(crate) semaphores: semaphores::Semaphores,
     /// Whether the rank has learnt anything from outside since it last looked at its mappings.
     pub has_learnt: bool,
@@ -154,6 +156,7 @@ impl Files {
             is_detached: false,
             unannounced: Vec::new(),
             mappings: mapping::Mappings::new(),
+            mapped_on_nfs: mapped_on_nfs::MappedOnNfs::default(),
             semaphores: semaphores::Semaphores::default(),
             has_learnt: false,
             put_off: sync::PutOff::default(),
