@@ -27,16 +27,18 @@ fn for_descriptor(fd: RawFd, action: impl FnOnce(BorrowedFd) -> Result<()>) -> R
     if fd < 0 { Ok(()) } else { only_outage(action(borrow(fd))) }
 }
 
-/// Whether an NFS server that answers for its mount no longer has the file or directory. That will not pass, as an outage does.
+/// Whether an NFS server that answers for its path no longer has the file or directory. That will not pass, as an outage does.
 pub fn is_deleted_on_server(fd: RawFd) -> bool {
-    let ask =
-        |from, path: &[u8], how| rustix::fs::statx(from, path, AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
-    let is_stale = || ask(at(fd), b"", AtFlags::STATX_FORCE_SYNC).err() == Some(Errno::STALE);
-    let is_served = |it| {
-        let mut mounts = super::writing_through::nfs_mounts_of(super::table::inode_of(&it).0).into_iter();
-        mounts.any(|top| ask(CWD, &top, AtFlags::STATX_FORCE_SYNC).is_ok())
+    let is_stale = || refresh_at(at(fd), b"") == Err(Errno::STALE);
+    // A stale file cannot be asked for its kind of file system, so that is learnt from the nearest directory.
+    let is_served = |path: Vec<u8>| {
+        let mut upwards = std::iter::successors(Some(&path[..]), |it| {
+            Some(super::parent(it)).filter(|up| up.len() < it.len())
+        });
+        let nearest = upwards.find(|it| !matches!(refresh_at(CWD, it), Err(Errno::NOENT | Errno::NOTDIR)));
+        nearest.is_some_and(|it| refresh_at(CWD, it).is_ok() && regrow_nfs::is_at(CWD, it))
     };
-    is_stale() && ask(at(fd), b"", AtFlags::STATX_DONT_SYNC).is_ok_and(is_served) && is_stale()
+    is_stale() && is_served(super::path_of(fd)) && is_stale()
 }
 
 /// Comes before a live call by any process of the job.
@@ -212,8 +214,7 @@ impl Session<'_> {
             && fd >= 0
             && table.contains(fd)
             && table[fd].found.at.host.is_none()
-            && is_regular(borrow(fd)) != Ok(false)
-            && rustix::fs::fstat(borrow(fd)).err() == Some(Errno::STALE)
+            && is_regular(borrow(fd)) == Err(Errno::STALE)
         {
             self.replace_stale_input(fd);
         }

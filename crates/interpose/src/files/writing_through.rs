@@ -53,13 +53,6 @@ pub(super) fn mounts() -> Vec<(u64, Vec<Vec<u8>>)> {
     table.split(|&byte| byte == b'\n').filter_map(mount).collect()
 }
 
-/// Where `device` is mounted, if it is NFS.
-pub(super) fn nfs_mounts_of(device: u64) -> Vec<Vec<u8>> {
-    let is_nfs = |fields: &[Vec<u8>]| fields.windows(2).any(|it| it[0] == b"-" && it[1].starts_with(b"nfs"));
-    let own = mounts().into_iter().filter(|it| it.0 == device && is_nfs(&it.1));
-    own.filter_map(|(_, fields)| Some(unescape(fields.get(1)?))).collect()
-}
-
 /// Where the file systems that have been noted are mounted, other than that of the device `except`.
 pub(super) fn changed_mounts(board: &Board<BorrowedFd>, except: Option<u64>) -> Vec<Vec<u8>> {
     let is_changed = board.changed_systems();
