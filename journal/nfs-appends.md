@@ -25,4 +25,4 @@ A file's only appender asks for one more attribute each time. Once there are two
 ## What remains
 
 - Children and scripts take no turns.
-- The limit binds every thread, and cuts an append in two if another program's comes just before it. So it is set only if the client may have to ask, or if the rank has one thread and was the last to append. A machine that freezes for seconds just inside any other append, and is then cut off, can still make it twice.
+- The limit binds every thread, and cuts an append in two if another program's comes just before it. So it is set only if the client may have to ask. To set it more often [tore lines](bugs/neighbours-append-cuts-a-ranks-line-in-two.md). A machine that freezes for seconds just inside any other append, and is then cut off, can still make it twice.

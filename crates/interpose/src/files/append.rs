@@ -122,10 +122,10 @@ impl Session<'_> {
         if done == bytes.len() {
             return (done as i64, place);
         }
-        let end = self.begin_append(fd, &bytes[done..], claim, has_turn);
+        self.begin_append(fd, &bytes[done..], claim, has_turn);
         let flag = (self.outside.files.table[fd].found.flags & libc::O_APPEND == 0).then_some(true);
         loop {
-            self.outside.files.bound = has_turn.then(|| self.bound_for(fd, end, bytes.len() - done));
+            self.outside.files.bound = has_turn.then(|| self.bound_for(fd, bytes.len() - done));
             let written = self.write_leased(fd, &bytes[done..], None, flag);
             self.outside.files.bound = None;
             if written < 0 && self.is_uncached(fd) && !self.is_deleted_on_server(fd) {
@@ -149,8 +149,8 @@ impl Session<'_> {
         }
     }
 
-    /// Claims the append, and returns where the file is known to have reached.
-    fn begin_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, has_turn: bool) -> u64 {
+    /// Claims the append, from where the file is known to have reached.
+    fn begin_append(&mut self, fd: RawFd, bytes: &[u8], claim: &Claim, has_turn: bool) {
         self.await_lease_to_append(fd, bytes);
         let files = &mut self.outside.files;
         files.claims.subject.clone_from(&files.table[fd].found.at.path);
@@ -159,7 +159,7 @@ impl Session<'_> {
             let end = if has_waited { self.end_of_file(fd) } else { claim.range.start };
             self.claim(Stage::Begun, vec![Claim { range: end..u64::MAX, ..claim.clone() }], None);
             if !has_turn || self.confirm_turn(claim) {
-                return end;
+                return;
             }
         }
     }

@@ -3,7 +3,7 @@
 //!
 //! The kernel applies the limit on a file's size only after that answer. So such an append is *bounded*, by a limit that
 //! leaves room for it only at the end that was known under the lease. Another program's append that comes just before it
-//! then cuts it in two, and the limit binds every thread. So it is left out where neither is ruled out and the client will not ask.
+//! then cuts it in two, and the limit binds every thread. So it is left out while the client will not ask.
 
 use crate::Session;
 use crate::files::writing_through::mounts;
@@ -51,12 +51,9 @@ fn least_cached(device: u64) -> Duration {
 }
 
 impl Session<'_> {
-    /// For `len` bytes at the `end` of a file, whose attributes are about to be refreshed.
-    pub(super) fn bound_for(&self, fd: RawFd, end: u64, len: usize) -> Bound {
-        let file = &self.outside.files.table[fd];
-        let is_alone = end == file.found.offset
-            && rustix::fs::stat(c"/proc/self/task").is_ok_and(|threads| threads.st_nlink == 3);
-        let from = if is_alone { Duration::ZERO } else { clock() + least_cached(file.inode.0) / 2 };
+    /// For `len` bytes of a file whose attributes are about to be refreshed.
+    pub(super) fn bound_for(&self, fd: RawFd, len: usize) -> Bound {
+        let from = clock() + least_cached(self.outside.files.table[fd].inode.0) / 2;
         Bound { fd, len: len as u64, from }
     }
 }
