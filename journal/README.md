@@ -122,7 +122,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Stdin is a pipe](stdin-is-a-pipe.md) | the daemon feeds it from the beginning, and the rank drops what it has had |
 | [One rule for NFS](nfs-one-rule.md) | nothing rests in a client's cache |
 | [What the fixes after 0.2.0 cost](cost-of-fixes.md) | checkpoints, files and clocks, timed against the release |
-| [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, since nothing can fence them |
+| [Calls in flight on NFS](nfs-calls-in-flight.md) | they are watched, and fenced at the end |
 | [Appends on NFS](nfs-appends.md) | ranks take turns, and a limit on the size stops a late one |
 
 ## Scripts, commands and signals
@@ -532,6 +532,13 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A child's late write landed after a resume](bugs/childs-late-write-lands-after-a-resume.md) | nobody knew of it |
 | [A paused machine's lock on another disk stalled the job](bugs/paused-machines-lock-on-scratch-stalls-the-job.md) | it was not borrowed |
 | [A change waited 90 s for a lost reader](bugs/no-delegation.md) | `O_DIRECT` was set after the opening |
+| [A deleted open file on NFS halted the job](bugs/deleted-open-file-halts-the-job.md) | its hidden name went with the rank |
+| [An outsider's update with an old time was overwritten](bugs/outsiders-update-with-an-old-time.md) | only the time of modification counted |
+| [A parted rank read a stale mapping](bugs/parted-rank-reads-a-stale-mapping-on-nfs.md) | a client never asks about a mapped page |
+| [A deleted file was taken for an outage](bugs/deleted-file-is-taken-for-an-outage.md) | both give `ESTALE` |
+| [A child's short `readv` zeroed its buffer](bugs/childs-short-readv-zeroes-its-buffer.md) | only `read` was mended |
+| [A new file behind a link got `O_DIRECT`](bugs/link-to-a-new-local-file-cannot-be-opened-on-nfs.md) | it was judged by the link's directory |
+| [A neighbour's append cut a rank's line in two](bugs/neighbours-append-cuts-a-ranks-line-in-two.md) | the bound was set without need |
 | [The job's own write was taken for an outsider's](bugs/own-write-is-taken-for-an-outsiders.md) | its claim ended before it was stored |
 | [A healed link erased later records](bugs/healed-link-erases-later-records.md) | a whole page landed late |
 | [A healed link halted the job](bugs/healed-link-halts-the-job.md) | no repair was tried on NFS |
