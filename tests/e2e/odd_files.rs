@@ -53,3 +53,12 @@ fn a_command_prints_to_the_pipe_that_it_inherited_from_a_wrapper() {
         );
     }
 }
+
+#[test]
+fn a_file_system_keeps_its_device_number_when_the_rank_is_replayed_or_resumed_on_another_computer() {
+    let mount = "for it in a b c d; do ssh $it mount -t tmpfs share /usr/local/share; done";
+    let lose = "regrow kill job --force --machine a; await 'grep -q restarting out'";
+    for moving in [lose, "stop; launch resume job -k 1 --host-list b"] {
+        assert_ends_on_hosts(mount, "devices", &format!("{moving}; finish"));
+    }
+}

@@ -6,6 +6,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/wait.h>
 
 #define CHECK(condition) REQUIRE(condition, "line %d: %s", __LINE__, #condition)
 
@@ -53,10 +55,33 @@ static void redirected(void) {
     await("go");
 }
 
+static dev_t device_of(const char *path) {
+    struct stat status;
+    struct statx other;
+    CHECK(stat(path, &status) == 0 && statx(AT_FDCWD, path, 0, 0, &other) == 0);
+    CHECK(status.st_dev == makedev(other.stx_dev_major, other.stx_dev_minor));
+    return status.st_dev;
+}
+
+/* Each computer has a mount of its own at each of these. Calls that name the last are not recorded. */
+static void devices(void) {
+    struct stat opened;
+    int fd = open("/var/tmp", O_DIRECTORY), code;
+    CHECK(symlink("/usr/local/share", "share") == 0);
+    dev_t disk = device_of("/mnt"), share = device_of("share");
+    await("go");
+    CHECK(device_of("/mnt") == disk && device_of("share") == share && device_of("/usr/local/share") == share);
+    dev_t store = device_of("/var/tmp/store");
+    CHECK(fstat(fd, &opened) == 0 && opened.st_dev == store && store != disk);
+    if (!fork()) _exit(device_of("/mnt") != disk);
+    CHECK(wait(&code) > 0 && code == 0);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     if (!strcmp(argv[1], "loops")) loops();
     if (!strcmp(argv[1], "names")) names();
     if (!strcmp(argv[1], "redirected")) redirected();
+    if (!strcmp(argv[1], "devices")) devices();
     MPI_Finalize();
 }

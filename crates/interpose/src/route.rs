@@ -5,6 +5,7 @@
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
+pub mod renumbering;
 #[cfg(test)]
 mod tests;
 mod variants;
@@ -293,6 +294,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         Kind::Clock if threads::is_rank() => time::answer(call),
         _ => answer(call, kind),
     };
+    let is_recorded = result.is_some() && threads::is_rank();
     let result = result.or_else(|| identity::translate_thread(call));
     let mut result = result.or_else(|| code::before_kernel(call));
     if result.is_none() && (threads::is_open() || script::is_watched()) {
@@ -317,6 +319,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     }
     if pass.is_some() || !moved_paths.is_empty() {
         result.get_or_insert_with(|| call.execute());
+    }
+    if !is_recorded && !threads::is_inside() {
+        result = renumbering::show_unrecorded(call, result);
     }
     undoing::times::show_to_others(call, identity::finish(call, result))
         .map_or(Routed::Unwatched, Routed::Answered)

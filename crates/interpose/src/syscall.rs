@@ -66,6 +66,16 @@ impl Syscall {
         }
     }
 
+    /// For any form of `stat`: the argument that it fills, and with how many bytes.
+    pub fn status(&self) -> Option<(usize, usize)> {
+        match self.number {
+            libc::SYS_stat | libc::SYS_lstat | libc::SYS_fstat => Some((1, size_of::<libc::stat>())),
+            libc::SYS_newfstatat => Some((2, size_of::<libc::stat>())),
+            libc::SYS_statx => Some((4, size_of::<libc::statx>())),
+            _ => None,
+        }
+    }
+
     /// An argument that points to a `T` which the kernel would read.
     pub fn input<T: Copy>(&self, index: usize) -> Option<T> {
         // SAFETY: see the type.

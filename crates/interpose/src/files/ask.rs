@@ -4,6 +4,7 @@
 use super::MOST_RECORDED;
 use super::table::{Kind, State};
 use crate::Session;
+use crate::route::renumbering::renumber;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow, buffer};
 use libc::*;
@@ -52,7 +53,7 @@ impl Session<'_> {
         };
         // The kernel fills ours, so that it and Rust never have the program's buffer at the same time.
         let (mut answer, place) = (vec![0; room], crate::route::place_of(call));
-        let (result, len) = self.remember_filling(asked.question, &mut answer, |session, answer| {
+        let (result, len, device) = self.remember_filling(asked.question, &mut answer, |session, answer| {
             session.require_all(asked);
             session.refuse_if_missed(call);
             let mut make = || {
@@ -82,37 +83,15 @@ impl Session<'_> {
                 let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
                 crate::undoing::times::show(&board, call.number, &mut answer[..len])
             });
-            session.disguise_inode(call.number, &mut answer[..len]);
-            ((result, len), len)
+            let table = &mut session.outside.files.table;
+            let shown = renumber(call.number, &mut answer[..len], |inode| table.shown(inode));
+            ((result, len, shown.and_then(|(device, _)| table.devices.introduce(device))), len)
         });
+        self.outside.files.table.devices.learn(device);
         // SAFETY: the kernel would have filled this much of the buffer.
         let given = unsafe { buffer(call.args[argument], len) };
         given.copy_from_slice(&answer[..given.len()]);
         result
-    }
-
-    fn disguise_inode(&mut self, number: i64, answer: &mut [u8]) {
-        let table = &self.outside.files.table;
-        // SAFETY: a successful call of each kind has filled `answer` with the structure that is read.
-        unsafe {
-            match number {
-                _ if answer.is_empty() => {}
-                SYS_stat | SYS_lstat | SYS_fstat | SYS_newfstatat => {
-                    let mut status = answer.as_ptr().cast::<stat>().read_unaligned();
-                    (status.st_dev, status.st_ino) = table.shown((status.st_dev, status.st_ino));
-                    answer.as_mut_ptr().cast::<stat>().write_unaligned(status);
-                }
-                SYS_statx => {
-                    let mut status = answer.as_ptr().cast::<statx>().read_unaligned();
-                    let (device, inode) =
-                        table.shown((makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino));
-                    (status.stx_dev_major, status.stx_dev_minor) = (major(device), minor(device));
-                    status.stx_ino = inode;
-                    answer.as_mut_ptr().cast::<statx>().write_unaligned(status);
-                }
-                _ => {}
-            }
-        }
     }
 
     /// Comes before a call that uses the file's offset, which a signal handler or a child may have moved unseen.

@@ -113,6 +113,7 @@ impl Session<'_> {
         own_disk::forget_host();
         let files = &mut self.outside.files;
         files.claims.forget_machine();
+        files.table.devices.find_again();
         files.semaphores.identify_again();
         files.turns.note_restore();
         files.is_detached = true;
@@ -147,6 +148,7 @@ impl Session<'_> {
         let _lifted = crate::lift_limits();
         self.require_children();
         self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
+        self.outside.files.table.devices.find_again();
         self.require_unchanged_system();
         self.arrive();
         self.attach_mappings();

@@ -77,6 +77,7 @@ fn inherited_pipe(fd: RawFd) -> Option<Found> {
         mode: 0,
         offset: 0,
         shown: (0, 0),
+        device: None,
         digest: None,
         is_linkable: false,
         version: Default::default(),
@@ -353,12 +354,13 @@ impl Session<'_> {
     }
 
     /// `inode` is `None` in replay.
-    fn list(&mut self, fd: RawFd, found: Found, inode: Option<Inode>) {
+    fn list(&mut self, fd: RawFd, mut found: Found, inode: Option<Inode>) {
         if found.flags & O_DIRECT != 0 && inode.is_some() && fd != AT_FDCWD {
             self.set_flags(borrow(fd), found.flags);
         }
         let files = &mut self.outside.files;
         files.is_detached |= inode.is_none();
+        files.table.devices.learn(found.device.take());
         let state = if inode.is_some() { State::Attached } else { State::Detached };
         let same = files.table.select(|file| found.kind == Kind::Removed && file.found.shown == found.shown);
         let attributes = same.first().and_then(|&other| files.table[other].attributes.clone());
@@ -428,13 +430,15 @@ impl Session<'_> {
             files.own_disk.note_read(&at.path);
         }
         let digest = may_be_copied.then(|| files.own_disk.digest(at.id, file)).flatten();
+        let shown = files.table.shown(inode_of(&status));
         let mut found = Found {
             kind,
             at,
             flags,
             mode: status.stx_mode,
             offset: 0,
-            shown: files.table.shown(inode_of(&status)),
+            shown,
+            device: files.table.devices.introduce(shown.0),
             digest,
             is_linkable: false,
             version: super::table::version_of(&status),

@@ -1,11 +1,14 @@
 //! The files that the rank has open, as the program knows them. Replay keeps this up to date, while
 //! the kernel knows only placeholders. The working directory is one of them, under the number `AT_FDCWD`.
 
+mod devices;
+
 use super::file_times::FileTime;
 use super::location::Location;
 use super::locks::Held;
 use super::scratch::Attributes;
 use super::write::Written;
+use devices::{Device, Devices};
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -76,6 +79,8 @@ pub struct Found {
     pub offset: u64,
     /// What the program is told, in this incarnation and all later ones.
     pub shown: Inode,
+    /// Its file system, if no earlier receipt has had that.
+    pub device: Option<Device>,
     /// Of the contents, if it is on a machine's own disk and the rank might have to use another machine's copy.
     pub digest: Option<u128>,
     /// It has no name yet, and may be given one.
@@ -167,6 +172,7 @@ pub struct Table {
     pub watched: BTreeMap<u64, Option<(Vec<u8>, u64)>>,
     /// The numbers of the rank's own semaphores. The C library remembers those, as if their files were open.
     pub reserved: Vec<Inode>,
+    pub devices: Devices,
 }
 
 impl Table {
@@ -228,11 +234,11 @@ impl Table {
     ///
     /// Fortran and HDF5 remember the inodes of their open files, to notice one being opened twice. So
     /// an open file must keep its number, and no other file may be given it.
-    pub fn shown(&self, inode: Inode) -> Inode {
+    pub fn shown(&mut self, inode: Inode) -> Inode {
         if let Some(file) = self.files.values().find(|file| file.inode == inode) {
             return file.found.shown;
         }
-        let mut shown = inode;
+        let mut shown = (self.devices.shown(inode.0), inode.1);
         while self.reserved.contains(&shown) || self.files.values().any(|file| file.found.shown == shown) {
             shown.1 = shown.1.wrapping_add(1 << 56);
         }
@@ -260,8 +266,9 @@ mod tests {
 
     #[test]
     fn no_file_is_shown_with_the_number_of_a_semaphore_from_another_machine() {
-        let table = Table { reserved: vec![(1, 2), (1, 2 + (1 << 56))], ..Table::default() };
-        assert!(!table.reserved.contains(&table.shown((1, 2))));
+        let mut table = Table { reserved: vec![(1, 2), (1, 2 + (1 << 56))], ..Table::default() };
+        let shown = table.shown((1, 2));
+        assert!(!table.reserved.contains(&shown));
         assert_eq!(table.shown((1, 3)), (1, 3));
     }
 }

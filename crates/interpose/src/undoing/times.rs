@@ -42,12 +42,7 @@ pub fn show(board: &Board<BorrowedFd>, number: i64, answer: &mut [u8]) -> Result
 
 /// The same for a call by a script or a child, which has been made if there is a `result`.
 pub fn show_to_others(call: Syscall, result: Option<Returned>) -> Option<Returned> {
-    let (argument, len) = match call.number {
-        SYS_stat | SYS_lstat | SYS_fstat => (1, size_of::<stat>()),
-        SYS_newfstatat => (2, size_of::<stat>()),
-        SYS_statx => (4, size_of::<statx>()),
-        _ => return result,
-    };
+    let Some((argument, len)) = call.status() else { return result };
     let board = match () {
         _ if crate::script::is_watched() && !crate::threads::is_rank() => Board(borrow(fd::BOARD)),
         _ if super::others::is_child() => Board(borrow(fd::LENT_BOARD)),
