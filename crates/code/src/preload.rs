@@ -8,6 +8,11 @@ pub struct Preload {
 }
 
 impl Preload {
+    /// Both lists are split at colons, and that of directories at semicolons too.
+    pub fn can_name(path: &[u8]) -> bool {
+        !(path.contains(&b':') || path.contains(&b' ') && path.contains(&b';'))
+    }
+
     /// A path that has a space is given by its last part, and the loader is told where to search.
     pub fn of(paths: impl IntoIterator<Item = Vec<u8>>) -> Preload {
         let mut preload = Preload::default();

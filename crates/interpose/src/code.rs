@@ -215,11 +215,11 @@ pub fn library_in(preload: &[u8]) -> Option<&[u8]> {
     entries(preload).find(|path| is_library(path))
 }
 
-/// The path from which this library was mapped, unless that has a colon, which no list of the loader's can hold.
+/// The path from which this library was mapped, unless the loader would split that.
 pub fn library() -> Option<Vec<u8>> {
     let own = library as *const () as usize;
     let (_, path) = mapped_code().into_iter().find(|(addresses, _)| addresses.contains(&own))?;
-    (!path.contains(&b':')).then_some(path)
+    regrow_code::Preload::can_name(&path).then_some(path)
 }
 
 fn is_alias(path: &[u8]) -> bool {
@@ -231,7 +231,8 @@ fn is_alias(path: &[u8]) -> bool {
 /// The same for its aliases.
 fn aliases() -> Vec<Vec<u8>> {
     let paths = mapped_files().into_iter().map(|(.., path)| path);
-    let mut aliases = Vec::from_iter(paths.filter(|path| is_alias(path) && !path.contains(&b':')));
+    let mut aliases =
+        Vec::from_iter(paths.filter(|path| is_alias(path) && regrow_code::Preload::can_name(path)));
     aliases.dedup();
     aliases
 }
