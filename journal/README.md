@@ -624,3 +624,4 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [One bad link rolled healthy ranks back](bugs/healthy-machine-is-rolled-back-for-a-bad-link.md) | payloads had only one path |
 | [A recovery waited for any paused machine](bugs/recovery-waits-for-a-machine-that-it-does-not-need.md) | every recovery made a gather |
 | [Small stores make one loss halt the job](bugs/small-stores-make-one-loss-halt-the-job.md) | open: whole tails do not fit |
+| [Daemons outlived a deleted job directory](bugs/daemons-outlive-a-deleted-job-directory.md) | they could not tell it from one that was moved |

@@ -359,3 +359,16 @@ fn a_job_leaves_when_another_takes_its_directory() {
     });
     assert!(job.regrow("status job --json").contains("starting"));
 }
+
+#[test]
+fn daemons_with_no_console_outlast_a_move_of_their_directory_but_not_its_deletion() {
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --wait-for-machines 1s", &Program::new("orphans.c", "0"));
+    let daemons = job.wait_for_progress().status().machines;
+    job.kill_launcher();
+    std::fs::rename(job.path("job"), job.path("moved")).unwrap();
+    let has_left =
+        |it: &regrow_tests::Machine| !Process::find(it.pid.unwrap()).is_some_and(Process::is_alive);
+    assert!(!job.comes_within(6, |_| daemons.iter().any(has_left)), "a daemon has left");
+    std::fs::remove_dir_all(job.path("moved")).unwrap();
+    job.wait_until_nothing_is_left();
+}

@@ -9,6 +9,9 @@
 //!   key                the secret, in hexadecimal
 //!   started/NAME       a daemon has run under this name
 //!   addresses/ADDRESS  a daemon has listened here
+//!   guard-*/           the secret part of the path by which daemons reach the code
+//!   batch-host         under Slurm, the node that has the batch script
+//!   heartbeat          changes every two seconds while the job runs
 //!   sign-of-life       changes while the job runs, once a machine has been lost or while it has no console
 //!   farewells/ views/  how each daemon left
 //!   end-mark           renamed if the job has finished, and those cannot be written

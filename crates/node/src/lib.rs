@@ -28,6 +28,7 @@ mod console;
 mod cores;
 mod counters;
 mod daemon_state;
+mod deletion;
 mod detours;
 mod divergence;
 mod event_loop;

@@ -163,7 +163,7 @@ fn serve(event_loop: &mut EventLoop, signal: &AtomicUsize) -> io::Result<Parting
             _ => {}
         }
         if event_loop.state.fence.as_ref().is_some_and(Fence::is_superseded)
-            || lookout.is_replaced(&event_loop.state)
+            || lookout.has_lost_directory(&event_loop.state, &event_loop.clients.mesh)
         {
             return Ok(Parting::Superseded);
         }

@@ -1,11 +1,13 @@
-//! Looks whether the job has ended without this machine, or another has taken its directory.
+//! Looks whether the job has ended without this machine, or its directory has been deleted or taken by another.
 //! It also leaves word there for machines and commands that are cut off.
 
 use crate::blocking::Pending;
 use crate::daemon_state::DaemonState;
+use crate::deletion::DeletionWatch;
 use regrow_control::{View, What};
 use regrow_protocol::roster::End;
 use regrow_transport::Mesh;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -17,7 +19,11 @@ pub struct Lookout {
     since: Instant,
     look: Option<Pending<Option<End>>>,
     checked: Instant,
-    check: Option<Pending<bool>>,
+    /// Whether the directory is replaced, and whether it is deleted.
+    check: Option<Pending<(bool, bool)>>,
+    deletion: Arc<DeletionWatch>,
+    /// Since when it has been deleted, with no console.
+    abandoned: Option<Instant>,
     /// When it last had no reason to write the history, or tried to, and the last event that it has written.
     told: (Instant, u64),
     telling: Option<Pending<u64>>,
@@ -35,8 +41,10 @@ impl Lookout {
         Lookout {
             since: Instant::now(),
             look: None,
-            checked: Instant::now(),
+            checked: Instant::now() - LOOK_EVERY,
             check: None,
+            deletion: Arc::default(),
+            abandoned: None,
             told: (Instant::now(), 0),
             telling: None,
             signed: Instant::now(),
@@ -66,16 +74,22 @@ impl Lookout {
         }
     }
 
-    /// Its ranks would write their claims into the other job's directory, and most likely into that job's files.
-    pub fn is_replaced(&mut self, state: &DaemonState) -> bool {
-        if self.check.is_none() && self.checked.elapsed() > LOOK_EVERY {
-            let job = state.job.clone();
-            self.check =
-                Some(state.workers.run("lookout", move |blocking| Ok(job.directory(blocking).is_replaced())));
+    /// If another job has it, ranks would write their claims there, and most likely into that job's files.
+    /// If it is deleted and no console is left, a copy gets `--wait-for-machines` to turn up.
+    pub fn has_lost_directory(&mut self, state: &DaemonState, clients: &Mesh) -> bool {
+        if self.check.is_none() && self.checked.elapsed() >= LOOK_EVERY {
+            let (job, deletion) = (state.job.clone(), self.deletion.clone());
+            self.check = Some(state.workers.run("lookout", move |blocking| {
+                Ok((job.directory(blocking).is_replaced(), deletion.is_deleted(job.path(), blocking)))
+            }));
         }
         let Some(found) = self.check.as_ref().and_then(Pending::poll) else { return false };
         (self.check, self.checked) = (None, Instant::now());
-        found.unwrap_or(false)
+        let (is_replaced, is_deleted) = found.unwrap_or_default();
+        self.abandoned =
+            (is_deleted && !has_console(state, clients)).then(|| self.abandoned.unwrap_or(self.checked));
+        is_replaced
+            || self.abandoned.is_some_and(|it| it.elapsed() > state.job.description().wait_for_machines)
     }
 
     /// A machine that was lost while it was cut off learns from the history that the job has gone on. A console keeps
