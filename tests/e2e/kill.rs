@@ -111,3 +111,18 @@ fn the_verdict_on_a_checkpoint_outlasts_a_restart_and_reaches_a_resume() {
         &expected,
     );
 }
+
+/// A known issue. Nothing of the job is left on such a machine.
+#[test]
+#[should_panic(expected = "checkpoints are left")]
+fn known_issue_a_store_is_cleared_though_all_processes_of_its_machine_were_killed() {
+    let mut job = Job::init(STORING, &Program::new("orphans.c", "0"));
+    job.start_nodes(5).attach().wait_for_checkpoints(1);
+    let store = job.path("store/m2");
+    let count = || std::fs::read_dir(&store).map_or(0, Iterator::count);
+    job.wait("a copy on m2", |_| (count() > 0).then_some(()));
+    job.kill_machines(&["m2"]).wait_for_recovery();
+    job.tell("enough");
+    let _outcome = job.finish_with(0);
+    assert_eq!(count(), 0, "checkpoints are left");
+}
