@@ -21,13 +21,13 @@ fn go_on(job: &mut Job, number: u32, errand: &str) {
 #[test]
 fn an_old_job_directory_is_refused_though_the_files_that_have_gone_on_were_not_open() {
     for save in [SNAPSHOT, "cp -a job snapshot"] {
-        let mut job = after_errand(ONE, "mkdir out; echo 0 >out/series");
+        let mut job = after_errand(ONE, "mkdir out; echo 0 >out/series; touch notes");
         job.stop_with_archive();
         shell(&job, &format!("{save} && cp -a out saved"));
         go_on(&mut job, 1, "echo 1 >>out/series");
         shell(&job, "rm -r job && mv snapshot job");
         job.assert_refuses("resume job --check", OUTDATED).assert_refuses("resume job", "out/series");
-        shell(&job, "cp -a saved/series out/series");
+        shell(&job, "cp -a saved/series out/series && echo edited >>notes");
         job.resume("").wait_for_line("done 1");
         assert_eq!(job.stop().read("out/series"), "0\n1\n");
     }
