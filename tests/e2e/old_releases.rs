@@ -34,6 +34,16 @@ fn assert_runs_nothing_that_others_could_write(job: &mut Job) {
     }
 }
 
+/// The documented script runs as it is, but its resume starts no daemon.
+fn assert_batch_script_gets_it_ready(job: &Job) {
+    let stub = r#"regrow() { [ "$1 $2" != "resume job" ] || set -- "$@" --machines 3 --no-start; command regrow "$@"; }; . "$0""#;
+    let mut bash = Command::new("bash");
+    bash.args(["-c", stub]).arg(repository().join("examples/coast/coast.sbatch")).current_dir(job.path(""));
+    bash.env("PATH", format!("{}/bin:/usr/bin:/bin", staged_build().display()));
+    succeed(bash.env("SLURM_JOB_NAME", "job").env("TMPDIR", job.path("")));
+    assert!(job.path("job/legs/1").exists());
+}
+
 fn upgrade_during_a_job_of(commit: &str, format: u32) {
     let mut build = Command::new(repository().join("scripts/build-old-release"));
     let built = build.arg(staged_build()).arg(commit).stderr(Stdio::inherit()).output().unwrap();
@@ -65,6 +75,8 @@ fn upgrade_during_a_job_of(commit: &str, format: u32) {
     assert_can_be_looked_at(&job, "stopped");
     assert_eq!([job.command("attach job").0, job.command("resume job --check").0], [75, 0]);
     assert_runs_nothing_that_others_could_write(&mut job);
+
+    assert_batch_script_gets_it_ready(&job);
 
     job.resume("").wait_for_growth("out/log0");
     assert_can_be_looked_at(&job, "running");
