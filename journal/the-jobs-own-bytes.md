@@ -16,7 +16,8 @@ The resume must know which ranges the job wrote. A note that is missing is worse
 
 A mark's name holds a start, a length, a stride and a count, so sequential and strided writes only rename one. Every 1,024 marks are gathered into one record.
 
-Marks are not synced. So a synced record first says that a block has marks, and which boot of which computer made them. The marks count as complete if they are on NFS, or if the resume runs in that boot.
+Marks are not synced. So a synced record first says that a block has marks, and through which mount they were made. The marks count as complete if they are on NFS, or if the resume has that very mount.
+The first version went by the boot id. An independent test then failed a disk and mounted it again, and later writes stayed as edits.
 Otherwise the whole block goes back, as before, unless the file was modified after the job's last change and differs outside the known ranges. Then the resume refuses.
 
 ## An edit within the job's own bytes

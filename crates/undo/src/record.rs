@@ -75,7 +75,7 @@ pub enum Record {
     OnComputer(Vec<u8>, Vec<u8>),
     /// These old bytes of the file were about to be written over, or cut off.
     Written(Id, Vec<Run>),
-    /// Marks say the same of bytes in this block. A power cut of the computer with this digest of its boot id may lose some.
+    /// Marks say the same of bytes in this block. Some may be lost with [this cache](crate::recording::ranges::cache_of).
     Marked(Id, u64, Option<Key>),
 }
 

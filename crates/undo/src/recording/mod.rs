@@ -20,7 +20,7 @@ pub(crate) use looking::{Seen, found, glance, look, refresh, through};
 pub use names::Move;
 pub use shares::Length;
 
-use crate::record::{Id, Key, Record, Was, digest};
+use crate::record::{Id, Key, Record, Was};
 use crate::undo_log::UndoLog;
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -51,7 +51,7 @@ pub struct UndoRecorder {
     /// Each with the token that is in its mark's name. `None` for a file that no roll-back will look at.
     shares: BTreeMap<Id, Option<(Key, shares::Share)>>,
     writes: BTreeMap<Id, ranges::Writes>,
-    /// A digest of this computer's boot id, unless a mark is on a server's disk as soon as it is made.
+    /// See [`ranges::cache_of`].
     marks_cached_by: Option<Key>,
     /// How many truncations it has marked.
     cuts: usize,
@@ -117,9 +117,7 @@ impl UndoRecorder {
             self.in_own_directory(|recorder| {
                 if recorder.common_logs.is_none() {
                     recorder.undo_log.create()?;
-                    if fs::statfs(&recorder.undo_log.path)?.f_type != libc::NFS_SUPER_MAGIC {
-                        recorder.marks_cached_by = Some(digest(&crate::boot_id()?));
-                    }
+                    recorder.marks_cached_by = ranges::cache_of(&recorder.undo_log.path)?;
                     let job = recorder.undo_log.path.ancestors().nth(2).unwrap_or(&recorder.undo_log.path);
                     recorder.common_logs = Some(crate::common_logs::listed_in(job)?);
                 }

@@ -8,22 +8,25 @@
 //! SHELF/marks/FILE.dated            its time is about that of the job's latest change to the file
 //! ```
 //!
-//! A power cut can lose a mark and keep its write. So a [`Record::Marked`] first names the block, and the computer.
+//! A power cut can lose a mark and keep its write. So a [`Record::Marked`] first names the block, and the cache.
 
 use super::UndoRecorder;
 use super::shares::key_of_share;
-use crate::record::{BLOCK, Id, Record, Run};
+use crate::record::{BLOCK, Id, Key, Record, Run, digest};
 use rangemap::RangeSet;
 use rustix::fs::{self, AtFlags, CWD, Timespec, Timestamps};
 use rustix::io::Result;
 use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 pub const RUN: &str = "run";
 pub const DATED: &str = "dated";
 /// While the job changes a file, it renews the date this often.
 pub const DATED_EVERY: Duration = Duration::from_millis(500);
+
+pub const UNKNOWN_CACHE: Key = 0;
 
 const FIRST_WRITES: usize = 8;
 const MOST_MARKS: usize = 1024;
@@ -38,6 +41,30 @@ pub struct Writes {
     /// Those that have marks.
     runs: Vec<Run>,
     dated: Option<Duration>,
+}
+
+/// Stands for the mount whose cache has new `marks`, which a power cut or a disk's failure empties. `None` if they are in no such
+/// cache. Before Linux 6.8 nothing tells one mount from the next.
+pub fn cache_of(marks: &std::path::Path) -> Result<Option<Key>> {
+    if [libc::NFS_SUPER_MAGIC, libc::TMPFS_MAGIC].contains(&fs::statfs(marks)?.f_type) {
+        return Ok(None);
+    }
+    let directory = crate::directory::open_unnoticed(marks)?;
+    // SAFETY: zeroes are a valid status, and the kernel writes only that. `rustix` does not pass this flag on.
+    let status = unsafe {
+        let mut status: libc::statx = std::mem::zeroed();
+        let (path, flags) = (c"".as_ptr() as u64, libc::AT_EMPTY_PATH as u64);
+        let arguments = [
+            directory.as_raw_fd() as u64,
+            path,
+            flags,
+            libc::STATX_MNT_ID_UNIQUE.into(),
+            &raw mut status as u64,
+        ];
+        crate::system_call(libc::SYS_statx, arguments).map(|()| status)?
+    };
+    let is_known = status.stx_mask & libc::STATX_MNT_ID_UNIQUE != 0;
+    Ok(Some(if is_known { digest(&(crate::boot_id()?, status.stx_mnt_id)) } else { UNKNOWN_CACHE }))
 }
 
 impl Run {

@@ -6,6 +6,7 @@ use super::ranges::Overwritten;
 use super::shares::Shares;
 use crate::identity::FileId;
 use crate::record::{BLOCK, Id, Key, Original, Record, Run, Times, Was, ancestors, key_of_file, key_of_name};
+use crate::recording::ranges::{UNKNOWN_CACHE, cache_of};
 use crate::recording::shares::key_of_share;
 use crate::undo_log::UndoLog;
 use crate::{Error, Undo, as_path};
@@ -161,7 +162,7 @@ impl Past {
 
     fn add(&mut self, index: usize) -> Result<(), Error> {
         let undo_log = self.undo_logs[index].clone();
-        let this_boot = crate::boot_id().ok().map(|it| crate::record::digest(&it));
+        let this_cache = cache_of(&undo_log.path).ok().flatten().filter(|&it| it != UNKNOWN_CACHE);
         let (mut records, mut damaged) = (Vec::new(), None);
         for key in undo_log.keys()? {
             match undo_log.open(key).and_then(|stored| stored.ok_or(Errno::BADMSG)?.verify()) {
@@ -194,7 +195,7 @@ impl Past {
                 }
                 Record::Marked(id, block, cached_by) => {
                     let has_marks = self.shares.dates.contains_key(&key_of_share(id.file))
-                        && (cached_by.is_none() || cached_by == this_boot);
+                        && (cached_by.is_none() || cached_by == this_cache);
                     let file = self.files.get_mut(&id).filter(|_| !has_marks);
                     file.map(|file| file.overwritten.perhaps.insert(block));
                 }
