@@ -564,6 +564,14 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [An abort during a recovery lost printed lines](bugs/abort-during-a-recovery-loses-lines.md) | the job ended before the replay |
 | [A stdin that had not come at a stop never came](bugs/late-stdin-never-comes-after-a-resume.md) | only the first launcher could store it |
 | [A resume repeated lines in its own log](bugs/resume-repeats-lines-in-its-own-log.md) | only appends to a launcher's log were noted |
+| [A resume took other files of the right lengths](bugs/resume-goes-by-lengths.md) | each path through the resume had its own checks |
+| [A plain resume went back to a drained machine](bugs/plain-resume-goes-back-to-a-drained-machine.md) | it took the founders |
+| [A resume that could not start spoiled a later backup](bugs/refused-resume-spoils-a-later-backup.md) | a daemon's start counted as a run |
+| [The batch script requeued a whole array](bugs/batch-script-requeues-a-whole-array.md) | a member's number may mean the array |
+| [The batch script gave up after one refused stop](bugs/batch-script-gives-up-after-one-refused-stop.md) | it asked once |
+| [A paused launcher and a resume printed the same lines](bugs/paused-launcher-and-resume-print-the-same-lines.md) | it collected for a leg that had been carried over |
+| [A restart forgot that its rank cannot move](bugs/restart-forgets-a-checkpoints-verdict.md) | that was kept with the process |
+| [A stop caught a short-lived temporary file](bugs/stop-catches-a-temporary-file.md) | a capture came at any moment |
 | [Another run passed for a copy](bugs/sibling-run-passes-for-a-copy.md) | names and lengths were taken as proof |
 | [A partial copy with subdirectories was passed over](bugs/partial-copy-with-subdirectories-writes-into-the-original.md) | only the top of the directory was looked at |
 | [A restore that had lacked a log never resumed](bugs/restore-that-lacked-a-log-never-resumes.md) | the first resume began a leg where it should have refused |

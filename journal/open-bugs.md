@@ -13,7 +13,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 
 ## There was no time
 
-- Lines that are lost with a machine just before an abort, a late stdin whose launcher dies, and a `TMPDIR` that only other computers cannot make.
+- A late stdin whose launcher dies, and a `TMPDIR` that only other computers cannot make.
 - Appends and mapped pages from several machines on NFS, a lost machine's lock on NFS 3, and the wait of 90 s on NFS 4. These need the emulated computer.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - A static program in a short outage.

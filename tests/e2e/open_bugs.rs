@@ -106,3 +106,17 @@ fn known_issue_a_fortran_rank_survives_a_fault_that_the_processor_raises_once() 
     job.wait("the restart", |job| job.stderr().contains("restarting rank 0").then_some(()));
     assert_eq!(job.stop_or_report().stdout, "ready\nfinished\n");
 }
+
+#[test]
+#[should_panic(expected = "which is gone")]
+fn known_issue_a_job_goes_on_though_a_temporary_file_that_it_had_open_went_with_its_allocation() {
+    let node = tempfile::tempdir().unwrap();
+    let mut job = Job::init(
+        &format!("{ONE} --machines 1 --env TMPDIR={}", node.path().display()),
+        &Program::new("copied.c", "own"),
+    );
+    std::os::unix::fs::symlink(node.path(), job.path("out")).unwrap();
+    job.start_nodes(1).attach().wait_for_file("out/log0").stop_with_archive();
+    drop(node);
+    job.regrow("resume job --check");
+}
