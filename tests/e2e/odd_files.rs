@@ -3,6 +3,10 @@
 use regrow_tests::{Job, Outcome, Program};
 
 const ONE: &str = "-n 1 --machines 5 --checkpoint-every 1h";
+const MOVES: [&str; 2] = [
+    "regrow kill job --force --machine a; await 'grep -q restarting out'; finish",
+    "stop; launch resume job -k 1 --host-list b; finish",
+];
 
 fn program(way: &str) -> Program {
     Program::new("odd_files.c", way)
@@ -16,15 +20,15 @@ fn replayed(options: &str, program: &Program) -> Outcome {
 }
 
 /// Runs the program on the first of the computers of `programs/disks.sh`.
-fn assert_ends_on_hosts(first: &str, way: &str, commands: &str) {
+fn assert_exits_on_hosts(code: i32, first: &str, way: &str, commands: &str) {
     let wrapper = format!("exec {} {way}", program(way).path.display());
     let options = "-n 1 -k 2 --checkpoint-every 1h --host-list 'a,b,c,d spare'";
-    crate::own_disks::assert_says_after(first, options, &wrapper, "", commands, &["exit 0"]);
+    crate::own_disks::assert_says_after(first, options, &wrapper, "", commands, &[&format!("exit {code}")]);
 }
 
 #[test]
 fn a_link_that_leads_through_itself_can_be_removed() {
-    assert_ends_on_hosts(":", "loops", "finish");
+    assert_exits_on_hosts(0, ":", "loops", "finish");
 }
 
 #[test]
@@ -57,8 +61,16 @@ fn a_command_prints_to_the_pipe_that_it_inherited_from_a_wrapper() {
 #[test]
 fn a_file_system_keeps_its_device_number_when_the_rank_is_replayed_or_resumed_on_another_computer() {
     let mount = "for it in a b c d; do ssh $it mount -t tmpfs share /usr/local/share; done";
-    let lose = "regrow kill job --force --machine a; await 'grep -q restarting out'";
-    for moving in [lose, "stop; launch resume job -k 1 --host-list b"] {
-        assert_ends_on_hosts(mount, "devices", &format!("{moving}; finish"));
+    for moving in MOVES {
+        assert_exits_on_hosts(0, mount, "devices", moving);
     }
+}
+
+#[test]
+fn an_input_on_every_computers_disk_that_is_open_for_writing_is_lost_only_if_it_has_been_written() {
+    let stage = "for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
+    for moving in MOVES {
+        assert_exits_on_hosts(0, stage, "staged", moving);
+    }
+    assert_exits_on_hosts(70, &format!("{stage}; touch spoil"), "staged", MOVES[0]);
 }

@@ -77,11 +77,22 @@ static void devices(void) {
     CHECK(wait(&code) > 0 && code == 0);
 }
 
+/* Opens an input as Fortran does. If there is a file `spoil`, it writes to that too. */
+static void staged(void) {
+    char first, expected = access("spoil", F_OK) ? '0' : '1';
+    close(open("/mnt/f", O_RDWR));
+    int fd = open("/mnt/f", O_RDWR);
+    CHECK(expected == '0' || write(fd, "1", 1) == 1);
+    await("go");
+    CHECK(pread(fd, &first, 1, 0) == 1 && first == expected);
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     if (!strcmp(argv[1], "loops")) loops();
     if (!strcmp(argv[1], "names")) names();
     if (!strcmp(argv[1], "redirected")) redirected();
     if (!strcmp(argv[1], "devices")) devices();
+    if (!strcmp(argv[1], "staged")) staged();
     MPI_Finalize();
 }

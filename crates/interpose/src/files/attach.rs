@@ -308,6 +308,7 @@ impl Session<'_> {
             // Each machine has its own, and what the rank had written there is missed when it is needed.
             Kind::Directory => open_path(CWD, &found.at.path).map_err(|errno| format!("{errno}. {SHARE}"))?,
             _ => (found.digest.and_then(|_| open_path(CWD, &found.at.path).ok()))
+                .or_else(|| self.find_staged_input(found))
                 .or_else(|| self.continue_log(found))
                 .ok_or(format!("it was on the lost machine's own disk. {SHARE}"))?,
         };

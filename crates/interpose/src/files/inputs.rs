@@ -4,15 +4,17 @@
 use super::attach::BRIEF;
 use super::claims::{Action, Claim, Key};
 use super::file_times::FileTime;
+use super::inventory::with_lists;
 use super::location::{THOROUGH, open_path, reopen};
-use super::table::{Found, Kind, State};
+use super::table::{Found, Kind, State, Version};
 use crate::Session;
 use crate::syscall::borrow;
 use libc::{O_ACCMODE, O_APPEND, O_PATH, O_RDONLY, O_WRONLY};
 use regrow_shm::{Board, clock, fd};
 use regrow_undo::inputs::{Input, SMALL};
+use regrow_undo::own_disks::Lists;
 use rustix::fs::{CWD, OFlags};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
@@ -23,26 +25,19 @@ use std::time::Duration;
 const MOST_AT_OPENING: u64 = 64 << 20;
 /// After so long on one file, a rank leaves the other pieces for its next checkpoint.
 const LEARNING: Duration = Duration::from_millis(500);
+/// To forget files only costs time.
 const MOST_REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub struct Inputs {
-    /// Files that are not read through again when they are next opened. A model may reopen its output at every step.
-    opened: BTreeSet<Key>,
+    /// A model may reopen its output at every step, so a file is read through only in the version that was first opened.
+    opened: BTreeMap<Key, Version>,
     /// Those of which the job directory has every digest.
     learnt: BTreeSet<Input>,
 }
 
 fn job() -> PathBuf {
     OsStr::from_bytes(super::parent(&Board(borrow(fd::BOARD)).undo())).into()
-}
-
-/// Says whether it is new. To forget the others only costs time.
-fn remember<T: Ord>(set: &mut BTreeSet<T>, item: T) -> bool {
-    if set.len() >= MOST_REMEMBERED {
-        set.clear();
-    }
-    set.insert(item)
 }
 
 fn is_past((seconds, nanoseconds): (i64, u32)) -> bool {
@@ -54,7 +49,13 @@ impl Session<'_> {
     pub(super) fn note_input(&mut self, file: BorrowedFd, found: &mut Found) {
         let (opened, size) = (&mut self.outside.files.inputs.opened, found.version.0);
         let is_cheap = size <= SMALL && found.flags & O_ACCMODE == O_RDONLY;
-        if is_cheap || size <= MOST_AT_OPENING && remember(opened, found.at.key()) {
+        if opened.len() >= MOST_REMEMBERED {
+            opened.clear();
+        }
+        if is_cheap
+            || size <= MOST_AT_OPENING
+                && *opened.entry(found.at.key()).or_insert(found.version) == found.version
+        {
             self.renew_input(file, found);
         }
     }
@@ -98,7 +99,10 @@ impl Session<'_> {
             let end = clock() + LEARNING;
             // The digests of a large file are found by its times.
             if changed.is_proof() && !input.learn(&job(), file, files.claims.rank.into(), || clock() < end) {
-                remember(&mut files.inputs.learnt, input);
+                if files.inputs.learnt.len() >= MOST_REMEMBERED {
+                    files.inputs.learnt.clear();
+                }
+                files.inputs.learnt.insert(input);
             }
         }
         found.input = (now.version.0 > 0).then_some(input);
@@ -120,6 +124,17 @@ impl Session<'_> {
             && !self.is_claimed(&written, 0)
             && !self.in_job_directory(|log| log.may_be_stored_into(found.at.key())))
         .then_some(copy)
+    }
+
+    /// The same for a file on another computer's own disk, whose list must prove that the job has not changed it there.
+    pub(super) fn find_staged_input(&mut self, found: &Found) -> Option<OwnedFd> {
+        let (host, board) = (found.input.and(found.at.host)?, Board(borrow(fd::BOARD)));
+        let is_unchanged = |lists: &mut Lists| {
+            lists.follow().map(|()| lists.knows(host) && lists.lost_at(&found.at.path).is_none())
+        };
+        (board.lists_own_disks() && self.in_job_directory(|_| with_lists(&board, is_unchanged)))
+            .then_some(())?;
+        self.find_copy_of_input(found)
     }
 
     /// The file that was `found`, or else its copy. The two may come to differ, so the file itself is first looked for
