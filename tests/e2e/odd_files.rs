@@ -74,3 +74,38 @@ fn an_input_on_every_computers_disk_that_is_open_for_writing_is_lost_only_if_it_
     }
     assert_exits_on_hosts(70, &format!("{stage}; touch spoil"), "staged", MOVES[0]);
 }
+
+#[test]
+fn buffers_that_the_kernel_refuses_are_refused_and_a_flag_that_is_set_by_ioctl_is_known() {
+    replayed(ONE, &program("arguments"));
+}
+
+#[test]
+fn the_files_of_local_sockets_come_out_of_a_replay_as_they_were() {
+    replayed(ONE, &program("sockets"));
+}
+
+#[test]
+#[should_panic(expected = "and what passed through that was not recorded")]
+fn known_issue_a_rank_survives_a_failure_while_it_listens_on_a_local_socket() {
+    let mut job = Job::run(ONE, &program("listening"));
+    job.wait_for_file("ready").kill_rank(0).tell("go");
+    job.finish_or_report();
+}
+
+#[test]
+#[should_panic(expected = "the input has another inode")]
+fn known_issue_a_closed_input_on_every_computers_disk_keeps_its_inode_number() {
+    let stage = "ssh a touch /mnt/other; for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
+    assert_exits_on_hosts(0, stage, "inodes", MOVES[0]);
+}
+
+#[test]
+#[should_panic(expected = "the socket's name is taken")]
+fn known_issue_a_resume_takes_back_the_file_of_a_local_socket() {
+    let mut job = Job::run(ONE, &program("bound_late"));
+    job.wait_for_file("ready").stop_with_archive();
+    job.resume("").tell("go").wait_for_file("control").cut_all_power();
+    job.resume("").tell("end");
+    job.finish_or_report();
+}

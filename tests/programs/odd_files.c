@@ -4,9 +4,13 @@
 #include "testing.h"
 #include <errno.h>
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #define CHECK(condition) REQUIRE(condition, "line %d: %s", __LINE__, #condition)
@@ -87,6 +91,62 @@ static void staged(void) {
     CHECK(pread(fd, &first, 1, 0) == 1 && first == expected);
 }
 
+static void arguments(void) {
+    static struct iovec many[1500];
+    static char byte = 'x', *volatile nowhere;
+    for (int at = 0; at < 1500; at++) many[at] = (struct iovec){&byte, 1};
+    FILE *command = popen("cat", "w");
+    int fd = open("data", O_RDWR | O_CREAT, 0644), both[] = {fd, fileno(command)};
+    for (int at = 0; at < 2; at++) {
+        CHECK(write(both[at], nowhere, 5) == -1 && errno == EFAULT && write(both[at], nowhere, 0) == 0);
+        CHECK(writev(both[at], many, 1500) == -1 && errno == EINVAL);
+        CHECK(writev(both[at], (void *)nowhere, 2) == -1 && errno == EFAULT);
+        CHECK(writev(both[at], (struct iovec[]){{NULL, 1}, {&byte, 1}}, 2) == -1 && errno == EFAULT);
+    }
+    CHECK(pclose(command) == 0 && writev(fd, many, 1024) == 1024);
+    CHECK(writev(fd, (struct iovec[]){{NULL, 0}, {&byte, 1}}, 2) == 1 && lseek(fd, 0, SEEK_END) == 1025);
+    CHECK(pread(fd, nowhere, 5, 0) == -1 && errno == EFAULT);
+    CHECK(preadv(fd, many, 1500, 0) == -1 && errno == EINVAL);
+    CHECK(ioctl(fd, FIONBIO, &(int){1}) == 0);
+    await("go");
+    CHECK(fcntl(fd, F_GETFL) & O_NONBLOCK);
+    CHECK(ioctl(fd, FIONBIO, &(int){0}) == 0 && !(fcntl(fd, F_GETFL) & O_NONBLOCK));
+}
+
+static int bound_to(const char *path) {
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
+    int fd = socket(AF_UNIX, SOCK_STREAM, 0);
+    strcpy(address.sun_path, path);
+    return bind(fd, (void *)&address, sizeof address) || listen(fd, 1) ? close(fd), -1 : fd;
+}
+
+static void sockets(void) {
+    CHECK(close(bound_to("removed")) == 0 && bound_to("removed") == -1 && unlink("removed") == 0);
+    CHECK(close(bound_to("old")) == 0 && rename("old", "new") == 0 && unlink("new") == 0);
+    CHECK(mkdir("gone", 0700) == 0 && close(bound_to("gone/s")) == 0 && unlink("gone/s") == 0 && rmdir("gone") == 0);
+    CHECK(close(bound_to("left")) == 0);
+    await("go");
+    CHECK(access("removed", F_OK) && access("old", F_OK) && access("new", F_OK) && unlink("left") == 0);
+}
+
+static void listening(void) {
+    CHECK(bound_to("control") >= 0);
+    await("go");
+}
+
+static void inodes(void) {
+    struct stat before, after;
+    CHECK(stat("/mnt/f", &before) == 0);
+    await("go");
+    REQUIRE(stat("/mnt/f", &after) == 0 && after.st_ino == before.st_ino, "the input has another inode");
+}
+
+static void bound_late(void) {
+    await("go");
+    REQUIRE(close(bound_to("control")) == 0, "the socket's name is taken");
+    await("end");
+}
+
 int main(int argc, char **argv) {
     start(&argc, &argv, 1, "WAY");
     if (!strcmp(argv[1], "loops")) loops();
@@ -94,5 +154,10 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "redirected")) redirected();
     if (!strcmp(argv[1], "devices")) devices();
     if (!strcmp(argv[1], "staged")) staged();
+    if (!strcmp(argv[1], "arguments")) arguments();
+    if (!strcmp(argv[1], "sockets")) sockets();
+    if (!strcmp(argv[1], "listening")) listening();
+    if (!strcmp(argv[1], "inodes")) inodes();
+    if (!strcmp(argv[1], "bound_late")) bound_late();
     MPI_Finalize();
 }

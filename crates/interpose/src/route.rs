@@ -272,6 +272,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let is_send = matches!(call.number, SYS_sendto | SYS_sendmsg | SYS_sendmmsg);
     let result = match kind {
         _ if let Some(result) = datagrams::route(call) => Some(result),
+        _ if let Some(result) = files::sockets::route(call) => Some(result),
         Kind::Sleep if is_send && undoing::others::is_child() => undoing::others::route(call),
         Kind::Sleep if is_send && script::is_watched() && !threads::is_rank() => script::route(call, None),
         Kind::Memory | Kind::Sleep | Kind::Termination => None,

@@ -281,6 +281,7 @@ pub fn route(call: Syscall) -> Option<Returned> {
             Some(result)
         }
         SYS_tee if is_copied_to_logs(call.int(1)) => peek_for_logs(call),
+        _ if let Some(errno) = files::flaw_of_buffers(call) => Some(crate::syscall::failure(errno)),
         _ => use_ends(call, exchange::kind(call)?),
     }
 }

@@ -147,6 +147,7 @@ impl Session<'_> {
     fn attach_all(&mut self) {
         let _lifted = crate::lift_limits();
         self.require_children();
+        self.require_sockets();
         self.await_servers(self.outside.files.table.select(|file| file.state == State::Detached));
         self.outside.files.table.devices.find_again();
         self.require_unchanged_system();

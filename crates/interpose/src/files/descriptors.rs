@@ -58,6 +58,7 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         _ if at.is_some_and(|at| at > i64::MAX as u64) => Some(failure(EINVAL)),
         _ if flags & !KNOWN_FLAGS != 0 => refuse("a flag of `preadv2` or `pwritev2`", Errno::OPNOTSUPP),
         _ if flags & RWF_APPEND != 0 && flags & RWF_NOAPPEND != 0 => Some(failure(EINVAL)),
+        _ if let Some(errno) = flaw_of_buffers(call) => Some(failure(errno)),
         // SAFETY: the kernel would fill this buffer.
         SYS_read | SYS_pread64 => read(fd, unsafe { buffer(call.args[1], call.args[2]) }, at),
         // SAFETY: the kernel would read this buffer, and nothing else is done to it.
@@ -75,7 +76,15 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
         }
         SYS_writev | SYS_pwritev | SYS_pwritev2 => write(fd, &bytes_written_by(call), at, flags),
         SYS_sendfile | SYS_copy_file_range | SYS_splice => copy::copy(call),
-        SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX | FIONBIO) => None,
+        SYS_ioctl if matches!(call.args[1] as u64, FIOCLEX | FIONCLEX) => None,
+        SYS_ioctl if call.args[1] as u64 == FIONBIO => {
+            let wanted = if call.input::<c_int>(2)? == 0 { 0 } else { O_NONBLOCK };
+            with_file(fd, |session| {
+                let flags = session.outside.files.table[fd].found.flags & !O_NONBLOCK | wanted;
+                let args = [fd as usize, F_SETFL as usize, flags as usize, 0, 0, 0];
+                session.use_descriptor(Syscall { number: SYS_fcntl, args })
+            })
+        }
         // A file is no terminal.
         SYS_ioctl if call.args[1] as u64 != FIONREAD && call.int(1) >> 8 & 0xff == b'T'.into() => {
             Some(failure(ENOTTY))
@@ -122,12 +131,34 @@ pub fn on_descriptor(call: Syscall) -> Option<Returned> {
     }
 }
 
+/// The kernel's error for a read or write whose buffers it would refuse.
+pub fn flaw_of_buffers(call: Syscall) -> Option<i32> {
+    let is_null = |[address, len]: [usize; 2]| address == 0 && len > 0;
+    match call.number {
+        SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 => {
+            (is_null([call.args[1], call.args[2]]) || call.args[2] > isize::MAX as usize).then_some(EFAULT)
+        }
+        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev | SYS_pwritev2 => {
+            if call.args[2] > UIO_MAXIOV as usize || vector(call).any(|[_, len]| len > isize::MAX as usize) {
+                return Some(EINVAL);
+            }
+            let first = vector(call).find(|&[_, len]| len > 0);
+            (is_null([call.args[1], call.args[2]]) || first.is_some_and(is_null)).then_some(EFAULT)
+        }
+        _ => None,
+    }
+}
+
+fn vector(call: Syscall) -> impl Iterator<Item = [usize; 2]> {
+    let count = if call.args[1] == 0 { 0 } else { call.args[2].min(UIO_MAXIOV as usize) };
+    (0..count).filter_map(move |index| call.with(1, call.args[1] + index * size_of::<iovec>()).input(1))
+}
+
+/// The kernel stops at a null one.
 pub fn parts<'call>(call: Syscall) -> impl Iterator<Item = &'call mut [u8]> {
-    (0..call.args[2].min(UIO_MAXIOV as usize)).filter_map(move |index| {
-        let [address, len] = call.with(1, call.args[1] + index * size_of::<iovec>()).input(1)?;
-        // SAFETY: the kernel would use these buffers.
-        Some(unsafe { buffer(address, len) })
-    })
+    let valid = vector(call).take_while(|&[address, len]| address != 0 || len == 0);
+    // SAFETY: the kernel would use these buffers.
+    valid.map(|[address, len]| unsafe { buffer(address, len) })
 }
 
 pub fn bytes_written_by(call: Syscall) -> Vec<u8> {

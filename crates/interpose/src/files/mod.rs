@@ -63,6 +63,7 @@ mod rewritten_blocks;
 mod scratch;
 mod script_locks;
 pub mod semaphores;
+pub mod sockets;
 mod stand_ins;
 pub mod stdin;
 mod sync;
@@ -80,7 +81,8 @@ pub use child_locks::lock_for_child;
 pub use claims::Log;
 pub use deleted::keep_for_script;
 pub use descriptors::{
-    bytes_written_by, close_range_but, concerns_us, is_unrecorded, on_descriptor, parts, replace_descriptor,
+    bytes_written_by, close_range_but, concerns_us, flaw_of_buffers, is_unrecorded, on_descriptor, parts,
+    replace_descriptor,
 };
 pub use kernel_locks::{is_lock_call, locks_shown_by};
 pub use late::{end_helpers_change, note_helpers_change, note_late_call, note_unseen_reads};
@@ -139,6 +141,7 @@ pub struct Files {
     stdin_offset: u64,
     inputs: inputs::Inputs,
     turns: turns::Turns,
+    sockets: Vec<sockets::Replayed>,
     pub(crate) early_mappings: early_mappings::EarlyMappings,
 }
 
@@ -169,6 +172,7 @@ impl Files {
             stdin_offset: 0,
             inputs: inputs::Inputs::default(),
             turns: turns::Turns::default(),
+            sockets: Vec::new(),
             early_mappings: early_mappings::EarlyMappings::default(),
         }
     }

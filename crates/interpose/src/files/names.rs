@@ -173,6 +173,7 @@ impl Session<'_> {
         let result = self.change_names(call, asked, &intent, Effect::Remove, claims);
         if result == 0 {
             self.become_scratch(name.shown(), kept);
+            self.follow_socket(&name.path(), b"");
             self.adopt_semaphore(name, semaphore);
             self.outside.files.own_disk.forget(&name.path());
             self.outside.files.put_off.forget(&name.path());
@@ -197,6 +198,7 @@ impl Session<'_> {
         }
         self.become_scratch(to.shown(), kept);
         self.note_renamed(&new);
+        self.follow_socket(&old, &new);
         let files = &mut self.outside.files;
         if !swaps {
             files.own_disk.forget(&old);
