@@ -633,3 +633,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A recovery waited for any paused machine](bugs/recovery-waits-for-a-machine-that-it-does-not-need.md) | every recovery made a gather |
 | [Small stores make one loss halt the job](bugs/small-stores-make-one-loss-halt-the-job.md) | open: whole tails do not fit |
 | [Daemons outlived a deleted job directory](bugs/daemons-outlive-a-deleted-job-directory.md) | they could not tell it from one that was moved |
+| [Removing a link that led through itself never returned](bugs/unlink-of-a-looping-link-never-returns.md) | each level of a recursion had its own count of links |
+| [A command's output followed a later redirection](bugs/commands-output-follows-a-later-redirection.md) | it was printed to descriptor 1 as that was at the wait |
+| [A file named `.nfs_timings` lost its writes after a resume](bugs/file-named-dot-nfs-loses-its-writes-after-a-resume.md) | any name that began with `.nfs` passed for a deleted file's |
+| [A moved rank saw other device numbers](bugs/moved-rank-sees-other-device-numbers.md) | only open files kept theirs |
+| [Bad buffers were accepted, and `FIONBIO` was missed](bugs/bad-buffers-were-accepted.md) | a null buffer counted as empty |
+| [Replay left the file of a local socket behind](bugs/replay-leaves-a-sockets-file.md) | it made the `bind`, and skipped the `unlink` |
+| [An input that was opened twice could not be staged again](bugs/restaged-input-halts-if-opened-twice.md) | its second opening had no digest |
+| [An input on every node's disk halted a Fortran model](bugs/staged-input-halts.md) | it was open for writing |

@@ -16,7 +16,8 @@
 //! | the id of a restored script, to itself | the first one | `script` |
 //! | the network's interfaces | the present ones, with a receipt | `interfaces` |
 //! | clocks, and each thread's processor time | they go on from where they were | `time` |
-//! | device and inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
+//! | device numbers | the first ones, by mount point | `files` |
+//! | inode numbers | the first ones, for open files and loaded libraries | `files`, `code` |
 //! | the environment, the umask, soft limits and addresses | the first ones | the image, or the daemon |
 //! | free memory, load, the kernel's release, the rest of `/proc` | the present ones, with a receipt | `route` |
 //! | the kind of processor, the rest of `/sys` and `/etc` | the present ones | |
