@@ -71,7 +71,7 @@ pub use session::{Recorder, Session};
 pub use signals::take_termination;
 pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread, thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
-pub use unplaced_output::{excuse_buffered_output, note_acting_thread};
+pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};
 
 use std::os::fd::RawFd;
 use std::sync::OnceLock;

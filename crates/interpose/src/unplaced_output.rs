@@ -1,14 +1,20 @@
 //! Tells the daemon if timing may decide where among its calls the rank prints.
 //!
 //! Otherwise a replay that ends without a line of its predecessor's has diverged. But another thread, a child or a handler may
-//! print or flush at any moment, and a faithful replay may then come to that line much later.
+//! print or flush at any moment, and a faithful replay may then come to that line much later. And a thread that
+//! lives across a call may tell the main one when to print.
 
 use crate::syscall::borrow;
 use crate::threads;
 use regrow_shm::{Board, fd};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use rustix::fs::{Dir, DirEntry, Mode, OFlags};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 static HAS_TOLD: AtomicBool = AtomicBool::new(false);
+static LOOKS: AtomicU32 = AtomicU32::new(0);
+
+/// A look for threads is too slow for every call. After this many, a rank that has had one is taken to have one.
+const MOST_LOOKS: u32 = 32;
 
 /// Call before such a thread, child or handler can print.
 pub fn note() {
@@ -18,12 +24,31 @@ pub fn note() {
     }
 }
 
-/// Call before a thread prints, or makes a call that has a number.
+/// Call before a thread may print.
 #[inline]
 pub fn note_acting_thread() {
     if !threads::is_recorded_thread() {
         note();
     }
+}
+
+/// Call before each call that may have a number, in a process that has had threads.
+pub fn note_call_among_threads() {
+    let is_alone = || LOOKS.fetch_add(1, SeqCst) < MOST_LOOKS && count_threads() == Some(1);
+    if !HAS_TOLD.load(SeqCst) && threads::is_open() && !is_alone() {
+        note();
+    }
+}
+
+/// One that has been joined may still be listed, but has let go of the memory.
+fn count_threads() -> Option<usize> {
+    let tasks =
+        rustix::fs::open(c"/proc/self/task", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let is_alive = |entry: &DirEntry| {
+        let path = [b"/proc/self/task/", entry.file_name().to_bytes(), b"/exe"].concat();
+        entry.file_name().to_bytes()[0] != b'.' && rustix::fs::readlink(path, Vec::new()).is_ok()
+    };
+    Some(Dir::new(tasks).ok()?.flatten().filter(is_alive).count())
 }
 
 /// A restored rank has a new board.

@@ -184,8 +184,8 @@ pub enum Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Comparison {
-    /// Its own replay has been compared. Those of these ranks may not have been.
-    Done { partners: Vec<IncarnationId> },
+    /// Its own replay has been compared. Those of these ranks may not have been. `None` stands for too many to name.
+    Done { partners: Option<Vec<IncarnationId>> },
     /// Its replay stands still for a full log.
     Stuck,
 }

@@ -147,7 +147,9 @@ fn start_in(empty: &mut Option<Runtime>) -> &mut Runtime {
 #[inline]
 fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
     crate::stack::apart(|| {
-        regrow_interpose::note_acting_thread();
+        if crate::owner_lock::has_had_threads() {
+            regrow_interpose::note_call_among_threads();
+        }
         let result = action(runtime);
         runtime.report_handlers();
         if let Some(daemon) = runtime.link.daemon() {

@@ -100,6 +100,11 @@ impl EventLoop {
         let mut end = now + self.ticker.set(if is_calm { CALM_TICK } else { TICK });
         self.attend_ranks(now, true);
         self.lanes.tick(&mut self.machine, now, world!(self));
+        if let Some(event) = self.exits.tick(&self.view, now) {
+            for rank in Vec::from_iter(self.state.rank_processes.keys().copied()) {
+                self.machine.handle_rank(rank, event.clone(), now, world!(self));
+            }
+        }
         self.machine.tick(now, world!(self));
         self.peers.tick(Instant::now());
         self.links.tick(now, |peer| self.peers.proves_sound(peer));

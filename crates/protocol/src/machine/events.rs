@@ -44,6 +44,10 @@ pub enum RankEvent {
     },
     /// It could not be restarted from where it began.
     WantsCheckpoint,
+    /// Other ranks may have stood still until now, through no fault of their own.
+    JobIsDisrupted {
+        has_restarts: bool,
+    },
     InboxHasRoom,
     Pressure(Pressure),
     Exited(Exit),

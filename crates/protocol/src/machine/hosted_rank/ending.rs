@@ -32,7 +32,34 @@ pub(super) enum Stage {
     Halted,
 }
 
+/// How far failures may have put other ranks behind this one. Their receipts need not show how much work they repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Lag {
+    /// When this rank took its last two captures, or else started. One that fails goes back about as far as the older.
+    captures: [Time; 2],
+    most: Duration,
+}
+
+impl Lag {
+    pub fn new(now: Time) -> Lag {
+        Lag { captures: [now; 2], most: Duration::ZERO }
+    }
+
+    pub fn note_capture(&mut self, now: Time) {
+        self.captures = [self.captures[1], now];
+    }
+}
+
 impl HostedRank {
+    pub(super) fn renew_grace(&mut self, has_restarts: bool, now: Time) {
+        if has_restarts {
+            self.lag.most = self.lag.most.max(now.saturating_sub(self.lag.captures[0]));
+        }
+        if let Stage::Reported { exit: Exit::Early(0), at } = &mut self.stage {
+            *at = now;
+        }
+    }
+
     pub fn has_output(&self) -> bool {
         match self.stage {
             Stage::Halted => false,
@@ -91,7 +118,7 @@ impl HostedRank {
                 self.stage = Stage::Reported { exit, at: cx.now };
             }
             Stage::Reported { exit: exit @ Exit::Early(code), at }
-                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)]
+                if cx.now >= at + DESERTION_GRACE[usize::from(code == 0)] + self.lag.most * u32::from(code == 0)
                     // The job takes its code from the roster, and proposals may overtake each other.
                     && cx.roster.placement(incarnation_id.rank).is_some_and(|placement| placement.exit.is_some()) =>
             {

@@ -33,7 +33,7 @@ use crate::roster::Proposal;
 use crate::{Basis, CheckpointId, Destination, IncarnationId, Mark, ORIGIN, Time};
 use checkpoints::Schedule;
 use cut::Cut;
-use ending::Stage;
+use ending::{Lag, Stage};
 use heavy_tails::WaitForRound;
 use holding::{Held, Needed};
 use moving::Moving;
@@ -46,6 +46,7 @@ use withholding::Withholding;
 pub struct HostedRank {
     incarnation_id: IncarnationId,
     stage: Stage,
+    lag: Lag,
     held: VecDeque<(Needed, Held)>,
     /// How much the rank may ship by itself, and what it has been told of that.
     cleared: Clearance,
@@ -135,6 +136,7 @@ impl HostedRank {
         let mut hosted_rank = HostedRank {
             incarnation_id,
             stage: Stage::Running,
+            lag: Lag::new(cx.now),
             held: VecDeque::new(),
             cleared: Clearance::default(),
             published: Clearance::default(),
@@ -349,6 +351,9 @@ impl HostedRank {
 
     pub fn handle_rank(&mut self, event: RankEvent, cx: &mut Context<impl World>) {
         let Some(event) = self.moving.admit(event) else { return };
+        if let RankEvent::Captured { .. } = event {
+            self.lag.note_capture(cx.now);
+        }
         self.is_past_output |= self.on_new_ground
             && match &event {
                 RankEvent::Report(
@@ -389,6 +394,7 @@ impl HostedRank {
                     self.checkpoint_alone(cx);
                 }
             }
+            RankEvent::JobIsDisrupted { has_restarts } => self.renew_grace(has_restarts, cx.now),
             RankEvent::InboxHasRoom => self.incoming.handle_inbox_room(cx),
             RankEvent::Pressure(pressure) => self.log.set_pressure(pressure, cx),
             RankEvent::Exited(exit) => self.handle_exit(exit, cx),

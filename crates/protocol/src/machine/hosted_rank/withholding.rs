@@ -18,7 +18,7 @@ use crate::receipt::Receipt;
 use crate::{Destination, IncarnationId, ORIGIN, Time};
 use std::time::Duration;
 
-/// A log that stays full for this long may be waiting for a partner that waits for a lease, and so takes no checkpoint.
+/// A log that stays full for this long may be waiting for the checkpoint of a partner that waits for a lease, or to print.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,7 +91,7 @@ impl HostedRank {
         if withholding.partners.advance(self.incarnation_id, is_compared, cx) {
             self.withholding = None;
             self.log.stop_withholding();
-        } else if !self.on_new_ground {
+        } else if !self.on_new_ground || withholding.has_stuck_partner && is_compared {
             self.log.let_go_if_full(cx);
         }
     }
@@ -101,7 +101,7 @@ impl HostedRank {
         withholding.partners.tick(cx);
         withholding.full_since = self.log.is_full().then(|| withholding.full_since.unwrap_or(cx.now));
         if withholding.full_since.take_if(|&mut since| cx.now >= since + STUCK_AFTER).is_some() {
-            withholding.partners.tell(self.incarnation_id, Comparison::Stuck, cx);
+            withholding.partners.tell_stuck(self.incarnation_id, cx);
         }
     }
 
@@ -119,13 +119,13 @@ impl HostedRank {
             if let &Message::AskCompared { by, of } = message
                 && of == own
             {
-                let comparison = Comparison::Done { partners: Vec::new() };
+                let comparison = Comparison::Done { partners: Some(Vec::new()) };
                 cx.world.send(peer, &Message::Compared { by, of, comparison }, &[]);
             }
             return;
         };
         let mut add = |other: IncarnationId| {
-            if other.rank != own.rank && cx.roster.placement(other.rank).is_some() {
+            if other.rank != own.rank {
                 withholding.partners.add(other, cx);
             }
         };
@@ -145,11 +145,15 @@ impl HostedRank {
                 withholding.partners.handle_question(by);
                 self.log.let_go_to(by, cx);
             }
-            Message::Compared { by, of, comparison: Comparison::Done { ref partners } } if by == own => {
-                partners.iter().copied().for_each(add);
-                withholding.partners.handle_answer(of);
+            // A crowd also waits for ranks that have stopped asking.
+            Message::Awaited { first, hops: 0, .. } if withholding.partners.awaits(first.by.rank, cx) => {
+                self.log.let_go_to(first.by, cx);
             }
-            Message::Compared { by, comparison: Comparison::Stuck, .. } if by == own => {
+            Message::Compared { by, of, comparison: Comparison::Done { ref partners } } if by == own => {
+                withholding.partners.handle_answer(own.rank, of, partners.as_deref(), cx);
+            }
+            // It may be meant for a predecessor.
+            Message::Compared { comparison: Comparison::Stuck, .. } => {
                 withholding.has_stuck_partner = true;
             }
             _ => {}
@@ -160,7 +164,7 @@ impl HostedRank {
     pub(super) fn let_go_for(&mut self, wait: Wait, receiver: IncarnationId, cx: &mut Context<impl World>) {
         let Some(withholding) = &self.withholding else { return };
         let is_own = self.wait_for_probe.is_about(wait) && !self.is_compared();
-        if is_own || withholding.partners.awaits(wait.by.rank) {
+        if is_own || withholding.partners.awaits(wait.by.rank, cx) {
             self.log.let_go_to(receiver, cx);
         }
     }
@@ -179,6 +183,6 @@ impl HostedRank {
     /// Within replay a rank only makes its predecessors' changes again.
     pub(super) fn withholds_leases(&self) -> bool {
         self.on_new_ground
-            && self.withholding.as_ref().is_some_and(|it| !(it.has_stuck_partner && self.is_level()))
+            && self.withholding.as_ref().is_some_and(|it| !(it.has_stuck_partner && self.is_compared()))
     }
 }
