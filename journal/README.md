@@ -641,3 +641,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Replay left the file of a local socket behind](bugs/replay-leaves-a-sockets-file.md) | it made the `bind`, and skipped the `unlink` |
 | [An input that was opened twice could not be staged again](bugs/restaged-input-halts-if-opened-twice.md) | its second opening had no digest |
 | [An input on every node's disk halted a Fortran model](bugs/staged-input-halts.md) | it was open for writing |
+| [A replay hung behind a partner that waited for a lease](bugs/replay-hangs-behind-a-partner-that-waits-for-a-lease.md) | the news of a full log went to nobody |
+| [A replay hung behind a partner whose stdout was withheld](bugs/replay-hangs-behind-a-partner-whose-stdout-is-withheld.md) | a full log freed only leases |
+| [Partners cost the cube of the ranks that failed together](bugs/partners-cost-the-cube-of-the-ranks-that-fail-together.md) | each asked all, and each answer named all |
+| [A line that a quiet thread had timed halted a replay](bugs/line-timed-by-a-quiet-thread-halts-a-replay.md) | it counted as placed |
+| [A pause ended a job that does not call MPI_Finalize](bugs/pause-ends-a-job-without-finalize.md) | it counted against the last rank's 10 s |

@@ -25,6 +25,6 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.
 - Receipts that are only in memory. `faults::halting` demands the halt that follows.
-- A synchronous send to oneself that tests as incomplete after a recovery. It has shown only by chance.
+- The wait of ranks that fail together for each other, and a job without `MPI_Finalize` whose ranks have checkpoints of very different ages.
 - What `regrow drain` says of the batch host, and the failures under Slurm that end a job.
 - The loss of a rack that is not named, or is too large.

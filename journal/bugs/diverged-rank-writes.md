@@ -26,7 +26,7 @@ So the change was undone: it halts a job that would have been right, to spare on
 ## Fix
 
 No rule can tell every skipped line from one that is still in a buffer. But most can be told, since `MPI_Init` leaves stdout unbuffered.
-The daemon marks output as *placed*, unless the rank has a script, has had a child or a handler, or has a second thread that has used a descriptor or MPI (`interpose/src/unplaced_output.rs`).
+The daemon marks output as *placed*, unless the rank has a script, has had a child or a handler, or has a second thread that has used a descriptor or lived across a call (`interpose/src/unplaced_output.rs`).
 Output after a write that has no receipt yet counts only once a later call has one. A successor withholds all that is new until it has printed what is placed, and halts if it still has not, 2 s after it has broken new ground.
 It is excused if the C library's buffer then holds anything, which keeps the program that flushes by `rdtsc` going.
 

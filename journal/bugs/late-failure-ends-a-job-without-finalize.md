@@ -12,10 +12,9 @@ The others get 10 s to follow a rank that exits without `MPI_Finalize`, and that
 
 It begins anew when the last rank has caught up. Consensus ends no job for it while a machine is suspected or a rank is recovering, and the daemon asks again later.
 
-## Still open
-
-A rank has caught up with its last receipt or send. If it then has over 10 s of quiet work to repeat, the job still ends with 1. `record/quiet-replay-ends-a-job-without-finalize` is expected to fail.
+An independent test then found that a rank counts as caught up with its last receipt or send, and may have long quiet work to repeat after that.
+So a failure lengthens the time, by the age of the exited rank's own checkpoint before last. That is an estimate: a failed rank whose checkpoint is far older than the others' can still be too late.
 
 ## Test
 
-`record/late-failure-ends-a-job-without-finalize`.
+`record/late-failure-ends-a-job-without-finalize` and `record/quiet-replay-ends-a-job-without-finalize`.
