@@ -37,14 +37,15 @@ fn available_under(root: &Path) -> u64 {
     let groups = read(Path::new("proc/self/cgroup"));
     let left = groups.lines().filter_map(|line| {
         let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        let (mount, limit, usage, prefix) = match controllers {
-            "" => ("sys/fs/cgroup", "memory.max", "memory.current", ""),
-            "memory" => ("sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+        let (mount, limits, usage, prefix) = match controllers {
+            "" => ("sys/fs/cgroup", &["memory.max", "memory.high"][..], "memory.current", ""),
+            "memory" => ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_"),
             _ => return None,
         };
         let left = |group| {
             let read = |file| read(&Path::new(mount).join(group).join(file));
-            let (limit, stat) = (field(&read(limit), "")?, read("memory.stat"));
+            let limit = limits.iter().filter_map(|limit| field(&read(*limit), "")).min()?;
+            let stat = read("memory.stat");
             // The kernel takes cached files back before it kills anything. Those on tmpfs are not among these.
             let cached = ["active", "inactive"].map(|list| field(&stat, &format!("{prefix}{list}_file ")));
             let used = field(&read(usage), "").unwrap_or(0).saturating_sub(cached.iter().flatten().sum());
@@ -76,5 +77,10 @@ mod tests {
         write("sys/fs/cgroup/job/memory.current", "8000\n");
         write("sys/fs/cgroup/job/memory.stat", "shmem 4000\ninactive_file 2000\nactive_file 500\n");
         assert_eq!(available_under(root.path()), 3500);
+        // Beyond this the kernel kills nothing, but slows the group almost to a stop.
+        write("sys/fs/cgroup/job/memory.high", "7000\n");
+        assert_eq!(available_under(root.path()), 1500);
+        write("sys/fs/cgroup/job/memory.max", "max\n");
+        assert_eq!(available_under(root.path()), 1500);
     }
 }
