@@ -89,6 +89,10 @@ pub enum Message {
     Round {
         round: Round,
         ready: bool,
+        /// No checkpoint was due on its caller's machine, so it is only for the ranks that fill logs.
+        is_for_logs: bool,
+        /// A sender is stopped for want of its commit.
+        is_urgent: bool,
     },
     /// From a receiver: what its capture in this round has taken of a sender's stream. It frees nothing.
     /// A receiver that is absent from the round gives the stream's start.

@@ -39,7 +39,9 @@ fn available_under(root: &Path) -> u64 {
         let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
         let (mount, limits, usage, prefix) = match controllers {
             "" => ("sys/fs/cgroup", &["memory.max", "memory.high"][..], "memory.current", ""),
-            "memory" => ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_"),
+            "memory" => {
+                ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..], "memory.usage_in_bytes", "total_")
+            }
             _ => return None,
         };
         let left = |group| {

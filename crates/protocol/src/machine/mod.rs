@@ -232,7 +232,7 @@ impl Machine {
         }
         self.rounds.handle_roster(cx);
         if self.archiving.handle_roster(cx) {
-            self.rounds.hear_call(cx.roster.round);
+            self.rounds.hear_call(cx.roster.round, false);
         }
         self.replicas.retain(|&rank, replica| !replica.retire(rank, cx));
         for rank in cx.roster.ranks.on(cx.config.me) {
@@ -405,6 +405,12 @@ impl Machine {
         }
         self.replicas.values_mut().for_each(|replica| replica.tick(cx));
         self.holder.tick(&mut self.slots, cx);
+        if hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.needs_commit()) {
+            self.rounds.hurry(cx.roster.round, cx);
+        }
+        if self.rounds.is_urgent() {
+            hosted_ranks_mut(&mut self.slots).for_each(|hosted_rank| hosted_rank.leave_round_if_late(cx));
+        }
         self.rounds.remind(cx);
         self.archiving.tick(cx);
         self.advance_round(now, world);
@@ -421,7 +427,9 @@ impl Machine {
         }
         let is_needed = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_in_need(cx));
         if is_needed && self.rounds.opening(cx) == Opening::Uncalled {
-            self.rounds.hear_call(cx.roster.round);
+            let is_due =
+                hosted_ranks_mut(&mut self.slots).any(|it| it.is_in_need(cx) && it.checkpoint_is_due(cx));
+            self.rounds.hear_call(cx.roster.round, !is_due);
         }
         begin_round(&mut self.rounds, &mut self.slots, cx);
         for hosted_rank in hosted_ranks_mut(&mut self.slots).filter(|_| is_needed) {
@@ -455,7 +463,7 @@ impl Machine {
 /// Begins the round on this machine, if it has been called.
 fn begin_round(rounds: &mut Rounds, slots: &mut Slots, cx: &mut Context<impl World>) {
     if rounds.begin(cx) {
-        hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(cx));
+        hosted_ranks_mut(slots).for_each(|hosted_rank| hosted_rank.handle_call(rounds.is_for_logs, cx));
     }
 }
 

@@ -56,6 +56,9 @@ pub struct Rounds {
     stage: Stage,
     /// The latest round that is known to have been called. It may be ahead of this machine's roster.
     called: Round,
+    pub is_for_logs: bool,
+    /// The latest round for want of whose commit a sender has been stopped.
+    hurried: Round,
     /// When the latest round began here.
     began: Time,
     reminded: Time,
@@ -76,8 +79,21 @@ impl Rounds {
     }
 
     /// Notes that some machine, perhaps this one, has called `round`.
-    pub fn hear_call(&mut self, round: Round) {
-        self.called = self.called.max(round);
+    pub fn hear_call(&mut self, round: Round, is_for_logs: bool) {
+        if round > self.called {
+            (self.called, self.is_for_logs) = (round, is_for_logs);
+        }
+    }
+
+    pub fn hurry(&mut self, round: Round, cx: &mut Context<impl World>) {
+        if round == self.round && self.stage != Stage::Uncalled && !self.is_urgent() {
+            self.hurried = round;
+            self.tell_neighbours(cx);
+        }
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.hurried == self.round
     }
 
     pub fn hear_ready(&mut self, child: MachineId, round: Round) {
@@ -129,7 +145,12 @@ impl Rounds {
     fn tell_neighbours(&mut self, cx: &mut Context<impl World>) {
         self.reminded = cx.now;
         // Once it has reported, only the parent is left to tell.
-        let message = Message::Round { round: self.round, ready: self.stage == Stage::Reported };
+        let message = Message::Round {
+            round: self.round,
+            ready: self.stage == Stage::Reported,
+            is_for_logs: self.is_for_logs,
+            is_urgent: self.is_urgent(),
+        };
         for &neighbour in self.parent.iter().chain(&self.awaited) {
             cx.world.send(Peer::Machine(neighbour), &message, &[]);
         }

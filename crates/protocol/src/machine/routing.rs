@@ -71,8 +71,11 @@ impl Machine {
                 }
                 return;
             }
-            Message::Round { round, ready } => {
-                self.rounds.hear_call(round);
+            Message::Round { round, ready, is_for_logs, is_urgent } => {
+                self.rounds.hear_call(round, is_for_logs);
+                if is_urgent {
+                    self.rounds.hurry(round, cx);
+                }
                 if let (Peer::Machine(child), true) = (peer, ready) {
                     self.rounds.hear_ready(child, round);
                 }
@@ -80,7 +83,7 @@ impl Machine {
             }
             // These may overtake the call, and the rank must have decided whether to join before it answers.
             Message::Taken { of, round, .. } | Message::AskTaken { of, round, .. } => {
-                self.rounds.hear_call(round);
+                self.rounds.hear_call(round, false);
                 begin_round(&mut self.rounds, &mut self.slots, cx);
                 of
             }

@@ -30,7 +30,12 @@ fn each_phase_is_reported_once_when_the_rank_has_done_its_part() {
 
     let acts = enter(&mut lone, 1, Phase::Cutting);
     assert!(proposed(&acts).is_empty() && acts.contains(&ASKED));
-    assert!(sent_to(B, &acts).contains(&Message::Round { round: round + 1, ready: false }));
+    assert!(sent_to(B, &acts).contains(&Message::Round {
+        round: round + 1,
+        ready: false,
+        is_for_logs: false,
+        is_urgent: false
+    }));
     assert_eq!(proposed(&capture(&mut lone, 0)), [done(1, Phase::Cutting)]);
 
     assert_eq!(proposed(&enter(&mut lone, 1, Phase::Writing)), []);

@@ -14,6 +14,8 @@ use std::time::Duration;
 const LAST_CHECKPOINT_AFTER: Duration = Duration::from_secs(3);
 /// A rank that receives little joins at most this many rounds in one interval, whoever calls them.
 const MOST_ROUNDS_JOINED: u32 = 4;
+/// It joins one that is for others' logs only in this last fraction of its interval.
+const NEARLY_DUE: u32 = 8;
 /// A rank that has left a request for a capture unanswered for this long is taken to be in a long computation.
 pub const AWAY_AFTER: Duration = Duration::from_secs(2);
 /// Tails are long from this fraction of the image.
@@ -154,7 +156,7 @@ impl HostedRank {
             && self.incoming.could_have_taken(&capture.taken)
     }
 
-    fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
+    pub fn checkpoint_is_due(&self, cx: &Context<impl World>) -> bool {
         let latest = self.checkpoint_replicator.latest().map(|(_, manifest)| manifest);
         let receipts = self.receipt_replicator.end() - latest.map_or(ORIGIN, |manifest| manifest.receipts);
         match self.stage {
@@ -240,10 +242,12 @@ impl HostedRank {
     }
 
     /// Joins a round that has just begun, unless it would copy its memory again for next to nothing.
-    pub fn handle_call(&mut self, cx: &mut Context<impl World>) {
+    pub fn handle_call(&mut self, is_for_logs: bool, cx: &mut Context<impl World>) {
+        let every = cx.config.checkpoint_every;
+        let rest = if is_for_logs { every - every / NEARLY_DUE } else { every / MOST_ROUNDS_JOINED };
         let is_worthwhile = self.schedule.need > Pressure::None
             || self.is_due_for_cut()
-            || cx.now >= self.schedule.asked + cx.config.checkpoint_every / MOST_ROUNDS_JOINED
+            || cx.now >= self.schedule.asked + rest
             || self.incoming.uncovered() >= cx.config.limits.busy_receiver;
         let is_wanted = is_heavy(self.tails_at_stake(), cx);
         // A capture that it was asked for earlier, and has yet to take, does as well.

@@ -124,6 +124,22 @@ impl HostedRank {
         self.schedule.need == Pressure::Full || self.log.is_full() && self.checkpoint_replicator.is_busy()
     }
 
+    fn is_capture_late(&self, now: Time) -> bool {
+        let Schedule { asked, capture_took, .. } = self.schedule;
+        now >= asked + LONGEST_CAPTURE.min(CAPTURE_PATIENCE + capture_took)
+    }
+
+    pub fn needs_commit(&self) -> bool {
+        self.is_urgent() && self.checkpoint_replicator.uncommitted_since().is_some()
+    }
+
+    /// Heavy tails are no reason to keep a round from ranks that have all else that they need.
+    pub fn leave_round_if_late(&mut self, cx: &Context<impl World>) {
+        if self.is_joining() && self.is_capture_late(cx.now) && !self.is_due_for_cut() {
+            self.part.stage = Stage::Absent;
+        }
+    }
+
     /// How long others may take over a round, judging by this rank's own deposits.
     pub(super) fn patience(&self, is_short: bool, cx: &Context<impl World>) -> Duration {
         // No round is committed while a machine is silent, and a sender is waiting.
@@ -221,11 +237,11 @@ impl HostedRank {
 
     /// Gives up on whatever is taking too long.
     pub(super) fn tick_round(&mut self, cx: &mut Context<impl World>) {
-        let Schedule { asked, capture_took, .. } = self.schedule;
         match self.part.stage {
             Stage::Capturing => {
-                let is_late = cx.now >= asked + LONGEST_CAPTURE.min(CAPTURE_PATIENCE + capture_took);
-                if is_late && !self.avoids(self.tails_at_stake(), cx) || !self.schedule.is_capturing {
+                if self.is_capture_late(cx.now) && !self.avoids(self.tails_at_stake(), cx)
+                    || !self.schedule.is_capturing
+                {
                     self.part.stage = Stage::Absent;
                 }
             }
