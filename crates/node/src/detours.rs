@@ -215,6 +215,10 @@ impl<'a, N: DerefMut<Target = dyn DataNetwork + 'a>, R: DerefMut<Target = Routes
         self.inner.queued(self.routes.relay_for(peer).unwrap_or(peer))
     }
 
+    fn is_direct(&self, peer: MachineId) -> bool {
+        self.routes.relay_for(peer).is_none()
+    }
+
     fn forget(&mut self, peer: MachineId) {
         self.routes.addresses.remove(&peer);
         self.routes.troubles.remove(&peer);

@@ -73,6 +73,11 @@ pub trait DataNetwork {
     /// Tries the connection to `peer` with large packets. Ask again until they have got through.
     fn proves_sound(&mut self, peer: MachineId) -> bool;
 
+    /// Whether frames for `peer` take the link to it, so that a lane may too.
+    fn is_direct(&self, _peer: MachineId) -> bool {
+        true
+    }
+
     /// Takes note of an event of the caller's poll, or gives false if it is not the network's.
     fn ready(&mut self, event: &Event) -> bool;
 

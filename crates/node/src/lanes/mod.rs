@@ -183,7 +183,7 @@ impl Lanes {
             || new.peek().is_some() && new.all(|&to| self.lacks_room(to, with_socket, io))
     }
 
-    /// Marks the lanes that are idle, stuck, too many, or have been closed at the other end.
+    /// Marks the lanes that are idle, stuck, too many, on a bad link, or have been closed at the other end.
     fn look_over(&mut self, now: Time, io: &mut DaemonIo) {
         let with_sockets = self.open.iter().filter_map(|lane| Some((&*lane.memory, lane.socket.as_ref()?)));
         with_sockets.clone().skip(self.most_sockets).for_each(|(memory, _)| memory.note_broken());
@@ -193,7 +193,9 @@ impl Lanes {
             if is_sender_here {
                 lane.note_use(now, io);
             }
-            if lane.reading.is_stuck(&lane.memory) || is_sender_here && now >= lane.used.1 + IDLE {
+            if lane.reading.is_stuck(&lane.memory)
+                || is_sender_here && (now >= lane.used.1 + IDLE || !io.peers.is_direct(lane.machine))
+            {
                 lane.memory.note_broken();
             }
         }
@@ -218,6 +220,7 @@ impl Lanes {
         let sockets =
             self.open.iter().map(|lane| (lane.from, lane.machine)).chain(dialling.clone()).filter(is_remote);
         let can_dial = dialling.count() < MOST_HANDSHAKES
+            && io.peers.is_direct(there)
             && (present.is_some() || sockets.count() < MOST_SOCKETS_OUT && self.spare_sockets(io) > 0);
         if to.len() >= MOST_STREAMS || !is_here && !can_dial {
             return;
