@@ -96,32 +96,34 @@ fn what_is_kept_of_a_large_input_is_freed_by_checkpoints() {
     job.stop().assert_passed();
 }
 
-fn with_damaged_pieces() -> Job {
-    let job = start(NEVER, "input");
+fn damage_pieces(job: &Job) {
     let pieces = fs::read_dir(job.path("job/reads")).unwrap().map(|it| it.unwrap().path());
     pieces.filter(|it| it.is_file()).for_each(|piece| fs::write(piece, "damaged").unwrap());
-    job
 }
 
 #[test]
 fn a_replay_reads_a_large_input_itself_if_what_was_kept_of_that_is_damaged() {
-    let mut job = with_damaged_pieces();
+    let mut job = start(NEVER, "input");
+    damage_pieces(&job);
     job.kill_rank(1).wait_for_recovery();
     job.stop().assert_passed();
 }
 
 #[test]
 fn ranks_take_a_checkpoint_when_what_was_kept_of_their_input_goes_bad() {
-    let mut job = with_damaged_pieces();
+    let mut job = start(NEVER, "input");
+    damage_pieces(&job);
     job.wait_for_warning("is damaged in JOB/reads");
     job.wait_for_checkpoints(1);
     job.stop().assert_passed();
 }
 
 #[test]
-fn a_replay_halts_if_a_large_input_has_changed_and_what_was_kept_of_it_is_gone() {
+fn a_replay_halts_if_a_large_input_has_changed_and_what_was_kept_of_it_is_damaged() {
     let mut job = start(NEVER, "input");
-    fs::rename(job.path("job/reads"), job.path("gone")).unwrap();
+    // Or it could answer the damage with a checkpoint.
+    job.pause_rank(1);
+    damage_pieces(&job);
     fs::write(job.path("other"), vec![1; 48 << 20]).unwrap();
     fs::rename(job.path("other"), job.path("input")).unwrap();
     job.kill_rank(1);
