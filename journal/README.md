@@ -646,3 +646,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Partners cost the cube of the ranks that failed together](bugs/partners-cost-the-cube-of-the-ranks-that-fail-together.md) | each asked all, and each answer named all |
 | [A line that a quiet thread had timed halted a replay](bugs/line-timed-by-a-quiet-thread-halts-a-replay.md) | it counted as placed |
 | [A pause ended a job that does not call MPI_Finalize](bugs/pause-ends-a-job-without-finalize.md) | it counted against the last rank's 10 s |
+| [Checkpoints followed other ranks' schedules](bugs/checkpoints-follow-other-ranks-schedules.md) | every round was for all, and waited for all |
+| [`memory.high` was ignored](bugs/memory-high-is-ignored.md) | only `memory.max` was read |
