@@ -322,21 +322,21 @@ fn a_directory_that_joined_ranks_have_removed_is_made_again_for_those_that_rely_
 }
 
 #[test]
-fn a_mkdir_that_would_elect_one_rank_for_two_computers_leaves_a_doubt() {
-    let steps = "*:wait:go *:run:'if mkdir /mnt/d; then echo elected; fi'";
+fn a_mkdir_elects_one_rank_of_each_first_computer_after_they_have_been_parted_and_packed() {
+    let steps = "*:wait:go *:run:'for it in 1 2 3 4 5; do if mkdir /mnt/$it; then echo elected $it $(hostname); fi; done'";
+    let commands = "lose b; finish; echo $(grep -c elected out) leaders of $(grep -o 'elected.*' out | sort -u | wc -l) kinds";
+    assert_says(PACKED, PLAIN, steps, commands, &["20 leaders of 20 kinds", "exit 0"]);
+}
+
+#[test]
+fn to_remove_a_directory_that_has_elected_ranks_of_two_computers_leaves_a_doubt() {
+    let steps = "*:wait:go *:run:'mkdir /mnt/d; true' *:run:'rmdir /mnt/d; true'";
     assert_says(
         PACKED,
         PLAIN,
         steps,
         "lose b; finish",
-        &["has run `mkdir` without `-p` for /mnt/d", "exit 1"],
-    );
-    assert_says(
-        PACKED,
-        PLAIN,
-        "*:wait:go *:mkdir:/mnt/d",
-        "lose b; finish",
-        &["has called `mkdir` for /mnt/d", "exit 1"],
+        &["has removed /mnt/d, which ranks of another", "exit 1"],
     );
 }
 

@@ -5,6 +5,7 @@
 //! JOB/disks/rank-7            a symbolic link to the rank's *group*: the computer on which it began
 //! JOB/disks/group-GROUP/HOST  a rank of that group has arrived on that computer
 //! JOB/disks/mounts-HOST       which directories near the job's that computer has to itself
+//! JOB/disks/turn-DIGEST       a link, while a rank of a group makes a directory that the others may race for
 //! JOB/disks/shared            on a file system of an unknown kind: another computer has seen the link `first`
 //! ```
 //!
@@ -155,6 +156,10 @@ pub struct Lists {
     own: Names,
     /// Other groups' names on this computer.
     foreign: Names,
+    /// The directories on this computer that this group and another have each been told they made.
+    joint: BTreeSet<Vec<u8>>,
+    /// A name that has been removed, and was one of those or above one.
+    pub removed_joint: Option<Vec<u8>>,
     /// The group's files on file systems of unknown kinds.
     pub traces: BTreeSet<Vec<u8>>,
     /// Each group's unproven names on this group's computers.
@@ -460,10 +465,17 @@ impl Lists {
                 let mut is_mixed = false;
                 if disk != BESIDE_JOB && (is_here || !is_own) {
                     let from = if let Change::RenamedFrom(from) = &change { Some(from) } else { None };
+                    let removed = from.or((change == Change::Removed).then_some(&path));
+                    if let Some(removed) = removed.filter(|it| is_here && remove_tree(&mut self.joint, it)) {
+                        self.removed_joint = Some(removed.clone());
+                    }
                     for path in from.into_iter().chain([&path]) {
                         match other.get_mut(path).filter(|it| it.disk == disk) {
                             Some(Name { kind: Kind::Directory { .. }, .. })
-                                if matches!(change, Change::Directory { .. }) => {}
+                                if let Change::Directory { is_new, .. } = change =>
+                            {
+                                self.joint.extend((is_new && is_here).then(|| path.clone()));
+                            }
                             Some(_) if is_own && change != Change::Written => _ = other.remove(path),
                             Some(it) if it.kind == Kind::File => (it.disk, is_mixed) = (NOWHERE, true),
                             Some(it) if change == Change::Removed || from == Some(path) => it.disk = NOWHERE,

@@ -3,6 +3,10 @@
 //! A change is listed before it is made. Once a rank has come to this computer or left it, a call that depends on a lost
 //! name halts the job. One that writes, replaces or deletes it goes on.
 
+mod election;
+
+pub(crate) use election::Election;
+
 use super::change::at;
 use super::location::path_of;
 use super::open::MOST_LINKS;
@@ -344,17 +348,12 @@ fn append(board: &Board<BorrowedFd>, cut: u64, changes: Vec<(Vec<u8>, Change)>) 
             if may_share {
                 lists.follow()?;
             }
-            let may_elect = may_share
-                && matches!(change, Change::Directory { .. })
-                && !lists.has_directory(&path)
-                && may_elect_by_mkdir();
+            let may_remove = may_share && matches!(change, Change::Removed | Change::RenamedFrom(_));
             lists.list(&path, change, cut)?;
-            // Of two groups that race, the one that lists it later sees the other.
-            if may_elect && lists.follow().map(|()| lists.is_anothers_directory(&path))? {
+            if may_remove && let Some(joint) = lists.follow().map(|()| lists.removed_joint.take())? {
                 crate::doubt::note(&format!(
-                    "has {} for {}, which ranks of another machine had made on this one's own disk",
-                    if is_command(&["mkdir"]) { "run `mkdir` without `-p`" } else { "called `mkdir`" },
-                    show(&path)
+                    "has removed {}, which ranks of another machine had made on this one's own disk",
+                    show(&joint)
                 ));
             }
             Ok(())
@@ -380,12 +379,13 @@ fn note_unsynced(board: &Board<BorrowedFd>, call: Syscall, place: Place) {
     }
 }
 
-/// Comes before a call that may change a name.
+/// Comes before a call that may change a name. An [`Election`] is listed as it is held.
 pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result<()> {
     match crate::route::place_of(call).filter(|_| board.lists_own_disks()) {
         Some(place) => {
             note_unsynced(board, call, place);
-            append(board, cut, changes(call, place, &viewer(board)))
+            let list = || append(board, cut, changes(call, place, &viewer(board)));
+            Election::of(board, call).map_or_else(list, |_| Ok(()))
         }
         None => Ok(()),
     }

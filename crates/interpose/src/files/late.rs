@@ -233,7 +233,11 @@ impl Session<'_> {
             claims.iter().any(|claim| [it.at.key(), key(&(it.at.id, TIMES))].contains(&claim.key))
         };
         self.outside.files.remade.watched.retain(|it| !is_changed(it));
-        self.execute_write(call, claims)
+        let board = regrow_shm::Board(crate::syscall::borrow(regrow_shm::fd::BOARD));
+        match super::inventory::Election::of(&board, call) {
+            Some(election) => election.hold(&board, self.recorder.cut(), self.outside.files.remade.is_due),
+            None => self.execute_write(call, claims),
+        }
     }
 
     /// The same for a write at a known offset, which the caller reports to [`Session::follow_write`].

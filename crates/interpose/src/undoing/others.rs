@@ -181,7 +181,8 @@ pub fn prepare(board: &Board<BorrowedFd>, call: Syscall) -> Option<Returned> {
     keep_for(board, call).or_else(|| {
         crate::files::inventory::before_call(board, call);
         await_lease(board, call);
-        None
+        crate::files::inventory::Election::of(board, call)
+            .map(|election| election.hold(board, board.cut(), false))
     })
 }
 
