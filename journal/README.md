@@ -596,7 +596,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Replay gave up on a sleeping thread](bugs/replay-gives-up-on-a-sleeping-thread.md) | a thread that slept as it had the first time counted as stuck |
 | [A second thread ended a replay too soon](bugs/second-thread-ends-a-replay-too-soon.md) | its new file call went first while sends were still owed |
 | [A second thread that printed through `tee`, or unmapped a file, halted a replay](bugs/tee-halts-if-a-second-thread-prints.md) | those calls had receipts, and took no turn |
-| [Packed ranks elected one leader too few](bugs/packed-ranks-elect-one-leader-too-few.md) | two nodes' ranks shared one disk; now a doubt, and still open |
+| [Packed ranks elected one leader too few](bugs/packed-ranks-elect-one-leader-too-few.md) | two nodes' ranks shared one disk; open for files |
 | [Removing the directory of the launch ended the job](bugs/removing-the-launch-directory-ends-the-job.md) | the job's paths led through it |
 | [A resume filled its disk with what it set aside](bugs/resume-needs-room-for-a-third-copy.md) | and no option let it do without |
 | [An incomplete copy of the working directory was passed over](bugs/copy-that-lacks-a-log-writes-into-the-original.md) | the job went on in the original, in silence |
