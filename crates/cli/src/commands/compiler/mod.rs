@@ -112,7 +112,10 @@ fn plan(
         // CMake finds Fortran's libraries in the linker's line from `-v`, which must begin with the linker.
         if is_gfortran(&compiler) && own.iter().any(|arg| may_name_fortran(arg)) {
             let wrapper = format!("{},{}", installation.executable.display(), gfortran::COMMAND);
-            command.splice(compiler.len()..compiler.len(), ["-wrapper".to_owned(), wrapper]);
+            // GCC has no escape for a comma in the path.
+            if wrapper.matches(',').count() == 1 {
+                command.splice(compiler.len()..compiler.len(), ["-wrapper".to_owned(), wrapper]);
+            }
         }
         return Plan::Run(command);
     };
@@ -142,7 +145,8 @@ fn refuses_mismatches(compiler: &[String]) -> bool {
 fn may_name_fortran(arg: &str) -> bool {
     arg.starts_with("-x")
         || arg.starts_with('@')
-        || arg.rsplit_once('.').is_some_and(|it| it.1.starts_with(['f', 'F']))
+        || !arg.starts_with('-')
+            && arg.rsplit_once('.').is_some_and(|it| it.1.starts_with(['f', 'F']) && !it.1.contains('/'))
 }
 
 fn is_gfortran(compiler: &[String]) -> bool {
@@ -192,7 +196,7 @@ mod tests {
         let is_wrapped =
             |line| planned(Language::Fortran, &format!("-fc=gfortran {line}")).contains("-wrapper");
         assert_eq!(
-            ["-c a.F90", "-x f95 a", "@words", "-v a.f90.o -o a"].map(is_wrapped),
+            ["-c a.F90", "-x f95 a", "@words", "-v -I/j.fox a.f90.o -o /j.fox/a"].map(is_wrapped),
             [true, true, true, false]
         );
     }
