@@ -8,10 +8,11 @@ A review of the documents found it. A rank prints why the job must end, its mach
 
 The abort ended the job before the replay had printed the line again.
 
-## Fix
+## Still open
 
-An abort waits while any rank is recovering, up to `--wait-for-machines`. It does not wait for a failure that has yet to be detected.
+One try had the aborting rank's daemon wait for recoveries. An independent test showed the others running on meanwhile, and a later abort ending the job with 0, so that was undone.
+The abort would have to be decided first, and the survivors held, while the replays finish.
 
 ## Test
 
-`output::what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay`
+`output::known_issue_what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay`

@@ -94,9 +94,6 @@ impl HostedRank {
         match self.stage {
             // Proposals may overtake each other.
             Stage::Released { .. } if self.doubt_about_stderr().is_some_and(|it| cx.roster.lacks(&it)) => {}
-            // What a failed rank had printed may have been lost with it, until its replay has printed that again.
-            Stage::Released { exit: Exit::Abort(_), at }
-                if cx.roster.has_recovering_ranks() && cx.now < at + cx.config.wait_for_machines => {}
             Stage::Released { exit, at } => {
                 if self.has_output() && (cx.now < at + CONSOLE_PATIENCE || !self.log.leave_output(cx)) {
                     return;
