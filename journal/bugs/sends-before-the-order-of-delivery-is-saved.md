@@ -50,5 +50,4 @@ The second run has another seed and other limits, so it does not clear the first
 **The cause is not proved.** The scenario compares files 0.6 s and 1.2 s after it pauses the loggers. It cannot tell whether a change in between depends on an unsaved receipt, or is only late.
 The code allows a late one. A restarted rank's first write waits up to 2.5 s for its predecessor's lease, after its receipts are saved. `permit_effect` then lets it go if the loggers have answered within the last second.
 The events of seed 91001 fit that: rank 0 ended such a wait, of 818 ms, 0.45 s before the flag was raised, and so between the two looks.
-In the record of seed 91001, the empty file appeared 2.4 to 3.0 s after its rank was restarted, and a restarted rank waits 2.5 s for its predecessor's lease to run out. Loggers that answered within the second before still give it a lease then, for a change whose receipts they had saved. Only the times show this.
 The events of seed 50117 were not examined, and one later run of `withheld` with that seed held. The scenario is unchanged, and may fail so again.
