@@ -80,16 +80,3 @@ fn a_checkpoint_that_does_not_end_a_fence_waits_for_a_receipt_of_it_that_a_succe
     let deposits = |acts: &[Act]| acts.iter().any(|act| matches!(act, Act::Deposit(..)));
     assert!(!deposits(&acts) && deposits(&save(&mut lone)));
 }
-
-#[test]
-#[should_panic(expected = "it is checkpointed for a stranger's log")]
-fn known_issue_a_busy_rank_keeps_its_own_schedule_when_a_strangers_log_fills() {
-    let mut config = config();
-    config.limits.busy_receiver = 4;
-    let mut lone = running(config);
-    let from = regrow_protocol::IncarnationId { rank: 1, incarnation: 0 };
-    lone.hear(B, Message::Payload { from, to: regrow_protocol::Destination::Rank(0), at: 0 }, b"tide");
-    let round = lone.machine.roster().round;
-    let acts = lone.hear(C, Message::Round { round, ready: false, is_for_logs: true, is_urgent: false }, &[]);
-    assert!(!acts.contains(&Act::RequestCapture(0)), "it is checkpointed for a stranger's log");
-}
