@@ -170,7 +170,10 @@ fn claim_by_descriptor(call: Syscall) -> Result<()> {
     let held = with_threads(|threads| threads.get(&thread())?.get(&inode).cloned());
     let held = held.flatten().unwrap_or_default();
     let locate = || Location::of(borrow(fd)).map(|at| at.key());
-    let key = held.first().map_or_else(locate, |it| Ok(it.key))?;
+    let key = match held.first().map_or_else(locate, |it| Ok(it.key)) {
+        Err(_) if super::nfs::is_deleted_on_server(fd) => return Ok(()),
+        key => key?,
+    };
     if call.number == SYS_mmap {
         // The mapping may be made writable, and longer.
         return claim_for_family(&[Claim { key, range: range.start..u64::MAX, action: Action::Write }]);
