@@ -37,7 +37,7 @@ If one of them has changed those bytes, the fence therefore needs proof that no 
 
 ## What remains
 
-- A doubt is left for a call that changes a name, for a truncation of a file that other ranks write, and for a file with a second name or another owner, or that the launcher prints to. So it is if the copy does not fit, or the job ends by `MPI_Abort`.
+- A doubt is left for a call that changes a name, for a truncation of a file that other ranks write, and for a file with a second name or another owner, or that the launcher prints to. So it is if the file is not found, the copy does not fit, or the job ends by `MPI_Abort`.
 - A program outside the job that has a fenced file open keeps the old one.
 - A late write that a rank has read halts the job, or leaves a doubt.
 - A resume knows only the claim of a rank that got no successor, and the path that a child or a script was changing. It can then doubt, but neither repair nor fence.

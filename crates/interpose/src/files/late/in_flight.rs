@@ -332,8 +332,14 @@ impl Session<'_> {
         let (file, found) = match watch.record.resumed {
             Some(_) => (None, State::Opaque),
             None => {
-                // No call can harm a file that has been deleted.
-                let Some(file) = watch.record.at.follow(BRIEF) else { return fate == Fate::Unheard };
+                let patience = if is_ending || fate != Fate::Unheard { THOROUGH } else { BRIEF };
+                let Some(file) = watch.record.at.follow(patience) else {
+                    let has_ended = fate != Fate::Gone && (is_ending || fate != Fate::Unheard);
+                    if has_ended && (watch.effect.is_overtaken() || watch.has_company) {
+                        watch.doubt_missing_file();
+                    }
+                    return fate == Fate::Unheard;
+                };
                 let read = last_read(file.as_raw_fd());
                 watch.unread = watch.unread.filter(|unread| Some(unread.1) == read);
                 let found = self.despite_outage(&doing, || watch.effect.look(file.as_fd()));

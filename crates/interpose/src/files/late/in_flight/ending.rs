@@ -5,6 +5,7 @@ use crate::files::claims::Log;
 use crate::files::join;
 use crate::files::late::BRIEF;
 use crate::files::late::effects::State;
+use crate::files::location::THOROUGH;
 use crate::{Session, doubt};
 use regrow_undo::fence::{NOTES, Note, Sign, doubt_about_future, doubt_about_past};
 use regrow_undo::identity::FileId;
@@ -13,6 +14,13 @@ use rustix::fs::{CWD, OFlags};
 use std::os::fd::{AsFd, OwnedFd};
 
 impl Watch {
+    /// No call can harm a file that has been deleted, but one that is not found may only have been moved.
+    pub(super) fn doubt_missing_file(&self) {
+        if !matches!(self.record.state, State::Name(..)) {
+            doubt::note(&doubt_about_future(&format!("{}. It has been moved or deleted", self.story())));
+        }
+    }
+
     /// A call that changes a name does not depend on which file has it.
     pub(super) fn can_be_fenced(&self) -> bool {
         matches!(self.record.state, State::Bytes(..) | State::Length(_)) && regrow_nfs::is_at(CWD, &job())
@@ -74,7 +82,12 @@ impl Session<'_> {
             });
             let has_read = self.may_have_read(&watch);
             let is_concerned = fate != Fate::Gone && (has_changed || has_read);
-            let Some(file) = is_concerned.then(|| watch.record.at.follow(BRIEF)).flatten() else { continue };
+            let Some(file) = is_concerned.then(|| watch.record.at.follow(THOROUGH)).flatten() else {
+                if is_concerned && has_changed {
+                    watch.doubt_missing_file();
+                }
+                continue;
+            };
             let found = has_changed.then(|| watch.effect.look(file.as_fd()).unwrap_or(State::Opaque));
             watch.has_company = has_changed;
             match found.filter(|_| fate == Fate::Unheard) {
