@@ -66,3 +66,15 @@ On a local disk each part of a path is still looked at, to learn whether it is o
 | 3,000 flushed appends | 0.27 to 0.28 | 0.26 to 0.28 |
 | 100,000 times `stat`, six deep | 0.57 to 0.59 | 1.66 to 1.86 |
 | ten Python children that import four packages | 6.2 to 6.7 | 7.2 to 7.7 |
+
+## Whole jobs
+
+These ran once each in the emulated computer, on a heavily loaded host, and passed.
+
+| Command | Build |
+|---|---|
+| `tests/emulated/run build coast-packed@4.2` | 02a887d3 |
+| `audit/frozen/check build --seed 471001 files-on-nfs3` | 02a887d3 |
+| `audit/frozen/check build --seed 472001 {files,frames}-on-nfs{3,4}` | with fences, turns and hidden names, before mappings were refreshed |
+
+There was no time for two more seeds, nor for each case of `tests/cases/nfs` on its other version of NFS and with the default mount options.
