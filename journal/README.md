@@ -539,6 +539,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A child's short `readv` zeroed its buffer](bugs/childs-short-readv-zeroes-its-buffer.md) | only `read` was mended |
 | [A new file behind a link got `O_DIRECT`](bugs/link-to-a-new-local-file-cannot-be-opened-on-nfs.md) | it was judged by the link's directory |
 | [A neighbour's append cut a rank's line in two](bugs/neighbours-append-cuts-a-ranks-line-in-two.md) | the bound was set without need |
+| [A late write landed on a renamed file](bugs/late-write-lands-on-a-renamed-file-after-the-end.md) | a file that was not found was taken for deleted |
 | [The job's own write was taken for an outsider's](bugs/own-write-is-taken-for-an-outsiders.md) | its claim ended before it was stored |
 | [A healed link erased later records](bugs/healed-link-erases-later-records.md) | a whole page landed late |
 | [A healed link halted the job](bugs/healed-link-halts-the-job.md) | no repair was tried on NFS |

@@ -10,7 +10,7 @@ An independent test of programs and files found it, in three forms. A wrapper re
 
 ## Fix
 
-A handle that is stale while the top of its mount answers has been deleted, and the program gets the error. `fstat` of an input first follows it to its copy, as a read does.
+A handle that is stale while the top of its mount answers has been deleted, and the program gets the error. `fstat` of an input first follows it to its copy, as a read does. **The removed log is still open.** A trace showed the command waiting in its claim. With that mended it still stalls, for an unknown reason.
 
 ## Test
 
