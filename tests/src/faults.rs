@@ -73,7 +73,10 @@ impl Job {
 
     /// Loses the disk of a machine that has crashed.
     pub fn wipe_store(&mut self, name: &str) -> &mut Job {
-        std::fs::remove_dir_all(self.workspace.directory.join("store").join(name)).unwrap();
+        let store = self.workspace.directory.join("store").join(name);
+        // A killed daemon's sweeper may get there first.
+        let outcome = std::fs::remove_dir_all(&store);
+        assert!(!store.exists(), "{outcome:?}");
         self
     }
 
