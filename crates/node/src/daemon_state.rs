@@ -382,6 +382,7 @@ impl RankProcesses for DaemonIo<'_> {
         if let Some(rank_process) = rank_processes.get_mut(&rank)
             && !archivist.late_captures.put_off(rank_process.incarnation_id, &roster.archives, clock.now())
         {
+            rank_process.staging.gate().set_for_stop(roster.archives.is_stopping);
             rank_process.request_capture();
         }
     }

@@ -12,8 +12,8 @@ use std::time::Duration;
 /// What cannot be restored, such as a pipe to a child, is often gone a moment later.
 const RETRY: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 15;
-/// A temporary file would stay behind on its computer. So a capture waits this often for it to go, from 2 ms and doubling.
-const WAITS_FOR_TEMPORARY: u32 = 8;
+/// A temporary file would stay behind on its computer. So a stop waits this long for it to go.
+const WAIT_FOR_TEMPORARY: Duration = Duration::from_millis(500);
 /// How long a program that has had `SIGTERM` gets to end the rank uncaptured.
 const TERMINATION: Duration = Duration::from_secs(10);
 
@@ -32,9 +32,8 @@ pub struct Checkpointer {
     outage_began: Option<Duration>,
     /// What the user has been told cannot be restored.
     reported: Vec<String>,
-    waits: u32,
-    /// The temporary file that has outlasted them.
-    lasting: Option<u64>,
+    /// Since when it has been waiting for a temporary file.
+    wait_began: Option<Duration>,
 }
 
 impl Checkpointer {
@@ -45,8 +44,7 @@ impl Checkpointer {
             failures: 0,
             outage_began: None,
             reported: Vec::new(),
-            waits: 0,
-            lasting: None,
+            wait_began: None,
         }
     }
 
@@ -91,14 +89,15 @@ impl Checkpointer {
         };
         let (began, roots) = (clock(), outside.roots());
         daemon.begin_capture(began);
-        let temporary = outside.named_temporary();
-        if temporary.is_some() && temporary != self.lasting && self.waits < WAITS_FOR_TEMPORARY {
-            self.waits += 1;
-            self.not_before = began + Duration::from_millis(1 << self.waits);
-            daemon.give_up_capture();
-            return Ok(Returned::Original);
+        if daemon.is_capture_for_stop() && outside.has_named_temporary() {
+            let waited = began.saturating_sub(*self.wait_began.get_or_insert(began));
+            if waited < WAIT_FOR_TEMPORARY {
+                self.not_before = began + Duration::from_millis(2);
+                daemon.give_up_capture();
+                return Ok(Returned::Original);
+            }
         }
-        (self.waits, self.lasting) = (0, temporary);
+        self.wait_began = None;
         crate::heap::release_unused();
         if let len @ 1.. = daemon.staging_wanted() {
             // A failure only makes the capture slower.

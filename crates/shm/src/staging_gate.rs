@@ -27,6 +27,7 @@ pub struct StagingGate {
     written: AtomicU64,
     extension: AtomicU64,
     is_pressing: AtomicU64,
+    is_for_stop: AtomicU64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +65,15 @@ impl StagingGate {
     /// A capture that is pressing is taken even with no room for its image.
     pub fn set_pressing(&self, is_pressing: bool) {
         self.is_pressing.store(is_pressing.into(), SeqCst);
+    }
+
+    /// A stop waits for a late capture, whatever the rank does meanwhile. Any other archive would be given up.
+    pub fn is_for_stop(&self) -> bool {
+        self.is_for_stop.load(SeqCst) != 0
+    }
+
+    pub fn set_for_stop(&self, is_for_stop: bool) {
+        self.is_for_stop.store(is_for_stop.into(), SeqCst);
     }
 
     /// The rank will write nothing more between `kept` and this.

@@ -46,10 +46,9 @@ fn board() -> Board<BorrowedFd<'static>> {
 }
 
 impl crate::Outside {
-    /// Stands for the latest temporary file that the rank has made on an own disk, if that still has its name.
-    pub fn named_temporary(&self) -> Option<u64> {
-        let path = &self.files.own_disk.temporary;
-        rustix::fs::lstat(&path[..]).is_ok().then(|| super::claims::key(path))
+    /// Whether the latest temporary file that the rank has made on an own disk still has its name.
+    pub fn has_named_temporary(&self) -> bool {
+        rustix::fs::lstat(&self.files.own_disk.temporary[..]).is_ok()
     }
 }
 

@@ -20,6 +20,10 @@ impl RankEnd {
         self.header().from_daemon.staging_gate.is_put_off()
     }
 
+    pub fn is_capture_for_stop(&self) -> bool {
+        self.header().from_daemon.staging_gate.is_for_stop()
+    }
+
     /// The size to which the rank should grow its staging first.
     pub fn staging_wanted(&self) -> u64 {
         let from_daemon = &self.header().from_daemon;
