@@ -18,9 +18,10 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
 - A static program in a short outage.
 - An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
-- Packets that are played back, and metrics that anyone can read.
+- A false report of a deadlock, a machine that loses packets, and an edit to the job's own bytes.
+- Metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
-- Daemons that outlive a removed job directory, and an absolute link that is pointed elsewhere.
+- An absolute link that is pointed elsewhere.
 - A layer that Python loads, and an unwatched program's signal to a stranger. `linking::` and `scripts::` demand their doubts.
 - A pointer into two or three small records, which needs gfortran 13 or later.
 - A stack with only a few KiB left, one whose limit is raised under a finite hard limit, and Valgrind.

@@ -1,6 +1,6 @@
 # Independent tests of 0.2.0, and of the fixes after it
 
-Each was made by a model that had not written the code, on the real system, in 15 to 45 minutes on a heavily loaded computer. A find had to repeat, and to pass with its trigger left out.
+Each was made by a model that had not written the code, on the real system, in 15 to 60 minutes on a heavily loaded computer. A find had to repeat, and to pass with its trigger left out.
 
 | Build | Part | Finds | Of those, caused by a fix |
 |---|---|--:|--:|
@@ -11,14 +11,21 @@ Each was made by a model that had not written the code, on the real system, in 1
 | 41f22649 | NFS and archives | 10 | 8 |
 | 2e0411ae | the core, with the record | 5 | 2 |
 | f2b79a38 | clocks, wrappers and copies | 6 | 4 |
+| 02a887d3 | the core, with the record | 7 | 1 |
+| 02a887d3 | programs, bindings and files | 15 | 7 |
+| 02a887d3 | the operator's tools | 12 | 1 |
+| 2f7e0e43, a0c8927c | replay, encryption, stores and links, with the record | 6 | 6 |
+| 2f7e0e43, a0c8927c | Fortran, processes, archives and NFS | 9 | 9 |
+| dc7f3680 | stacks, inputs, verdicts and the job directory | 2 | 2 |
 
 No record showed a message that was lost, repeated or reordered. Each find is now in `bugs/`, or among the [known issues](../README.md#known-issues).
 
-Three quarters of the later finds came from the fixes themselves. The worst came from a guess that stood in for a proof: that a directory with the same names and lengths is a copy, and that direct appends are kept apart.
+Most finds of those who read the fixes came from the fixes themselves. The worst came from a guess that stood in for a proof: that a directory with the same names and lengths is a copy, and that direct appends are kept apart.
 
 ## Not yet tried by anyone else
 
-- The fixes for the last row's finds.
+- The fixes for the last three rows' finds, the rounds that are only for logs, and a `mkdir` that elects one rank of each node.
+- The changes to `full_disks_are_passed_over_and_their_machines_can_still_restore_ranks`, to `block_timers.c`, and to the test whose program dies before `MPI_Init`, which now waits for its script's change.
 - The change to `a_resumed_job_halts_if_somebody_else_has_changed_or_replaced_a_large_mapped_file`. It now deletes the original, since a rank follows one that has only been renamed.
 - The fixes for Slurm, MPI-IO on NFS and consoles that are cut off, which were at most read.
 
@@ -32,3 +39,6 @@ Three quarters of the later finds came from the fixes themselves. The worst came
 | `own-write-is-taken-for-an-outsiders` passes if it never meets a write in the cache | It stays, since the fix leaves none there. A case that cuts the link in its place is still to be written |
 | The script for `cells%salt` was deleted | For gfortran 11 an expected failure shows only the wrong address, and not the lost message |
 | `late.c` lets its delay grow | It would no longer notice a rank that holds out for seconds |
+| The test of a damaged piece in `JOB/reads` removed the pieces | It damages them again |
+| Three tests of a bad link give `--wait-for-machines 15s` | They stay, since a detour now lasts for that time |
+| The simulator's checker of comparisons excuses bytes that a predecessor wrote too | It stays, since the rule now lets those go |
