@@ -116,6 +116,12 @@ impl Clock {
         wanted[0] + wanted[1] - self.shown.time
     }
 
+    /// For processor time. If the next reading is live, it counts the work since the one that was just shown.
+    pub(super) fn go_on_from(&mut self, [time, system]: [u64; 2]) {
+        let (shown, measured) = (self.shown.parts(), Advance { time, system }.parts());
+        self.carried = [0, 1].map(|it| shown[it].saturating_sub(measured[it]));
+    }
+
     /// Whether a live reading advances the clock.
     pub fn decide(&mut self, look: Look) -> Option<Advance> {
         let [time, system] = self.carry(look.measured);
@@ -196,5 +202,15 @@ mod tests {
         clock.apply(Advance { time: 9000, system: 2000 });
         assert_eq!(read(&mut clock, 10_000, [300, 100]), None);
         assert_eq!(read(&mut clock, 20_000, [800, 200]), Some([9500, 2100]));
+    }
+
+    #[test]
+    fn a_block_in_which_replay_ends_is_shown_the_processor_time_that_it_took() {
+        let mut clock = Clock::default();
+        clock.apply(Advance { time: 900, system: 0 });
+        clock.show_in_region(Glance::Replayed, 1, [100, 0]);
+        clock.go_on_from([100, 0]);
+        let look = Look { now: 0, measured: [150, 0], zero: 0, grain: 1, must_advance: true };
+        assert_eq!(clock.decide(look), Some(Advance { time: 950, system: 0 }));
     }
 }

@@ -232,6 +232,9 @@ impl Session<'_> {
         if is_in_region && glance != Glance::Live {
             let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
             let lost = clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
+            if !source.is_elapsed_time() {
+                clock.go_on_from(measured);
+            }
             self.outside.clocks.count.note_lost(source, lost, has_slept);
         } else {
             let before = clock.shown().time;
