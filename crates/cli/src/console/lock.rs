@@ -83,6 +83,13 @@ impl Lock {
     }
 }
 
+impl Drop for Lock {
+    /// Closing is not enough while a child that another thread has forked still has the descriptor.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
 fn path_of(directory: &Path, number: u32) -> PathBuf {
     directory.join(if number == 0 { NAME.into() } else { format!("{NAME}.{number}") })
 }
@@ -109,4 +116,16 @@ fn is_abandoned(file: &File, directory: &Path) -> io::Result<bool> {
     }
     let probe = tempfile::NamedTempFile::new_in(directory)?;
     Ok(!is_recent(probe.as_file().metadata()?.modified()?).unwrap_or(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lock_ends_with_its_holder_though_a_copy_of_its_descriptor_is_open() {
+        let job = tempfile::tempdir().unwrap();
+        let _inherited = Lock::take(job.path()).unwrap().unwrap().file.try_clone().unwrap();
+        assert!(Lock::take(job.path()).unwrap().is_some());
+    }
 }
