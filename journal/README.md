@@ -649,3 +649,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A pause ended a job that does not call MPI_Finalize](bugs/pause-ends-a-job-without-finalize.md) | it counted against the last rank's 10 s |
 | [Checkpoints followed other ranks' schedules](bugs/checkpoints-follow-other-ranks-schedules.md) | every round was for all, and waited for all |
 | [`memory.high` was ignored](bugs/memory-high-is-ignored.md) | only `memory.max` was read |
+| [A timer across the end of a replay read too little](bugs/timer-across-the-end-of-replay.md) | the first live reading began from the last replayed one |
+| [The console's lock outlived its holder](bugs/console-lock-outlives-its-holder.md) | a forked child still had the descriptor |

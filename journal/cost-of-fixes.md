@@ -17,3 +17,19 @@ The fixes to checkpoints, appends, archives and clocks were timed only together,
 
 Checkpoints and files are within the spread of the runs. A reading of a clock costs about 15 ns more from Fortran and 75 ns more from Python in the best runs, and up to twice as much in the worst.
 What syncing adds to the end of a job, and what the caches of name services add to an image's time, were not measured.
+
+## Messages
+
+These have every fix up to 3723bbcf, among them encryption by default, the wider comparison of replays, detours and the rounds for logs. None was timed by itself.
+The builds ran by turns on 32 cores (AMD EPYC), with `bench/same-cores build ROW --seconds 3 --turns 1`, and 12 seconds for `losses`. No run had a checkpoint.
+
+| Row | Time over | 917f4ba3 | 3723bbcf |
+|---|---|--:|--:|
+| `named` | Open MPI's | 1.04, 1.05, 1.02 | 1.08, 1.05, 0.93 |
+| `coast` | Open MPI's | 1.09, 1.03, 1.20 | 1.53, 1.16, 1.15 |
+| `waitany` | Open MPI's | 1.09, 1.05, 1.01 | 0.98, 1.07, 1.06 |
+| `testall` | `--protection off` | 1.26, 1.15, 1.17 | 1.53, 1.48, 1.56 |
+| `losses` | Open MPI's | 1.79, 1.33, 1.43 | 1.48, 1.33, 1.38 |
+
+Only `testall` is clearly slower, by what holding sends for polls had cost already. The host was busy in the first turn: the later build's cores waited 15 s for it.
+Encrypting checkpoints and long messages was not timed, nor were the later fixes to files and undo records.
