@@ -650,4 +650,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Checkpoints followed other ranks' schedules](bugs/checkpoints-follow-other-ranks-schedules.md) | every round was for all, and waited for all |
 | [`memory.high` was ignored](bugs/memory-high-is-ignored.md) | only `memory.max` was read |
 | [A timer across the end of a replay read too little](bugs/timer-across-the-end-of-replay.md) | the first live reading began from the last replayed one |
+| [A harmless command before `MPI_Init` halted a restart](bugs/harmless-command-before-init.md) | any child raised the fence of the start |
+| [The loading of UCX halted a replay](bugs/probe-of-shared-memory.md) | any `shmat` counted as a channel to other processes |
 | [The console's lock outlived its holder](bugs/console-lock-outlives-its-holder.md) | a forked child still had the descriptor |

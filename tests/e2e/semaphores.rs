@@ -74,7 +74,7 @@ fn a_job_halts_if_replay_comes_to_a_child_that_had_a_semaphore() {
     job.kill_rank(0).tell("again").tell("stop");
     job.assert_halts(&["it shared memory"]);
     Job::run("-n 1", &Program::new("semaphores.c", "doomed"))
-        .assert_halts(&["had started another program before MPI_Init"]);
+        .assert_halts(&["before its first checkpoint", "had sent a signal"]);
 }
 
 /// Such a rank has a checkpoint before `MPI_Init` returns.

@@ -172,12 +172,43 @@ fn a_python_without_a_script_is_replayed_from_its_start() {
 }
 
 #[test]
-fn a_program_that_starts_another_before_mpi_init_is_fenced_until_then() {
-    for how in ["commanding", "turning"] {
-        let outcome =
-            killed(plain(how)).assert_halts(&[FENCED, "had started another program before MPI_Init"]);
-        assert_eq!(outcome.read("log"), "1\n");
+fn a_program_that_has_started_another_before_mpi_init_starts_afresh_from_there_however_often() {
+    for how in ["asking", "turning"] {
+        let mut job = plain(how);
+        for _ in 0..2 {
+            let old = job.process_of(0).pid;
+            job.kill_rank(0).wait("the program to wait again", |job| {
+                let new = job.process_of(0);
+                (new.pid != old && new.read("comm") == "waiting\n").then_some(())
+            });
+        }
+        job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
+        assert_eq!(job.stop().read("log"), "1\n");
+    }
+}
 
+#[test]
+fn a_change_by_a_program_that_has_started_another_before_mpi_init_is_not_made_twice() {
+    for how in ["commanding", "asking-first"] {
+        assert_eq!(killed(plain(how)).assert_halts(&[FENCED, "had changed log"]).read("log"), "1\n");
+    }
+}
+
+#[test]
+fn a_private_segment_that_has_gone_again_halts_nothing() {
+    for job in [plain("probing"), waiting(r#"exec "$@""#, "probing")] {
+        assert_eq!(killed(job).stop().stdout, "waiting\njoined\nheard own given nothing\n");
+    }
+}
+
+#[test]
+fn a_private_segment_whose_id_may_have_left_the_rank_halts_a_replay() {
+    killed(plain("disclosing")).assert_halts(&["it used System V shared memory"]);
+}
+
+#[test]
+fn a_program_that_has_started_another_before_mpi_init_is_restored_after_that() {
+    for how in ["commanding", "turning"] {
         let mut job = plain(how);
         job.tell("go").wait_for_line("joined").kill_rank(0).wait_for_recovery();
         assert_eq!(job.stop().read("log"), "1\n");

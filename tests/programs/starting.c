@@ -5,6 +5,8 @@
 #include <pthread.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -42,7 +44,17 @@ int main(int argc, char **argv) {
     if (!strcmp(how, "mapping")) mapped = mmap(NULL, 4, PROT_READ, MAP_SHARED, open("input", O_RDONLY), 0);
     if (!strcmp(how, "boasting")) printf("process %d\n", getpid());
     if (!strcmp(how, "commanding")) REQUIRE(system("echo 1 >>log") == 0, "the command has failed");
-    if (!strcmp(how, "turning")) append("log", 1), execl(argv[0], argv[0], "plain", NULL);
+    if (!strcmp(how, "turning")) append("log", 1), execl(argv[0], argv[0], "turned", NULL);
+    if (!strcmp(how, "asking")) append("log", 1);
+    if (!strncmp(how, "asking", 6)) REQUIRE(system("uname -p >/dev/null") == 0, "the command has failed");
+    if (!strcmp(how, "asking-first")) append("log", 1);
+    if (!strcmp(how, "asking") || !strcmp(how, "turned")) prctl(PR_SET_NAME, "waiting");
+    if (!strcmp(how, "probing") || !strcmp(how, "disclosing")) {
+        int id = shmget(IPC_PRIVATE, 4096, 0600);
+        char *memory = strcpy(shmat(id, NULL, 0), "own");
+        if (!strcmp(how, "disclosing")) append("id", id);
+        strcpy(heard, shmat(id, memory, SHM_REMAP)), shmctl(id, IPC_RMID, NULL), shmdt(memory);
+    }
     if (!strcmp(how, "forking") && fork()) return wait(NULL) < 0;
     if (!strcmp(how, "counting")) pthread_create(&counter, NULL, count, NULL);
     await("waiting", "go");

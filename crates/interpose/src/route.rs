@@ -10,7 +10,7 @@ pub mod renumbering;
 mod tests;
 mod variants;
 
-use crate::children::{Start, pipes};
+use crate::children::{Start, pipes, segments};
 use crate::files::turns::{self, Step};
 use crate::files::{self, Place};
 use crate::session::Question;
@@ -63,6 +63,7 @@ enum Kind {
     Network,
     /// It reaches what the kernel keeps for any process on this machine, and no receipt can hold.
     Ipc(&'static str),
+    NewSegment,
     MemoryFile,
     /// It could reach files behind our back. Its callers have other ways, for older kernels.
     Refused(&'static str),
@@ -100,6 +101,7 @@ pub fn changes_memory(call: Syscall) -> bool {
 /// Whether the call reaches something that others share, in a way that nothing here can follow.
 pub fn is_unseen(call: Syscall) -> bool {
     matches!(kind(call.number), Some(Kind::Ipc(_) | Kind::Refused(_)))
+        && !(call.number == SYS_shmat && segments::is_private(call.int(0)))
 }
 
 pub enum Routed {
@@ -157,7 +159,8 @@ const fn kind(number: i64) -> Option<Kind> {
         SYS_rt_sigaction => Kind::Signal,
         SYS_signalfd4 | SYS_rt_sigpending => Kind::Termination,
         SYS_memfd_create => Kind::MemoryFile,
-        SYS_shmat => Kind::Ipc("System V shared memory"),
+        SYS_shmget => Kind::NewSegment,
+        SYS_shmat => Kind::Ipc(segments::WHAT),
         SYS_semop | SYS_semtimedop | SYS_semctl => Kind::Ipc("a System V semaphore"),
         SYS_msgsnd | SYS_msgrcv | SYS_mq_open => Kind::Ipc("a message queue"),
         SYS_munmap | SYS_mprotect | SYS_mremap | SYS_madvise => Kind::Memory,
@@ -262,6 +265,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Answered(result);
     }
     files::stdin::before_call(call);
+    if script::is_watched() && threads::is_rank() && !threads::is_inside() {
+        crate::Session::before_early_call(call, kind.place(call));
+    }
     if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
         files::lock_gaps::check_for_others(call);
     }
@@ -354,7 +360,8 @@ fn answer(call: Syscall, kind: Kind) -> Option<Returned> {
         Kind::Leave => children::leave(call),
         Kind::Wait => children::wait(call),
         Kind::Network => warn_of_network(call).or_else(|| connect(call)),
-        Kind::Ipc(what) => use_only_once(call, what),
+        Kind::NewSegment => segments::answer(call),
+        Kind::Ipc(what) => segments::answer(call).or_else(|| use_only_once(call, what)),
         Kind::MemoryFile => {
             turns::enter(turns::Ask::Descriptor(AT_FDCWD), |session| session.create_in_memory(call))
         }
@@ -413,15 +420,19 @@ fn ask_machine(call: Syscall) -> Option<Returned> {
 
 /// Lets the call be made, and halts the job if replay comes to it.
 pub fn use_only_once(call: Syscall, what: &'static str) -> Option<Returned> {
-    threads::enter(Patience::Endless, |session| {
-        if session.intend(Question::about(call.number, 0), |_| ()).in_doubt {
-            session.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
-        }
-        session.outside.has_used_ipc = true;
-        session.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
-        session.recorder.await_lease();
-    });
+    threads::enter(Patience::Endless, |session| session.use_only_once(call.number, what));
     None
+}
+
+impl crate::Session<'_> {
+    pub(crate) fn use_only_once(&mut self, number: i64, what: &'static str) {
+        if self.intend(Question::about(number, 0), |_| ()).in_doubt {
+            self.recorder.halt(format!("it used {what}, and what passed through that was not recorded"));
+        }
+        self.outside.has_used_ipc = true;
+        self.warn_once(what, || format!("uses {what}. The job will halt if that has to be replayed"));
+        self.recorder.await_lease();
+    }
 }
 
 /// Whether an address is that of a server, other than those that the C library asks for names. It does that in whichever

@@ -92,7 +92,10 @@ impl regrow_interpose::Recorder for Recorder<'_> {
             );
         }
         match self.link.daemon() {
-            Some(daemon) if daemon.is_muted() => regrow_interpose::await_lease_of_script(),
+            Some(daemon) if daemon.is_muted() => {
+                regrow_interpose::before_change("made a change after it had started another program");
+                regrow_interpose::await_lease_of_script()
+            }
             Some(daemon) => daemon.await_lease(LEASE_SLACK),
             None => {}
         }

@@ -302,6 +302,7 @@ impl Runtime {
             crate::lost_link::refuse();
             return crate::foreign_launcher::refuse();
         };
+        self.is_provisional |= daemon.is_muted();
         daemon.set_muted(false);
         // If a script stands between this process and its daemon, it must not outlive the script.
         regrow_interpose::die_with_parent();

@@ -14,6 +14,7 @@ pub mod pipes;
 mod printing;
 pub mod rehearsal;
 mod relay;
+pub mod segments;
 mod vfork;
 mod waiting;
 
@@ -62,6 +63,7 @@ pub struct Children {
     /// Whether its command is to be compared in replay.
     is_compared: bool,
     loan: Option<Loan>,
+    untold_segments: segments::Untold,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
     /// A process that descends from the rank was alive when it last looked.

@@ -143,6 +143,7 @@ impl Session<'_> {
         question: Question,
         look: impl FnOnce(&mut Self) -> T,
     ) -> Intent<T> {
+        self.disclose_segments();
         self.settle();
         let mut in_doubt = true;
         let before = self.remember(question, |session| {

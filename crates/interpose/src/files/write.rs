@@ -203,10 +203,18 @@ impl Written {
     }
 }
 
+impl super::Files {
+    /// To the kernel a System V segment is a file, and its id is that file's inode.
+    pub(crate) fn note_unannounced_segment(&mut self, id: u64) {
+        self.unannounced.push((0, id));
+    }
+}
+
 impl Session<'_> {
     /// Call before the rank sends, receives or waits: it may tell another rank how far it has come, or be told.
     pub fn prepare_to_communicate(&mut self) {
         self.outside.files.unannounced.clear();
+        self.disclose_segments();
         self.check_early_mappings();
         self.settle();
         if !self.recorder.is_replaying_receipts() {
@@ -222,6 +230,7 @@ impl Session<'_> {
         at: Option<u64>,
         appends: Option<bool>,
     ) -> Returned {
+        self.disclose_segments();
         let has_flag = self.outside.files.table[fd].found.flags & libc::O_APPEND != 0;
         if at.is_none() || appends.unwrap_or(has_flag) {
             self.follow_offset(fd);

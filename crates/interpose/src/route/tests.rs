@@ -30,7 +30,7 @@ const UNWATCHED: [(&str, &str); 9] = [
     ),
     (
         "nothing passes without a call that is watched or refused",
-        "shmget shmctl shmdt semget msgget msgctl mq_unlink mq_timedsend mq_timedreceive mq_notify mq_getsetattr \
+        "shmctl shmdt semget msgget msgctl mq_unlink mq_timedsend mq_timedreceive mq_notify mq_getsetattr \
          io_destroy io_getevents io_pgetevents io_submit io_cancel io_uring_enter io_uring_register",
     ),
     ("it describes the present machine, as `/sys` does", "getcpu ustat sysfs syslog statmount listmount"),

@@ -102,13 +102,32 @@ pub fn require_none() {
 }
 
 impl Session<'_> {
+    /// Comes before each call by a program that may yet be the rank. Once it has started another, it is part of a script.
+    pub(crate) fn before_early_call(call: Syscall, place: Option<Place>) {
+        if board().has_script() {
+            before_call(call, place);
+        }
+    }
+
     /// A program that has been recorded from its start is about to start a process or call `exec`, before `MPI_Init`.
-    /// Replay could not repeat what that does. It may even be the one to call `MPI_Init`.
+    /// Replay could not repeat what that does, and it may even be the one to call `MPI_Init`. So replay ends here, and what
+    /// follows starts afresh, under the rule for scripts.
     pub(crate) fn become_script(&mut self) {
-        // A predecessor that had got any further would have left its fence.
-        while self.intend(Question::about(SYS_clone, 3), |_| ()).in_doubt {}
+        // A predecessor that had changed anything since would have left its fence.
+        if self.intend(Question::about(SYS_clone, 3), |_| ()).in_doubt {
+            if self.recorder.peek().is_some() {
+                self.recorder.halt(
+                    "it failed before its first checkpoint, within MPI_Init, and had started another program before that. \
+                     Start the job again"
+                        .into(),
+                );
+            }
+            drop(self.go_live());
+        }
+        if !board().has_script() {
+            self.recorder.await_lease();
+        }
         board().note_script();
-        before_change("started another program before MPI_Init");
         self.recorder.mute();
     }
 }

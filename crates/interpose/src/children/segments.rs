@@ -1,0 +1,55 @@
+//! System V segments that no other process can have had, such as the one with which UCX tests its hooks as it is loaded.
+//!
+//! A segment of `IPC_PRIVATE` is found only by its id. If it has gone before the rank next communicates, changes something
+//! or starts a child, then nobody has learnt that. It was plain memory, and replay makes another.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::Session;
+use crate::syscall::{Returned, Syscall, raw};
+use crate::threads::{self, Patience};
+use libc::*;
+use std::collections::BTreeMap;
+
+pub const WHAT: &str = "System V shared memory";
+
+/// The ids that nobody can have been told, and whether each has been attached.
+pub type Untold = BTreeMap<i32, bool>;
+
+/// Whether the segment exists, has no key, and was made by this process.
+pub fn is_private(id: i32) -> bool {
+    // SAFETY: zeroes are a valid value.
+    let mut status: shmid_ds = unsafe { std::mem::zeroed() };
+    raw(SYS_shmctl, [id as usize, IPC_STAT as usize, &raw mut status as usize, 0]) == 0
+        && status.shm_perm.__key == IPC_PRIVATE
+        && status.shm_cpid == threads::real_pid()
+}
+
+/// In the rank. The result is the call's, if that concerns such a segment.
+pub fn answer(call: Syscall) -> Option<Returned> {
+    let is_making = call.number == SYS_shmget && call.int(0) == IPC_PRIVATE;
+    (is_making || call.number == SYS_shmat && is_private(call.int(0))).then_some(())?;
+    threads::enter(Patience::Endless, |session| {
+        let untold = &mut session.outside.children.untold_segments;
+        if !is_making {
+            *untold.get_mut(&call.int(0))? = true;
+            return Some(call.execute());
+        }
+        let result = call.execute();
+        if result >= 0 {
+            untold.insert(result as i32, false);
+            session.outside.files.note_unannounced_segment(result as u64);
+        }
+        Some(result)
+    })?
+}
+
+impl Session<'_> {
+    /// Comes before the rank can tell another process anything.
+    pub(crate) fn disclose_segments(&mut self) {
+        let untold = std::mem::take(&mut self.outside.children.untold_segments);
+        if untold.into_iter().any(|(id, is_attached)| is_attached && is_private(id)) {
+            self.use_only_once(SYS_shmat, WHAT);
+        }
+    }
+}
