@@ -584,6 +584,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [`regrow kill` said that no machine answers](bugs/orders-give-up-on-slow-machines.md) | it waited 1.4 s, whatever the failure timeout |
 | [A job never ended if `SIGCHLD` was ignored](bugs/ignored-sigchld-hangs-the-job.md) | the kernel discarded the status of each rank |
 | [A standby launcher cancelled another job of its allocation](bugs/slurm-standby-cancels-a-second-job.md) | it took the allocation for its own |
+| [A node rebooted before its daemon was up](bugs/slurm-node-reboots-before-its-daemon-is-up.md) | srun still had a connection to it, and killed every daemon |
 | [A job in `srun --pty` was stopped for a failure that never happened](bugs/slurm-interactive-job-is-stopped.md) | the login node was taken for a failed batch host |
 | [A heterogeneous allocation was refused](bugs/slurm-heterogeneous-job-is-refused.md) | `squeue` gives a line for each component |
 | [No lost node came back after an upgrade](bugs/slurm-node-stays-out-after-an-upgrade.md) | the launcher asked again where it was installed |

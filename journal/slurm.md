@@ -60,7 +60,7 @@ kill the whole step ("Aborting, io error and missing step"), whatever its option
 | Kill srun and its helper once the job runs | Nothing | Slurm 22.05 lets such a step run on, but nobody would learn of its end or could signal it |
 | Have srun hang up on each node | Nothing, and 512 to 1,000 fewer connections to the batch host | Chosen |
 
-Only the last was built. srun closes its connection to a node once the stdout and stderr of all tasks there have ended. So a daemon closes both when it has started, and until then can still say why it cannot.
+Only the last was built. srun closes its connection to a node once the stdout and stderr of all tasks there have ended. So each task closes both, [before anything else](bugs/slurm-node-reboots-before-its-daemon-is-up.md).
 On 64 nodes within this computer, srun then had no connection left. Slurm's newest source (26.11) has the same logic, but only 22.05 was run.
 
 Two tries failed first, because the step's own daemon keeps the task's stderr open for its messages:
@@ -72,7 +72,6 @@ Only a name with a task's or node's number in it is opened on the node. One in t
 and is deleted at once. Slurm's own messages from the nodes are lost with it.
 
 The launcher used to end daemons through srun's stdin, which goes with the connection. Now `--disable-status` has srun pass on SIGINT.
-What remains is a node that crashes between the start of its task and that of its daemon, and then reboots quickly.
 
 With `ReturnToService` at 0 or 1, Slurm takes a node that has rebooted out of the job. With 2 it keeps it, and the launcher starts a spare there in a step of its own. It does not ask Slurm which nodes are back, since
 `PrivateData` may hide that. It tries each lost node after 5 s, and then after a quarter of the time that the node has been away: about 55 tries in three weeks for one that is gone for good.

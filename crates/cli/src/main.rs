@@ -64,7 +64,7 @@ fn dispatch() -> Result<i32> {
         _ => match handed_over(with_owners_rights(help::parse())?)? {
             Command::Run(options) => run::run(&options, Manner::Regrow),
             Command::Init { job, options } => init::init(&job, &options),
-            Command::Node(args) => node::node(&args, || ()),
+            Command::Node(args) => node::node(&args),
             Command::Join { job } => join::join(&job),
             Command::Slurm(task) => slurm_task::perform(&task),
             Command::Attach { job, tag_output } => attach::attach(&job, tag_output),

@@ -61,7 +61,6 @@ pub fn run(job: &JobDir, options: NodeOptions) -> Result<Option<i32>, StartError
     let (mut event_loop, serving) = start(job, &options, &blocking)?;
     (event_loop.signal, event_loop.user_signals) = (signal.clone(), user_signals);
     let watchdog = crate::watchdog::watch_this_thread(job.description().failure_timeout)?;
-    (options.on_start)();
     tracing::info!("machine {} is up as {:?}", options.name, event_loop.state.me);
 
     disown_calls(&event_loop.state, Duration::ZERO);

@@ -43,8 +43,6 @@ pub struct NodeOptions {
     pub has_served: bool,
     /// The job's launcher has started it.
     pub is_launched: bool,
-    /// Called once it has its port and its store.
-    pub on_start: fn(),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -95,6 +95,21 @@ fn the_job_outlives_a_crashed_node_that_slurm_takes_away_as_it_comes_back() {
     }
 }
 
+/// The node's log is a FIFO with no reader, so its task hangs as on a slow file server.
+#[test]
+fn the_job_outlives_a_node_that_reboots_before_its_daemon_is_up() {
+    let slurm = Slurm::start_with(6, &["SlurmdTimeout=300", "ReturnToService=1"]);
+    let srun =
+        r#"printf '#!/bin/sh\n[ -d job/logs ] && mkfifo job/logs/n3.log\nexec /usr/bin/srun "$@"' >draft"#;
+    let (slurm, mut job) = super::example_in(slurm, &format!("{srun}; install draft srun; PATH=$PWD:$PATH"));
+    assert!(!job.status().is_up("n3"));
+    std::fs::remove_file(job.path("job/logs/n3.log")).unwrap();
+    slurm.reboot("n3");
+    slurm.wait_for(&mut job, 1, "NodeList", "n[1-2,4-6]");
+    assert_eq!(incarnations(&finish(&slurm, job).status), [0; 4]);
+    assert_eq!(slurm.field(1, "JobState"), "COMPLETED");
+}
+
 #[test]
 fn the_examples_hook_gets_a_new_node_from_slurm_for_one_that_is_lost() {
     let (slurm, mut job) = example(7, "ON_EVENT=./ask-for-node");

@@ -51,6 +51,11 @@ fn mistakes_are_explained() {
             "mkdir full; touch full/n2; salloc --nodes=2 regrow run -k 1 --store full ./coast",
             "n2 cannot start",
         ),
+        (
+            r#"mkdir bin; printf '#!/bin/sh\n[ -d a ] && mkdir -p a/logs/n2.log\nexec /usr/bin/srun "$@"' >draft; install draft bin/srun
+               PATH=$PWD/bin:$PATH salloc --nodes=2 regrow run -k 1 --job a ./coast"#,
+            "n2 cannot start: cannot write",
+        ),
         ("regrow init b ./coast; regrow join b", "not inside one"),
         ("salloc regrow join b", "not running"),
     ] {

@@ -17,13 +17,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use tracing_subscriber::EnvFilter;
 
-/// `on_start` is called once nothing can keep the daemon from starting.
-pub fn node(args: &NodeArgs, on_start: fn()) -> Result<i32> {
+pub fn node(args: &NodeArgs) -> Result<i32> {
     if args.signals_on_stdin {
         std::thread::spawn(relay_signals);
     }
     let (mut restart, mut has_run) = (Restart::inherited(), false);
-    let mut cause = match serve(args, on_start, &mut restart, &mut has_run) {
+    let mut cause = match serve(args, &mut restart, &mut has_run) {
         Ok(code) => return Ok(code),
         Err(cause) => cause,
     };
@@ -40,7 +39,7 @@ pub fn node(args: &NodeArgs, on_start: fn()) -> Result<i32> {
 }
 
 /// `has_run` is set for the errors that may pass, if another process has been this machine's daemon, or may have been.
-fn serve(args: &NodeArgs, on_start: fn(), restart: &mut Restart, has_run: &mut bool) -> Result<i32> {
+fn serve(args: &NodeArgs, restart: &mut Restart, has_run: &mut bool) -> Result<i32> {
     if !regrow_job::is_machine_name(&args.name) {
         return Err(refusal!(
             "that is not a machine's name. Use letters, digits, dots, dashes and underscores."
@@ -112,7 +111,6 @@ fn serve(args: &NodeArgs, on_start: fn(), restart: &mut Restart, has_run: &mut b
         store,
         has_served: restart.served_leg().is_some(),
         is_launched: args.launched,
-        on_start,
     };
     let code = regrow_node::run(&job, options);
     drop(sweeper);

@@ -76,7 +76,7 @@ impl Daemons {
         if description.protection
             && let Some(srun) = allocation.standby_launchers(&regrow, job.path(), &description.hosts)
         {
-            daemons.start(Kind::StandbyLaunchers, srun, log_of(job, "srun-deputies"))?;
+            daemons.start(Kind::StandbyLaunchers, srun, log_of(job.path(), "srun-deputies"))?;
         }
         Ok(daemons)
     }
@@ -95,7 +95,7 @@ impl Daemons {
             let is_tried = |started: &Started| matches!(started.kind, Kind::Return(_, id) if id == lost);
             if let (false, Ok(regrow)) = (self.running.iter().any(is_tried), Installation::find()) {
                 let (name, log) =
-                    (node.name.clone(), log_of(job, &format!("srun-{}-returns", allocation.name)));
+                    (node.name.clone(), log_of(job.path(), &format!("srun-{}-returns", allocation.name)));
                 let srun = allocation.daemons(&regrow.executable, job.path(), &[node], true);
                 // A failure is like a node that is not back yet.
                 let _ = self.start(Kind::Return(name, lost), srun, log);
@@ -104,7 +104,7 @@ impl Daemons {
     }
 
     fn start_one(&mut self, regrow: &Path, job: &JobDir, founder: &Founder) -> Result<()> {
-        let (name, log) = (founder.name.clone(), log_of(job, &founder.name));
+        let (name, log) = (founder.name.clone(), log_of(job.path(), &founder.name));
         let args = [
             "node".as_ref(),
             job.path().as_os_str(),
@@ -123,8 +123,8 @@ impl Daemons {
     }
 
     fn start_step(&mut self, srun: Command, job: &JobDir, allocation: &Allocation) -> Result<()> {
-        let log = log_of(job, &format!("srun-{}", allocation.name));
-        self.step = Some(StepLog::follow(&log, job.description().k));
+        let log = log_of(job.path(), &format!("srun-{}", allocation.name));
+        self.step = Some(StepLog::follow(&log, job));
         self.start(Kind::Step, srun, log)
     }
 
@@ -157,7 +157,7 @@ impl Daemons {
         self.running.iter().any(|started| matches!(started.kind, Kind::Step))
     }
 
-    /// What daemons under srun have said since the last call, about why they cannot start.
+    /// Why daemons under srun cannot start, for those that have failed since the last call.
     pub fn absences(&mut self) -> Vec<String> {
         self.step.as_mut().map(StepLog::absences).unwrap_or_default()
     }
@@ -256,9 +256,12 @@ impl Kind {
 
 impl Started {
     fn failure(&self, status: ExitStatus) -> Option<Refusal> {
-        let last_line = || fs::read_to_string(&self.log).ok()?.lines().last().map(String::from);
-        let last_words =
-            || last_line().unwrap_or_else(|| status.to_string()).trim_end_matches(['.', '\r']).to_owned();
+        let last_words = || {
+            last_line(&self.log)
+                .unwrap_or_else(|| status.to_string())
+                .trim_end_matches(['.', '\r'])
+                .to_owned()
+        };
         match (&self.kind, status.code()) {
             (Kind::StandbyLaunchers | Kind::Return(..), _) | (_, Some(0)) => None,
             (Kind::Step, _) => Some(refusal!(
@@ -267,9 +270,7 @@ impl Started {
                 self.log.display()
             )),
             // A daemon also exits with 2 if the program did, but then without this line.
-            (_, Some(REFUSED)) => last_line()
-                .filter(|line| line.contains(CANNOT_START))
-                .map(|line| refusal!("{}", line.trim_start_matches("regrow: "))),
+            (_, Some(REFUSED)) => why_it_cannot_start(&self.log).map(Refusal),
             // The codes of ssh itself, and of a shell that cannot find or run `regrow`.
             (Kind::Ssh(name), Some(126 | 127 | 255)) => Some(refusal!(
                 "ssh could not run a daemon on {name}: {}. It needs a login without a password, and Regrow at the same path as here.",
@@ -311,8 +312,18 @@ pub fn allow_descriptors(needed: u64) {
     }
 }
 
-fn log_of(job: &JobDir, name: &str) -> PathBuf {
-    job.path().join("logs").join(format!("{name}.log"))
+fn last_line(log: &Path) -> Option<String> {
+    String::from_utf8_lossy(&regrow_nfs::read(log).ok()?).lines().last().map(String::from)
+}
+
+/// What the daemon with this log has said, if it could not start.
+pub fn why_it_cannot_start(log: &Path) -> Option<String> {
+    let line = last_line(log).filter(|line| line.contains(CANNOT_START))?;
+    Some(line.trim_start_matches("regrow: ").into())
+}
+
+pub fn log_of(job: &Path, name: &str) -> PathBuf {
+    job.join("logs").join(format!("{name}.log"))
 }
 
 fn spawn(command: &mut Command, log: &Path) -> io::Result<Child> {

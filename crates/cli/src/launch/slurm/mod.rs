@@ -14,5 +14,5 @@ mod task;
 
 pub use allocation::Allocation;
 pub use returns::Returns;
-pub use step_log::StepLog;
-pub use task::{Task, leave_srun};
+pub use step_log::{NO_LOG, StepLog};
+pub use task::Task;

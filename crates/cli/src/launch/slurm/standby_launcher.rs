@@ -84,7 +84,6 @@ impl Orders {
         // Slurm sends them to every step, and they are the daemons' to pass on.
         let _unheeded = regrow_node::SignalRelay::catch(Duration::ZERO);
         let (job, regrow, period) = (JobDir::open(&self.job)?, Installation::find()?.executable, period());
-        super::leave_srun();
         let (mut console, mut has_taken_over, mut has_tried_to_stop) = (None::<Child>, false, false);
         loop {
             std::thread::sleep(period);

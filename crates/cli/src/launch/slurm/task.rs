@@ -3,9 +3,6 @@
 use super::{Allocation, standby_launcher};
 use clap::Subcommand;
 use regrow_control::Founder;
-use regrow_nfs::OpenFresh;
-use rustix::fs::FileType;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -19,28 +16,16 @@ pub enum Task {
     StandbyLauncher(standby_launcher::Orders),
 }
 
-/// Closes this task's stdout and stderr towards srun, which then hangs up on its node.
-///
-/// When a node is back from a crash, Slurm has srun test its connection to that node, and end the whole step if the
-/// test fails, in spite of `--no-kill`. Only a connection that has been closed is not tested. See journal/slurm.md.
-pub fn leave_srun() {
-    let Ok(null) = File::options().write(true).open_fresh("/dev/null") else { return };
-    let _ = rustix::stdio::dup2_stdout(&null);
-    // A daemon's is its log already.
-    if !rustix::fs::fstat(rustix::stdio::stderr())
-        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
-    {
-        let _ = rustix::stdio::dup2_stderr(&null);
-    }
-}
-
 /// It tells the steps of one job from those of others in its allocation.
 pub(super) fn daemons_step_name(job: &Path) -> String {
     format!("regrow-{:08x}", crc32fast::hash(job.as_os_str().as_encoded_bytes()))
 }
 
 impl Allocation {
-    /// An srun whose tasks [leave it](leave_srun). It passes SIGINT on to them, and kills them at SIGTERM.
+    /// An srun that passes SIGINT on to its tasks, and kills them at SIGTERM.
+    ///
+    /// Each task first closes its stdout and stderr, so that srun hangs up on its node. When a node is back from a crash, Slurm has
+    /// srun test a connection that it still has to that node, and end the whole step in spite of `--no-kill`. See journal/slurm.md.
     pub(super) fn lasting_srun(&self, step_name: &str, nodes: &[&str]) -> Command {
         let mut srun = self.srun(nodes);
         srun.arg(format!("--job-name={step_name}"));
@@ -48,7 +33,7 @@ impl Allocation {
         // number in it is opened on the node, and one in the job directory would fail the step for one node that lacks that.
         let stderr = format!("/dev/shm/regrow-{:016x}", crate::random::new_id().unwrap_or_default());
         srun.args(["--disable-status", &format!("--error={stderr}-%t")]);
-        srun.args(["/bin/sh", "-c", r#"rm -f "$0-$SLURM_PROCID"; exec "$@" 2>&1"#, &stderr]);
+        srun.args(["/bin/sh", "-c", r#"exec >/dev/null 2>&1; rm -f "$0-$SLURM_PROCID"; exec "$@""#, &stderr]);
         srun
     }
 
