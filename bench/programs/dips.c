@@ -11,13 +11,13 @@
  *
  * Times come from the processor's counter, which no replay can repeat, so this is for runs without failures.
  */
+#include "cycles.h"
 #include <math.h>
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <x86intrin.h>
 
 enum { HALO = 118, WORK = 100000, BATCH = 100, QUIET = 50, MOST_BATCHES = 100000, STRIDE = 4099 };
 
@@ -58,7 +58,7 @@ int main(int argc, char **argv) {
     double *times = calloc(batches, 8), *longest = calloc(batches, 8);
     MPI_Barrier(MPI_COMM_WORLD);
     double began = MPI_Wtime();
-    uint64_t first = __rdtsc(), last = first;
+    uint64_t first = real_cycles(), last = first;
     for (long step = 0; step < batches * BATCH; step++) {
         MPI_Request requests[4];
         for (int side = 0; side < 2; side++) {
@@ -69,7 +69,7 @@ int main(int argc, char **argv) {
         MPI_Waitall(4, requests, (MPI_Status[4]){0});
         for (int i = 0; i < WORK; i++) word = mix(word);
         for (int i = 0; i < 8; i++) state[at = (at + STRIDE) % changing].bits ^= (word & 0xffff) | 1;
-        uint64_t now = __rdtsc();
+        uint64_t now = real_cycles();
         times[step / BATCH] += now - last, longest[step / BATCH] = fmax(longest[step / BATCH], now - last), last = now;
         if (step % (10 * BATCH)) continue;
         if (rank == 0 && MPI_Wtime() - began > atol(argv[3])) batches = step / BATCH + 1;

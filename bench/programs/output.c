@@ -6,13 +6,13 @@
  * Each kind of output is timed for STEPS steps, with its files in DIRECTORY. Rank 0 prints to stderr the mean and the
  * median of its steps, in microseconds. They are timed by the processor's counter, which no MPI library can touch.
  */
+#include "cycles.h"
 #include <mpi.h>
 #include <netcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
-#include <x86intrin.h>
 
 enum { CELLS = 8192, HALO = 118, PROBES = 16, STEPS_IN_A_RECORD = 100 };
 enum kind { NONE, STDOUT, LOG, LOGS, APPEND, STATUS, COLLECTIVE, NETCDF, KINDS };
@@ -82,7 +82,7 @@ static void measure(enum kind kind, const char *directory, int steps, double tic
 
     MPI_Barrier(MPI_COMM_WORLD);
     for (int step = 0; step < steps; step++) {
-        unsigned long long start = __rdtsc();
+        unsigned long long start = real_cycles();
         advance();
         if (log) {
             if (kind == STATUS) rewind(log);
@@ -96,7 +96,7 @@ static void measure(enum kind kind, const char *directory, int steps, double tic
             MPI_Gather(field + HALO, CELLS, MPI_DOUBLE, whole, CELLS, MPI_DOUBLE, 0, MPI_COMM_WORLD);
             require(rank != 0 || !(nc_put_vara_double(history, variable, corner, edges, whole) || nc_sync(history)), path);
         }
-        total += times[step] = (__rdtsc() - start) / ticks_in_a_microsecond;
+        total += times[step] = (real_cycles() - start) / ticks_in_a_microsecond;
     }
 
     if (log && log != stdout) fclose(log);
@@ -116,9 +116,9 @@ int main(int argc, char **argv) {
     int steps = argc > 2 ? atoi(argv[2]) : 5000;
     for (int cell = 0; cell < CELLS; cell++) field[HALO + cell] = 1 + rank + cell % 7;
 
-    double began = MPI_Wtime(), first_tick = __rdtsc();
+    double began = MPI_Wtime(), first_tick = real_cycles();
     usleep(200000);
-    double rate = (__rdtsc() - first_tick) / (MPI_Wtime() - began) / 1e6;
+    double rate = (real_cycles() - first_tick) / (MPI_Wtime() - began) / 1e6;
     for (int step = 0; step < steps; step++) advance();
     for (enum kind kind = 0; kind < KINDS; kind++) {
         int is_wanted = argc <= 3;

@@ -9,6 +9,7 @@
  *
  * Times come from the processor's counter, which no replay can repeat, so this is for runs without failures.
  */
+#include "cycles.h"
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -16,7 +17,6 @@
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
-#include <x86intrin.h>
 
 enum { COPIES = 3, MOST_PAUSES = 100 };
 
@@ -33,10 +33,10 @@ static uint64_t ticks_to_copy(const char *state, size_t bytes) {
     for (int i = 0; i < COPIES; i++) {
         __asm__ volatile("" ::"r"(copy) : "memory");
         MPI_Barrier(MPI_COMM_WORLD);
-        uint64_t before = __rdtsc();
+        uint64_t before = real_cycles();
         memcpy(copy, state, bytes);
         __asm__ volatile("" ::"r"(copy) : "memory");
-        ticks += __rdtsc() - before;
+        ticks += real_cycles() - before;
     }
     free(copy);
     return ticks / COPIES;
@@ -49,19 +49,19 @@ int main(int argc, char **argv) {
     size_t bytes = (size_t)(argc > 1 ? atol(argv[1]) : 256) << 20;
     long calls = 1000 * (argc > 2 ? atol(argv[2]) : 16);
     double first_ms = milliseconds();
-    uint64_t first = __rdtsc(), pauses[MOST_PAUSES];
+    uint64_t first = real_cycles(), pauses[MOST_PAUSES];
 
     char *state = memset(malloc(bytes), 1, bytes);
     uint64_t bare = ticks_to_copy(state, bytes);
     for (long call = 0; call < calls && count < MOST_PAUSES; call++) {
         usleep(1000);
-        uint64_t before = __rdtsc();
+        uint64_t before = real_cycles();
         MPI_Iprobe(MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
-        uint64_t ticks = __rdtsc() - before;
+        uint64_t ticks = real_cycles() - before;
         if (ticks > bare / 2) pauses[count++] = ticks;
     }
 
-    double tick_ms = (milliseconds() - first_ms) / (__rdtsc() - first);
+    double tick_ms = (milliseconds() - first_ms) / (real_cycles() - first);
     printf("PAUSE rank=%d memcpy_ms=%.1f pauses_ms=", rank, bare * tick_ms);
     for (int i = 0; i < count; i++) printf("%s%.1f", i ? "," : "", pauses[i] * tick_ms);
     puts("");

@@ -7,13 +7,13 @@
  *
  * The counter reaches no message, so a rank that replays still sends the same bytes.
  */
+#include "cycles.h"
 #include "stopwatch.h"
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <sys/syscall.h>
 #include <time.h>
-#include <x86intrin.h>
 
 /* Each doubling is cut into 128 bins, so a percentile is within 0.4%. */
 enum { FINE = 7, BINS = 64 << FINE };
@@ -45,10 +45,10 @@ void stopwatch_lap(void) {
     if (!first) {
         PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
         first_seconds = stopwatch_seconds();
-        first = latest = __rdtsc();
+        first = latest = real_cycles();
         return;
     }
-    uint64_t ticks = __rdtsc() - latest;
+    uint64_t ticks = real_cycles() - latest;
     latest += ticks, count++, bins[bin_of(ticks)]++;
     if (ticks > longest) longest = ticks;
 }
@@ -56,7 +56,7 @@ void stopwatch_lap(void) {
 __attribute__((destructor)) static void report(void) {
     if (!count || rank) return;
     /* The kernel's clock serves only to find the counter's rate, over the whole run. */
-    double tick = (stopwatch_seconds() - first_seconds) / (__rdtsc() - first);
+    double tick = (stopwatch_seconds() - first_seconds) / (real_cycles() - first);
     printf("STEPS count=%lu seconds=%.3f p50_us=%.1f p99_us=%.1f max_ms=%.1f\n", count, (latest - first) * tick,
            percentile(0.5) * tick * 1e6, percentile(0.99) * tick * 1e6, longest * tick * 1e3);
 }

@@ -1,6 +1,6 @@
 //! Clocks, random numbers, pids and addresses. The programs send these on, so a replay that got others would halt.
 
-use regrow_tests::{Job, Program};
+use regrow_tests::{Job, Program, shared_library};
 use std::fs;
 
 const FIVE: &str = "-n 5 --machines 5 --spares 1 --checkpoint-every";
@@ -22,6 +22,25 @@ fn readings_are_replayed_from_the_start_and_through_a_launcher() {
 
     let names = fs::read_dir(outcome.file(".")).unwrap().map(|entry| entry.unwrap().file_name());
     assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("prepared.")).count(), 5);
+}
+
+fn cycle_counter() -> Program {
+    Program::new("cycles.c", &shared_library("cycles_library.c").display().to_string())
+}
+
+#[test]
+fn the_cycle_counter_is_replayed_from_the_start_in_the_program_and_in_a_plugin() {
+    let mut job = Job::run("-n 2 --machines 3 -k 2 --checkpoint-every 1h", &cycle_counter());
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.kill_rank(0).wait_for_recovery();
+    job.stop().assert_passed();
+}
+
+#[test]
+fn the_cycle_counter_keeps_step_with_the_clocks_through_a_move_behind_a_script() {
+    let mut job = Job::run(&format!("{FIVE} 1s"), &cycle_counter().through("prepare.py"));
+    job.wait_for_line("under way").wait_for_checkpoints(1).kill_machines(&["m1"]).wait_for_recovery();
+    job.stop().assert_passed();
 }
 
 #[test]

@@ -4,7 +4,6 @@
 #include "testing.h"
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <x86intrin.h>
 
 enum { WORDS = 512, BYTES = 8 * WORDS, BLOCKS = 400 };
 static uint64_t block[WORDS];
@@ -79,7 +78,7 @@ static void answer(long round) {
 static void stray(void) {
     int file = open(name, O_WRONLY | O_CREAT, 0666);
     REQUIRE(!ftruncate(file, 1 << 30) && pwrite(file, "a", 1, 0) == 1, "cannot write");
-    REQUIRE(pwrite(file, "b", 1, 2 + mix(__rdtsc(), 0) % (1 << 29)) == 1, "cannot write");
+    REQUIRE(pwrite(file, "b", 1, 2 + mix(real_cycles(), 0) % (1 << 29)) == 1, "cannot write");
     fprintf(stderr, "has strayed\n");
     while (!is_there("go")) usleep(1000);
     close(file);

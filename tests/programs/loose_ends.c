@@ -17,7 +17,6 @@
 #include <sys/uio.h>
 #include <sys/un.h>
 #include <sys/wait.h>
-#include <x86intrin.h>
 
 static const char *what;
 
@@ -189,7 +188,7 @@ int main(int argc, char **argv) {
     } else if (!strncmp(what, "random-", 7)) {
         /* Nothing records this number. */
         char text[64], *words[] = {"true", text + 5, NULL};
-        long number = __rdtsc() % 1000000007;
+        long number = real_cycles() % 1000000007;
         pid_t child;
         sprintf(text, "true %ld", number);
         put("draft", "w", "");
@@ -219,7 +218,7 @@ int main(int argc, char **argv) {
                 wait(NULL);
                 continue;
             }
-            long number = which == 1 ? getpid() : which == 2 ? (long)__rdtsc() : which == 3 ? time(NULL) : which;
+            long number = which == 1 ? getpid() : which == 2 ? (long)real_cycles() : which == 3 ? time(NULL) : which;
             if (which == 4) put("log", "a", "child\n");
             if (which == 5) execlp("no such program", "first", NULL);
             if (which == 6) close(open("log", O_CREAT | O_WRONLY, 0644)), mkdir("made", 0755), rename("log", "made/log");

@@ -11,7 +11,7 @@
 #include <time.h>
 
 static void *work(void *unused) {
-    usleep(mix(__builtin_ia32_rdtsc(), 0) % 5000);
+    usleep(mix(real_cycles(), 0) % 5000);
     return unused;
 }
 

@@ -73,7 +73,7 @@ int main(int argc, char **argv) {
         }
         pthread_create(&thread, NULL, receive, NULL);
         /* A sleep would make the next reading exact. */
-        for (uint64_t end = __builtin_ia32_rdtsc() + 10000000; __builtin_ia32_rdtsc() < end;) {}
+        for (uint64_t end = real_cycles() + 10000000; real_cycles() < end;) {}
         read_time();
         pthread_join(thread, NULL);
     }

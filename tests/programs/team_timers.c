@@ -13,7 +13,7 @@ int main(int argc, char **argv) {
         double began = MPI_Wtime();
 #pragma omp parallel num_threads(2) if (rank == 0)
         if (omp_in_parallel()) {
-            uint64_t chance = mix(__builtin_ia32_rdtsc(), 0);
+            uint64_t chance = mix(real_cycles(), 0);
             for (int count = is_many ? chance % 2 * 70000 : 1 + chance % most; count > 0; count--) omp_get_wtime();
         }
         double ended = MPI_Wtime();

@@ -18,13 +18,13 @@ static void run_task(const std::string &how) {
     std::condition_variable changed;
     std::atomic<bool> is_done{false};
     auto task = std::async(std::launch::async, [&] {
-        uint64_t luck = mix(__builtin_ia32_rdtsc(), 0);
+        uint64_t luck = mix(real_cycles(), 0);
         if (how == "unsent" || luck % 4) usleep(SHORTEST.count() + luck % 2000);
         std::lock_guard<std::mutex> held(lock);
         is_done = true;
         if (how != "nap") changed.notify_one();
     });
-    if (mix(__builtin_ia32_rdtsc(), 1) % 4 == 0) usleep(1000);
+    if (mix(real_cycles(), 1) % 4 == 0) usleep(1000);
     if (how == "future" || how == "unsent") {
         while (task.wait_for(LIMIT) != std::future_status::ready) {}
         return;

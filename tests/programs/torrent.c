@@ -6,7 +6,7 @@ int main(int argc, char **argv) {
     start(&argc, &argv, argc > 1, "[unrepeatable]");
     if (rank == 0) puts("ready"), fflush(stdout);
     while (!is_told("go")) usleep(10000);
-    int first = argc > 1 ? __builtin_ia32_rdtsc() % 1000000007 : 0;
+    int first = argc > 1 ? real_cycles() % 1000000007 : 0;
     for (int line = 0; rank == 0 && line < 300000; line++) printf("%099d\n", first + line);
     if (rank == 0) fflush(stdout), fclose(fopen("printed", "w"));
     while (!is_told("stop")) usleep(10000);

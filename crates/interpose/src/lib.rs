@@ -63,6 +63,7 @@ pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
+pub use patch::divert_counters;
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, halt_by, is_awaited, note_finalized,
     take_over_from_tee,

@@ -23,8 +23,8 @@ const SYS_USER_DISPATCH: c_int = 2;
 const X86_64: u32 = 0xc000_003e;
 /// Numbers from here on are calls of the x32 ABI.
 const X32: u64 = 1 << 30;
-/// `nopl 0x77726772(%rax)`, which no compiler emits. Tests that must see past Regrow put it after their `syscall`.
-const PASS: [u8; 7] = *b"\x0f\x1f\x80rgrw";
+/// `nopl 0x77726772(%rax)`, which no compiler emits. Tests that must see past Regrow put it after their `syscall` or `rdtsc`.
+pub const PASS: [u8; 7] = *b"\x0f\x1f\x80rgrw";
 
 /// The loader and the vdso. Their calls are simply made, since Regrow follows both in other ways.
 static SYSTEM: OnceLock<[Range<usize>; 2]> = OnceLock::new();
@@ -58,6 +58,10 @@ extern "C" fn on_trap(signal: c_int, info: &mut siginfo_t, context: &mut ucontex
     if architecture != X86_64 || call.number as u64 >= X32 {
         return let_go("made a 32-bit system call", context);
     }
+    if let Some(result) = is_systems(next).then(|| crate::patch::follow_loader(call)).flatten() {
+        registers[REG_RAX as usize] = result;
+        return;
+    }
     let landing = match call.number {
         SYS_rt_sigreturn => sigsys::return_from_signal,
         // Such code manages its own stacks, which may have no room for a trap.
@@ -81,7 +85,7 @@ fn let_go(deed: &str, context: &mut ucontext_t) {
     context.uc_mcontext.gregs[REG_RIP as usize] -= INSTRUCTION_LEN;
 }
 
-fn is_systems(address: usize) -> bool {
+pub fn is_systems(address: usize) -> bool {
     // A restore may have put another vdso beside the first.
     SYSTEM.get().is_some_and(|it| it.iter().any(|extent| extent.contains(&address)))
         || vdso::contains(address as u64)

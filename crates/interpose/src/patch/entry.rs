@@ -222,6 +222,10 @@ fn deal_with(call: &mut Syscall) -> u8 {
         }
         return ANSWERED;
     }
+    if let Some(count) = crate::time::counter::answer(*call) {
+        call.number = count;
+        return ANSWERED;
+    }
     let stack = &raw const *call as usize + ABOVE_CALL;
     let make = |call: Syscall| match route::route(call, stack) {
         Routed::Answered(result) => result,

@@ -57,6 +57,19 @@ impl Library {
             .filter(move |range| has_syscall(self.code(range.clone())))
     }
 
+    /// By its unwinding rules, which leave out any data that lie between functions.
+    pub fn function_around(&self, address: usize) -> Option<Range<usize>> {
+        let (table, at) =
+            (self.function_table(), |offset| self.unwind_table.wrapping_add_signed(offset as isize));
+        let [start, rules] = table[..table.partition_point(|it| at(it[0]) <= address)].last()?.map(at);
+        // SAFETY: the rules begin with their length, the distance to their common part, and the function's extent.
+        let [_, _, first, len] = unsafe { (rules as *const [i32; 4]).read_unaligned() };
+        let function = start..start + len as u32 as usize;
+        let is_usual = (rules + 8).wrapping_add_signed(first as isize) == start;
+        let is_in_text = self.text.start <= start && function.end <= self.text.end;
+        (is_usual && is_in_text && function.contains(&address)).then_some(function)
+    }
+
     /// Each function's offset from the table, and that of its unwinding rules.
     fn function_table(&self) -> &[[i32; 2]] {
         /// The version, and the encodings that every linker uses.

@@ -11,12 +11,14 @@
 //!   ...       <------------  jmp back
 //! ```
 
+mod counters;
 mod entry;
 mod library;
 mod randomness;
 mod sites;
 mod symbols;
 
+pub use counters::{divert_counters, follow_loader};
 pub use entry::{entry, entry_keeping_flags};
 pub use library::{extent_around, loader_state};
 

@@ -1,4 +1,4 @@
-//! Finds a function's system calls, and beside each the room for a jump.
+//! Finds a function's system calls or readings of the cycle counter, and beside each the room for a jump.
 
 use crate::route;
 use iced_x86::{Code, Decoder, DecoderOptions, FlowControl, Instruction, OpKind, Register};
@@ -30,10 +30,8 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
         sites.push(Site { syscall, displaced: address + 1..syscall, keeps_frame: false, number });
         return Ok(());
     }
-    let all: Vec<Instruction> =
-        Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).into_iter().collect();
-    let targets: Vec<u64> = all.iter().map(Instruction::near_branch_target).filter(|&it| it != 0).collect();
-    let function = Function { all: &all, targets: &targets };
+    let function = Function::decode(code, address);
+    let all = &function.all;
     for index in (0..all.len()).filter(|&index| all[index].code() == Code::Syscall) {
         let number = function.number_at(index);
         let syscall = all[index].ip() as usize;
@@ -51,12 +49,62 @@ pub fn find(code: &[u8], address: usize, sites: &mut Vec<Site>) -> Result<(), us
     Ok(())
 }
 
-struct Function<'a> {
-    all: &'a [Instruction],
-    targets: &'a [u64],
+/// The instructions that make way for a jump, of which at least one reads the cycle counter.
+pub struct Counter {
+    pub displaced: Range<usize>,
+    pub instructions: Vec<Moved>,
 }
 
-impl Function<'_> {
+pub struct Moved {
+    pub bytes: Range<usize>,
+    /// Where in those it has the distance to a variable.
+    pub displacement: Option<usize>,
+}
+
+/// Those for which there is room. A function that may have data in it has none.
+pub fn find_counters(code: &[u8], address: usize) -> Vec<Counter> {
+    let (function, mut counters) = (Function::decode(code, address), Vec::<Counter>::new());
+    let all = &function.all[..];
+    if all.iter().any(Instruction::is_invalid) {
+        return counters;
+    }
+    // A table of jumps may lead to the counter's instruction, but hardly between that and the first use of its result.
+    let most_before =
+        if all.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch) { 0 } else { 2 };
+    let moved = |it: &Instruction| {
+        let bytes = it.ip() as usize..it.next_ip() as usize;
+        let mut decoder = Decoder::new(64, &code[bytes.start - address..], DecoderOptions::NONE);
+        let again = decoder.decode();
+        let displacement = decoder.get_constant_offsets(&again).displacement_offset();
+        Moved { bytes, displacement: it.is_ip_rel_memory_operand().then_some(displacement) }
+    };
+    for (index, it) in
+        all.iter().enumerate().filter(|(_, it)| matches!(it.code(), Code::Rdtsc | Code::Rdtscp))
+    {
+        if code[it.next_ip() as usize - address..].starts_with(&crate::gate::PASS) {
+            continue;
+        }
+        let free_from = counters.last().map_or(0, |last| last.displaced.end);
+        counters.extend(function.runs_around(index, most_before).find_map(|run| {
+            let displaced = function.room_in(run.clone(), index, free_from, is_straight)?;
+            Some(Counter { displaced, instructions: all[run].iter().map(moved).collect() })
+        }));
+    }
+    counters
+}
+
+struct Function {
+    all: Vec<Instruction>,
+    targets: Vec<u64>,
+}
+
+impl Function {
+    fn decode(code: &[u8], address: usize) -> Function {
+        let all = Vec::from_iter(Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE));
+        let targets = all.iter().map(Instruction::near_branch_target).filter(|&it| it != 0).collect();
+        Function { all, targets }
+    }
+
     fn is_target(&self, instruction: &Instruction) -> bool {
         self.targets.contains(&instruction.ip())
     }
@@ -70,19 +118,34 @@ impl Function<'_> {
         is_number.then(|| before.immediate(1) as i64)
     }
 
-    /// A run of instructions that is long enough, can run elsewhere, and is entered only at its start.
     fn room_at(&self, index: usize, free_from: usize) -> Option<Range<usize>> {
         let before = (1..=JUMP_LEN.min(index)).map(|count| index - count..index);
-        let around = (0..=index.min(2))
-            .flat_map(|back| (1..=3).map(move |forward| index - back..index + forward))
-            .filter(|run| run.end <= self.all.len());
-        before.chain(around).find_map(|run| {
-            let bytes = self.all[run.start].ip() as usize..self.all[run.end - 1].next_ip() as usize;
-            let can_move = |at: usize| at == index || is_movable(&self.all[at]);
-            let is_entered = (run.start + 1..run.end.max(index + 1)).any(|at| self.is_target(&self.all[at]));
-            (bytes.len() >= JUMP_LEN && bytes.start >= free_from && run.clone().all(can_move) && !is_entered)
-                .then_some(bytes)
-        })
+        before
+            .chain(self.runs_around(index, 2))
+            .find_map(|run| self.room_in(run, index, free_from, is_movable))
+    }
+
+    fn runs_around(&self, index: usize, most_before: usize) -> impl Iterator<Item = Range<usize>> {
+        (0..=index.min(most_before))
+            .flat_map(move |back| (1..=3).map(move |forward| index - back..index + forward))
+            .filter(|run| run.end <= self.all.len())
+    }
+
+    /// The bytes of a run of instructions, if that is long enough, can run elsewhere, and is entered only at its start.
+    fn room_in(
+        &self,
+        run: Range<usize>,
+        index: usize,
+        free_from: usize,
+        can_move: fn(&Instruction) -> bool,
+    ) -> Option<Range<usize>> {
+        let bytes = self.all[run.start].ip() as usize..self.all[run.end - 1].next_ip() as usize;
+        let can_move = run.clone().all(|at| at == index || can_move(&self.all[at]));
+        // What follows a return is reached from somewhere.
+        let is_entered = (run.start + 1..run.end.max(index + 1)).any(|at| {
+            self.is_target(&self.all[at]) || self.all[at - 1].flow_control() == FlowControl::Return
+        });
+        (bytes.len() >= JUMP_LEN && bytes.start >= free_from && can_move && !is_entered).then_some(bytes)
     }
 }
 
@@ -93,8 +156,11 @@ fn changes_frame(instruction: &Instruction) -> bool {
 }
 
 fn is_movable(instruction: &Instruction) -> bool {
+    is_straight(instruction) && !instruction.is_ip_rel_memory_operand()
+}
+
+fn is_straight(instruction: &Instruction) -> bool {
     matches!(instruction.flow_control(), FlowControl::Next | FlowControl::Return)
-        && !instruction.is_ip_rel_memory_operand()
         && instruction.code() != Code::Endbr64
 }
 
@@ -137,6 +203,22 @@ mod tests {
     #[test]
     fn the_same_bytes_inside_another_instruction_are_no_call() {
         assert_eq!(sites(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3]), Ok(vec![]));
+    }
+
+    fn counters(code: &[u8]) -> Vec<(usize, usize)> {
+        find_counters(code, 100).into_iter().map(|it| (it.displaced.start, it.displaced.end)).collect()
+    }
+
+    #[test]
+    fn a_reading_of_the_counter_makes_way_with_what_follows_it_unless_a_jump_leads_there() {
+        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xc3]), [(100, 106)]);
+        assert_eq!(counters(&[0x0f, 0x31, 0x48, 0xc1, 0xe2, 32, 0xeb, 0xfa]), []);
+    }
+
+    #[test]
+    fn the_counters_bytes_in_another_instruction_or_among_data_are_left_alone() {
+        assert_eq!(counters(&[0xb8, 0x0f, 0x31, 0, 0, 0x48, 0xc1, 0xe2, 32, 0xc3]), []);
+        assert_eq!(counters(&[0xc3, 0x06, 0x06, 0x0f, 0x31, 0x48, 0xc1, 0xe2, 32]), []);
     }
 
     #[test]

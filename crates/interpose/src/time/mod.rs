@@ -7,6 +7,7 @@ mod children;
 mod clock;
 mod coding;
 mod count;
+pub mod counter;
 mod deadlines;
 mod others;
 mod places;
@@ -81,6 +82,7 @@ impl Session<'_> {
             [monotonic, raw, boot, Duration::from_secs(lead)]
         });
         UPTIMES.get_or_init(|| uptimes);
+        self.set_counter();
         python::find();
     }
 }
