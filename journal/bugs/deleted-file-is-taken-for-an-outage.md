@@ -10,7 +10,7 @@ An independent test of programs and files found it, in three forms. A wrapper re
 
 ## Fix
 
-A handle that is stale while the top of its mount answers has been deleted, and the program gets the error. `fstat` of an input first follows it to its copy, as a read does. **The removed log is still open.** A trace showed the command waiting in its claim. With that mended it still stalls, for an unknown reason.
+A handle that is stale while the top of its mount answers has been deleted, and the program gets the error. `fstat` of an input first follows it to its copy, as a read does. The removed log stalled twice more. The command waited in its claim. Then a trace of the rank too showed that the command had ended, and that the rank was waiting to set the log's flags again. A sync of such a file now counts as done.
 
 ## Test
 

@@ -19,7 +19,7 @@ use std::time::Duration;
 const LONGEST_CREATION: Duration = Duration::from_secs(3);
 
 /// In an outage the cache would answer the call. Any other error is for the call itself to give.
-fn only_outage(result: Result<()>) -> Result<()> {
+pub(super) fn only_outage(result: Result<()>) -> Result<()> {
     result.or_else(|errno| if is_outage(errno) && errno != Errno::STALE { Err(errno) } else { Ok(()) })
 }
 

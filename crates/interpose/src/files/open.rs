@@ -6,7 +6,7 @@ use super::claims::{Action, Claim};
 use super::descriptors::{is_reserved, replace_descriptor};
 use super::location::{Location, open_path, reopen};
 use super::names::{Effect, Name};
-use super::nfs::{open_despite_creation, with_flags_for_nfs};
+use super::nfs::{only_outage, open_despite_creation, with_flags_for_nfs};
 use super::paths::Place;
 use super::read::LARGE;
 use super::table::{File, Found, Inode, Kind, State, examine, inode_of};
@@ -350,7 +350,7 @@ impl Session<'_> {
     /// Our own buffers are not aligned, so only NFS is given `O_DIRECT`. The program sees its own flags, in the table.
     pub(super) fn set_flags(&mut self, file: BorrowedFd, flags: i32) {
         let _ = rustix::fs::fcntl_setfl(file, OFlags::from_bits_retain((flags & !O_DIRECT) as u32));
-        self.persist("bypass a file's cache", |_| regrow_nfs::bypass_cache(file));
+        self.persist("bypass a file's cache", |_| only_outage(regrow_nfs::bypass_cache(file).map(drop)));
     }
 
     /// `inode` is `None` in replay.

@@ -172,6 +172,7 @@ fn sync(file: BorrowedFd) -> rustix::io::Result<()> {
     match rustix::fs::fsync(file) {
         // These say that there is nothing to sync.
         Err(Errno::INVAL | Errno::BADF) => Ok(()),
+        Err(Errno::STALE) if super::nfs::is_deleted_on_server(file.as_raw_fd()) => Ok(()),
         synced => synced,
     }
 }
