@@ -548,6 +548,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A scratch file moved from NFS to a small disk](bugs/scratch-file-moves-from-nfs-to-a-small-disk.md) | NFS has no `O_TMPFILE` |
 | [A new file was refused to other ranks](bugs/new-file-is-refused-to-other-ranks-on-nfs-3.md) | on NFS 3 it has no mode at first |
 | [A removed log stalled the job](bugs/removed-log-stalls-and-halts-on-nfs.md) | a stale handle was taken for an outage |
+| [Appends of commands and scripts erased each other on NFS](bugs/appends-of-commands-erase-each-other.md) | only ranks took turns |
 | [Appends on one machine erased each other](bugs/appends-on-one-machine-erase-each-other.md) | direct appends are not kept apart |
 | [A neighbour's mapping erased writes](bugs/neighbours-mapping-erases-writes.md) | its page was written back over direct writes |
 | [A child's short read zeroed its buffer](bugs/childs-short-read-zeroes-its-buffer.md) | NFS's padding went into it |

@@ -18,11 +18,29 @@ Only the chosen ones were built.
 
 A turn passes to the successor. So the lost machine's bytes can only land on the same bytes, and the other appenders wait for the recovery.
 
+## Children and scripts
+
+They take the same turn, by a symbolic link that names the thread. They take it even when alone, since nothing else would tell a newcomer of an append that is under way. That costs two more requests that wait for the server's disk.
+
+| If the holder has gone | Verdict |
+|---|---|
+| A lock of the kernel's shows that | Not on a mount without a lock service, nor on NFS 3 after a loss |
+| Its rank's successor ends the turn | A command can be killed while its rank lives |
+| A waiter on the same computer sees that, and any other gives up after a minute, with a doubt | Chosen. Signals are blocked in the turn, so it takes `SIGKILL` or a failure |
+
 ## Cost
 
 A file's only appender asks for one more attribute each time. Once there are two, each append also links, renames and removes a name.
 
 ## What remains
 
-- Children and scripts take no turns.
+- Unwatched programs, and handlers that interrupt Regrow, take no turns.
 - The limit binds every thread, and cuts an append in two if another program's comes just before it. So it is set only if the client may have to ask. To set it more often [tore lines](bugs/neighbours-append-cuts-a-ranks-line-in-two.md). A machine that freezes for seconds just inside any other append, and is then cut off, can still make it twice.
+
+Three more ways to stop that were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Set the limit until an outsider's append has been seen | The first such append can tear a line, with no fault at all. That is likelier than a freeze in those microseconds |
+| A limit that refuses and never cuts | The kernel refuses from the limit on and cuts below it, so one limit cannot do both |
+| A timer that sends `SIGKILL` at the end of the lease, since the client's question can be killed | It also kills a healthy rank whose server is slow |

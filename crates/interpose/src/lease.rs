@@ -223,7 +223,8 @@ pub fn change(board: &Board<BorrowedFd>, call: Syscall, form: Syscall) -> Option
     while !is_indirect && crate::script::may_change(call, crate::route::place_of(call)) {
         crate::undoing::others::await_lease(board, call);
         crate::files::note_helpers_change(board, call);
-        if let Some(result) = execute_before(board.lease(), form, &mut None, None, &mut is_slow) {
+        let make = || execute_before(board.lease(), form, &mut None, None, &mut is_slow);
+        if let Some(result) = crate::files::in_turn(board, call, make) {
             if result >= 0 && clock() >= board.lease() {
                 crate::files::note_late_call(board, call);
             }

@@ -5,9 +5,11 @@
 //! and that the launcher has not [printed](regrow_undo::printed).
 
 mod bound;
+mod others;
 mod turn;
 
 pub use bound::Bound;
+pub use others::in_turn;
 pub use turn::Appenders;
 
 use super::ask::Asked;

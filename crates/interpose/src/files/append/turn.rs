@@ -11,6 +11,7 @@
 //! bytes may yet land. It is taken from and given back to the incarnation's own directory. A successor removes that, and
 //! so a late call for either does nothing.
 
+use super::others::Waiter;
 use crate::Session;
 use crate::files::claims::{Claim, Key, Log, Stage, key};
 use crate::files::sleep;
@@ -45,7 +46,18 @@ fn list_name(file: Key) -> String {
     format!("appends-{:x}/{file:x}", file as u8)
 }
 
-fn unless(expected: Errno, result: Result<()>) -> Result<()> {
+/// Between two tries.
+#[derive(Default)]
+pub struct Pause(Duration);
+
+impl Pause {
+    pub fn sleep(&mut self) {
+        self.0 = (2 * self.0).clamp(PAUSES.0, PAUSES.1);
+        sleep(self.0 * (4 + clock().subsec_micros() % 4) / 8);
+    }
+}
+
+pub fn unless(expected: Errno, result: Result<()>) -> Result<()> {
     result.or_else(|errno| if errno == expected { Ok(()) } else { Err(errno) })
 }
 
@@ -67,13 +79,21 @@ impl Log {
         Ok(u32::from_le_bytes(first).checked_sub(1))
     }
 
+    /// Joins them. Returns the rank that may have begun an append without a turn.
+    pub(super) fn other_first_appender(&self, file: Key) -> Result<Option<u32>> {
+        match self.read(list_name(file).as_bytes(), u64::MAX) {
+            Ok(Some((list, _))) if list == (self.rank + 1).to_le_bytes() => Ok(None),
+            _ => Ok(self.join_appenders(file)?.filter(|&first| first != self.rank)),
+        }
+    }
+
     fn has_other_appenders(&self, file: Key) -> Result<bool> {
         let path = self.path(list_name(file).as_bytes());
         fs::statx(CWD, path, fs::AtFlags::STATX_FORCE_SYNC, fs::StatxFlags::SIZE)
             .map(|it| it.stx_size > ALONE as u64)
     }
 
-    fn turn_path(&self, file: Key) -> Vec<u8> {
+    pub(super) fn turn_path(&self, file: Key) -> Vec<u8> {
         self.path(format!("{}.turn", list_name(file)).as_bytes())
     }
 
@@ -81,11 +101,28 @@ impl Log {
         self.path(format!("appender-{}-{incarnation}/{name}", self.rank).as_bytes())
     }
 
-    fn has_turn(&self, file: Key) -> Result<bool> {
+    /// It is empty if there is none.
+    pub(super) fn holder_of_turn(&self, file: Key) -> Result<String> {
         match fs::readlink(self.turn_path(file), Vec::new()) {
-            Err(Errno::NOENT | Errno::STALE) => Ok(false),
-            holder => Ok(holder?.as_bytes() == self.rank.to_string().as_bytes()),
+            Err(Errno::NOENT | Errno::STALE) => Ok(String::new()),
+            holder => Ok(holder?.to_string_lossy().into()),
         }
+    }
+
+    /// The same for a caller that has not just been refused.
+    pub(super) fn holder_of_turn_now(&self, file: Key) -> Result<String> {
+        regrow_nfs::refresh_at(CWD, crate::files::parent(&self.turn_path(file)))?;
+        self.holder_of_turn(file)
+    }
+
+    fn has_turn(&self, file: Key) -> Result<bool> {
+        Ok(self.holder_of_turn(file)? == self.rank.to_string())
+    }
+
+    /// For a script or a child. This may be a second try.
+    pub(super) fn end_turn_of(&self, holder: &str, file: Key) -> Result<()> {
+        let is_held = self.holder_of_turn(file)? == holder;
+        if is_held { unless(Errno::NOENT, fs::unlink(self.turn_path(file))) } else { Ok(()) }
     }
 
     /// A client asks its server about a name that is to be made, so what follows a refusal is not stale.
@@ -129,22 +166,27 @@ impl Log {
 }
 
 impl Session<'_> {
-    fn poll_job_directory(&mut self, is_done: impl Fn(&Log) -> Result<bool>) {
-        let mut pause = PAUSES.0;
+    fn poll_job_directory(&mut self, mut is_done: impl FnMut(&Log) -> Result<bool>) {
+        let mut pause = Pause::default();
         // A rank that has been replaced gets no further lease.
         self.recorder.await_lease();
         while !self.in_job_directory(|log| is_done(log)) {
-            sleep(pause * (4 + clock().subsec_micros() % 4) / 8);
-            pause = PAUSES.1.min(2 * pause);
+            pause.sleep();
             self.recorder.await_lease();
         }
+    }
+
+    fn await_turn(&mut self, file: Key) {
+        let mut waiter = Waiter::default();
+        self.poll_job_directory(|log| {
+            Ok(log.try_for_turn(file)? || waiter.end_if_abandoned(log, file).map(|()| false)?)
+        });
     }
 
     /// Live, before an append. It has been announced, so a successor will come here too, and is then `in_doubt`.
     pub(super) fn take_turn_to_append(&mut self, claim: &Claim, in_doubt: bool) {
         let (file, files) = (claim.key, &mut self.outside.files);
-        let (rank, learnt_by) =
-            (files.claims.rank, key(&(&files.claims.directory, files.claims.incarnation)));
+        let learnt_by = key(&(&files.claims.directory, files.claims.incarnation));
         if files.appenders.learnt_by != learnt_by || files.appenders.is_shared.len() > MOST_REMEMBERED {
             files.appenders = Appenders { learnt_by, ..Appenders::default() };
         }
@@ -152,11 +194,7 @@ impl Session<'_> {
             self.in_job_directory(|log| log.remove_earlier_tokens());
         }
         if !self.outside.files.appenders.is_shared.contains_key(&file) {
-            let first = self.in_job_directory(|log| match log.read(list_name(file).as_bytes(), u64::MAX) {
-                Ok(Some((list, _))) if list == (rank + 1).to_le_bytes() => Ok(Some(rank)),
-                _ => log.join_appenders(file),
-            });
-            if let Some(other) = first.filter(|&first| first != rank) {
+            if let Some(other) = self.in_job_directory(|log| log.other_first_appender(file)) {
                 // That one may have begun an append without a turn. Its successor may need the turn of this one's predecessor.
                 let look = |log: &Log| {
                     let found = log.unended_append(other, file)?;
@@ -169,7 +207,7 @@ impl Session<'_> {
             self.outside.files.appenders.is_shared.insert(file, is_shared);
         }
         if self.outside.files.appenders.is_shared(file) {
-            self.poll_job_directory(|log| log.try_for_turn(file));
+            self.await_turn(file);
         }
     }
 
@@ -183,7 +221,7 @@ impl Session<'_> {
         }
         self.claim(Stage::Doubted, vec![claim.clone()], None);
         self.outside.files.appenders.is_shared.insert(file, true);
-        self.poll_job_directory(|log| log.try_for_turn(file));
+        self.await_turn(file);
         false
     }
 
