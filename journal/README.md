@@ -367,7 +367,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The batch host](bugs/batch-host.md) | its shutdown or return ended the job for good, and a halted job kept its nodes without it |
 | [A first launcher that was killed as it started failed the batch job](bugs/first-launcher-killed.md) | the script requeued a job that it would not start again |
 | [No console](bugs/no-console.md) | a rank blocked for good once its output had filled its log |
-| [A failure during a command halted the job](bugs/command-cut-short.md) | nothing recorded how far it had got. Still open once it has made a file, and for other children |
+| [A failure during a command halted the job](bugs/command-cut-short.md) | nothing recorded how far it had got |
 | [A child's writes to a second file system were not synced](bugs/second-file-system.md) | only that of the working directory was |
 | [Commands leaked memory, and died of their own limits](bugs/costs-of-a-command.md) | a child of `vfork` allocated on the rank's heap, and wrote Regrow's notes under `ulimit -f` |
 | [Empty blocks and alike members had other extents than under MPICH](bugs/empty-blocks-and-alike-members.md) | bounds followed the standard where MPICH does not |
@@ -656,4 +656,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A timer across the end of a replay read too little](bugs/timer-across-the-end-of-replay.md) | the first live reading began from the last replayed one |
 | [A harmless command before `MPI_Init` halted a restart](bugs/harmless-command-before-init.md) | any child raised the fence of the start |
 | [The loading of UCX halted a replay](bugs/probe-of-shared-memory.md) | any `shmat` counted as a channel to other processes |
+| [A failure in `gzip` halted the job](bugs/command-that-had-changed-a-file.md) | a command that had changed a file could not be run again |
 | [The console's lock outlived its holder](bugs/console-lock-outlives-its-holder.md) | a forked child still had the descriptor |

@@ -19,7 +19,7 @@ A first version also deleted one new file that was still open, if the claims and
 opened the file, and read the first run's half after the second had ended. A file that the command had deleted again was not checked for readers at all.
 So a call that may make or change a file now ends the trail whatever is there, as do a device, an unknown `ioctl` and `pidfd_open`.
 
-**Still open.** The job halts once the command has made or changed a file, as `gzip` does at once. Archives could take those changes back, but a rank that only reads claims nothing. It may have seen the file
+**Mended since, [by a trail](command-that-had-changed-a-file.md).** The job halted once the command has made or changed a file, as `gzip` does at once. Archives could take those changes back, but a rank that only reads claims nothing. It may have seen the file
 and gone on, and would then disagree with the second run, with exit code 0. To rule that out, every look at a file would have to use the job directory.
 It also halts for a child of `fork`, for [one whose id or output the program has used](child-of-popen-cut-short.md), and in the moment between a command's status and the receipts that follow it.
 None of these was tried. A child that libgfortran has reaped [has been dealt with since](command-not-waited-for.md).

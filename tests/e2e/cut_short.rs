@@ -1,4 +1,4 @@
-//! A command that a failure cuts short is run again, if nobody can have seen what it had done.
+//! A command that a failure cuts short is run again, and makes no change twice.
 
 use regrow_tests::{Job, Program};
 use std::fs;
@@ -62,18 +62,74 @@ fn assert_not_run_again(command: &str, reason: &str) {
     job.assert_halts(&["while it was running the command", reason]);
 }
 
-#[test]
-fn a_command_that_had_finished_a_file_is_not_run_again() {
-    assert_not_run_again("echo result >out; WAIT", "since it had changed");
-    assert_not_run_again("cp input out; WAIT", "since it had changed");
-    assert_not_run_again("(echo first; WAIT; echo second) >out", "since it had changed");
+/// The command is cut short at each `WAIT`. Its last lines print what it has left.
+fn assert_goes_on(command: &str, printed: &str) {
+    let mut job = running(&format!("set -e; {command}"), "nothing");
+    kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
+    let outcome = job.stop();
+    assert_eq!(outcome.stdout, format!("{printed}0 1 a\nb\n"), "{command}");
 }
 
 #[test]
-fn a_command_that_had_changed_what_was_there_is_not_run_again() {
-    for change in ["echo more >>input", "rm input", "mv input moved", "mkdir made", ": >input"] {
-        assert_not_run_again(&format!("{change}; WAIT"), "since it had changed");
+fn a_command_that_had_made_files_goes_on_where_it_was() {
+    assert_goes_on("set -C; echo result >out; cp -p input copy; WAIT; cat out copy", "result\n-input\n");
+    assert_goes_on("(echo first; WAIT; echo second) >out; cat out", "first\nsecond\n");
+}
+
+#[test]
+fn a_command_that_had_changed_what_was_there_changes_nothing_twice() {
+    assert_goes_on("echo more >>input; mv input moved; WAIT; cat moved", "-input\nmore\n");
+    assert_goes_on("x=$(cat input); echo $x$x >input; WAIT; cat input", "-input-input\n");
+    assert_goes_on(
+        "mkdir made; mkdir -p made/a/b; ln -s a made/link; cp input x; rm x; WAIT; ls made/link",
+        "b\n",
+    );
+}
+
+#[test]
+fn a_second_run_of_a_command_is_shown_the_files_as_the_first_found_them() {
+    assert_goes_on("[ -e out ] && x=old || x=new; : >out; WAIT; echo $x", "new\n");
+    assert_goes_on("mkdir d; touch d/0; n=$(ls d | wc -l); touch d/$n; WAIT; echo $n d/*", "1 d/0 d/1\n");
+}
+
+#[test]
+fn a_command_that_had_compressed_and_removed_files_goes_on_with_the_next() {
+    let command = "gzip a b; tar cf - c | gzip >c.tgz; WAIT; gzip c; zcat ?.gz | cksum";
+    let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("errands.c", ""));
+    let text = String::from_iter((0..200_000).map(|it| format!("{it}\n")));
+    for name in ["a", "b", "c"] {
+        fs::write(job.path(name), &text).unwrap();
     }
+    fs::write(job.path("all"), text.repeat(3)).unwrap();
+    crate::undoing::give_errand(&job, 0, &format!("set -e; {}; cksum <all", command.replace("WAIT", WAIT)));
+    job.wait("the command to wait", |job| waiters(job).pop());
+    cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_line("done 0");
+    assert_eq!(fs::read_dir(job.path("job/claims/trail-0")).unwrap().count(), 0);
+    let stdout = job.stop().stdout;
+    assert_eq!(stdout.lines().next(), stdout.lines().nth(1));
+}
+
+#[test]
+fn a_second_run_that_asks_for_other_changes_or_for_fewer_halts_the_job_and_makes_none() {
+    for command in [
+        "echo $$ >>log; WAIT",
+        "p=$$; while [ $p != 0 ]; do if grep -qzx m1 /proc/$p/cmdline; then echo 1 >>log; WAIT; fi; \
+         p=$(sed -n 's/^PPid:.//p' /proc/$p/status); done",
+    ] {
+        let mut job = running(command, "nothing");
+        cut_short(&mut job, |job| job.kill_machines(&["m1"])).tell("go");
+        let outcome = job.assert_halts(&["did not do the same when it was run again", "log"]);
+        assert_eq!(outcome.read("log").lines().count(), 1);
+    }
+}
+
+/// Another process has acted on the first run's flag.
+#[test]
+fn a_second_run_neither_repeats_a_flag_nor_sees_the_answer_to_it() {
+    let mut job = running("x=$(cat input); mkdir flag; WAIT; echo $x; cat input; [ ! -e flag ]", "run");
+    fs::write(job.path("meddling"), "rmdir flag; echo answer >input").unwrap();
+    kill(job.tell("meddle").wait_for_file("meddled"));
+    assert_eq!(job.stop().stdout, "-input\nanswer\n0 1 a\nb\n");
 }
 
 #[test]
@@ -92,35 +148,34 @@ fn a_command_that_had_shared_a_lock_is_not_run_again() {
     }
 }
 
-/// Another rank may have seen it, and to a process that has it open, a second file of that name is no help.
 #[test]
-fn a_command_that_had_begun_a_file_is_not_run_again() {
+fn a_rank_that_had_opened_a_commands_unfinished_file_reads_all_of_it() {
     let mut job = running("(echo first; WAIT; echo second) >out", "open");
     kill(job.tell("meddle").wait_for_file("meddled"));
-    job.assert_halts(&["since it had changed"]);
+    assert!(job.stop().stdout.contains("rank 0 has read 13 bytes"));
 }
 
 #[test]
-fn a_command_whose_file_was_read_before_it_deleted_that_is_not_run_again() {
+fn a_file_that_was_read_before_its_command_deleted_it_does_not_come_back() {
     let mut job =
         running("(echo first; until [ -e meddled ]; do sleep 0.05; done; rm out; WAIT) >out", "early");
     kill(&mut job);
-    job.assert_halts(&["since it had changed"]);
+    assert!(!job.stop().file("out").exists());
 }
 
 #[test]
-fn a_file_that_another_process_has_used_is_not_taken_back() {
-    for (other, meddling) in [
-        ("append", ""),
-        ("run", "echo x >>out"),
-        ("run", "cat out"),
-        ("run", "mv out moved"),
-        ("run", "ln out too"),
+fn what_another_process_has_done_to_a_commands_file_stays() {
+    for (other, meddling, name, text) in [
+        ("append", "", "out", "first\nxlast\n"),
+        ("run", "echo x >>out", "out", "first\nx\nlast\n"),
+        ("run", ": >out", "out", "last\n"),
+        ("run", "mv out moved", "moved", "first\nlast\n"),
+        ("run", "ln out too", "too", "first\nlast\n"),
     ] {
-        let mut job = running("(echo first; WAIT) >out", other);
+        let mut job = running("(echo first; WAIT; echo last) >>out", other);
         fs::write(job.path("meddling"), meddling).unwrap();
         kill(job.tell("meddle").wait_for_file("meddled"));
-        job.assert_halts(&["since it had changed"]);
+        assert_eq!(job.stop().read(name), text, "{meddling}");
     }
 }
 
@@ -140,7 +195,7 @@ fn a_command_is_not_run_again_with_a_copy_of_the_job_directory() {
 #[test]
 fn the_fence_of_a_command_that_has_ended_does_not_keep_a_later_one_from_running_again() {
     let mut job = Job::run("-n 1 --checkpoint-every 1h", &Program::new("errands.c", ""));
-    crate::unwatched::run_errand(&mut job, "mkdir -p out; echo first >>out/log");
+    crate::unwatched::run_errand(&mut job, "mkdir -p out; echo first >>out/log; flock out true");
     crate::undoing::give_errand(&job, 1, &format!("{WAIT}; echo second >>out/log"));
     job.wait("the command to wait", |job| waiters(job).pop());
     cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_line("done 1");
@@ -177,11 +232,18 @@ fn a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again() {
 }
 
 #[test]
-fn a_child_of_popen_is_not_started_again_if_it_has_changed_a_file_or_another_rank_has_its_id() {
+fn a_child_of_popen_or_posix_spawn_that_had_changed_a_file_goes_on_where_it_was() {
+    for how in ["popen", "spawn-opening"] {
+        let mut job = running("echo once >>log; WAIT; echo last >>log", how);
+        kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
+        assert_eq!(job.stop().read("log"), "once\nlast\n");
+    }
+}
+
+#[test]
+fn a_child_is_not_started_again_if_it_has_changed_a_file_unwatched_or_another_rank_has_its_id() {
     let changing = "echo once >>log; touch meddled; WAIT";
-    for (command, how) in
-        [(changing, "popen"), (changing, "spawn-bare"), ("WAIT", "spawn-opening"), ("WAIT", "spawn-told")]
-    {
+    for (command, how) in [(changing, "spawn-bare"), ("WAIT", "spawn-told")] {
         let mut job = running(command, how);
         kill(job.wait_for_file("meddled"));
         job.assert_halts(&["while a child process was running"]);
@@ -194,4 +256,13 @@ fn a_child_of_popen_from_which_the_rank_has_read_is_not_started_again() {
     let mut job = running("echo first; WAIT", "popen");
     kill(job.wait_for_line("first"));
     job.assert_halts(&["while a child process was running"]);
+}
+
+/// A known issue. The second run has another id.
+#[test]
+#[should_panic(expected = "did not do the same when it was run again")]
+fn known_issue_a_rank_survives_a_failure_in_a_command_that_names_a_file_by_its_id() {
+    let mut job = running("echo 1 >part.$$; WAIT; mv part.$$ out", "nothing");
+    kill(&mut job);
+    job.finish_or_report();
 }

@@ -226,6 +226,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     if matches!(kind, Kind::Variant) {
         return Routed::Answered(variants::answer(call));
     }
+    if let Some(result) = files::trail::follow(call) {
+        return Routed::Answered(result);
+    }
     let mut moved_paths = Vec::new();
     let call = undoing::moved::follow(call, &mut moved_paths);
     if let Some(result) = crate::last_words::before_call(call) {

@@ -154,13 +154,13 @@ fn known_issue_a_writer_survives_a_failure_where_a_machine_has_a_copy_of_the_job
 }
 
 #[test]
-fn a_failure_in_a_command_that_has_locked_a_file_to_read_it_halts_the_job() {
+fn a_command_that_has_locked_a_file_to_read_it_is_run_again() {
     let user = User::with_regrow();
     let options = "-n 2 --machines 5 --checkpoint-every 1h";
     let mut job = user.run(options, &built(&user, "hdf5_history.c", "reader"), &[]);
     job.wait("the command to sleep", |_| Process::all().find(|it| it.read("cmdline") == "sleep\x000.512\0"));
     job.kill_rank(1).tell("go");
-    job.assert_halts(&["ncdump", "it had used a lock"]);
+    job.finish().assert_passed();
 }
 
 /// Stops a job whose ranks have their files open, and readies its next leg.

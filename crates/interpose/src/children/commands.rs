@@ -4,9 +4,9 @@
 use super::inherited::Offsets;
 use super::pipes::{self, Given};
 use super::printing;
+use super::trails::Trailhead;
 use crate::Session;
 use crate::files::Intent;
-use crate::files::claims::Key;
 use crate::files::turns::{self, Step};
 use crate::session::Question;
 use crate::threads::{self, Patience};
@@ -93,9 +93,8 @@ spawn!(posix_spawnp, c"posix_spawnp");
 impl Session<'_> {
     fn run_command(&mut self, command: &[u8], run: impl FnOnce() -> c_int) -> c_int {
         let question = Question::new(libc::SYS_execve, command);
-        let Intent { before: (is_unseen, home), in_doubt } = self.intend(question, |session| {
-            (pipes::has_unrecorded(Given::Inheritable), session.home_of_fences())
-        });
+        let Intent { before: (is_unseen, head), in_doubt } = self
+            .intend(question, |session| (pipes::has_unrecorded(Given::Inheritable), session.new_trailhead()));
         if in_doubt && is_unseen {
             self.halt_for_unseen_exchange();
         } else if pipes::hand_over(in_doubt, Given::Inheritable).is_none() && !in_doubt {
@@ -105,16 +104,18 @@ impl Session<'_> {
         let mut offsets = Offsets::share();
         let (status, used) = self.remember(question, |session| {
             if in_doubt {
-                session.prepare_to_run_again(command, home);
+                session.prepare_to_run_again(command, head);
                 // Real files have just taken the places of those of replay.
                 (lent, offsets) = (session.lend_files(), Offsets::share());
             }
             session.require_inherited_files();
+            session.give_trail(lent.family, head, in_doubt);
             let mut diverted = printing::divert();
             let loan = session.await_lease_for_child();
             let before = Used::in_kernel();
             let status = diverted.during(|| crate::limits::imposed(libc::SYS_clone, run));
             drop(loan);
+            session.require_trail_followed(lent.family);
             printed = Some(diverted.end());
             // This may take long, and once the status is saved the command can no longer be run again.
             if !has_descendants() {
@@ -128,13 +129,14 @@ impl Session<'_> {
         self.take_back_files(question, is_live.then_some(&lent));
         self.take_back_descriptors(question, is_live.then_some(&offsets));
         self.print_for_child(question, printed);
+        self.take_back_trail(lent.family);
         self.lower_fence_of_commands();
         status
     }
 
     /// Replay has ended within the command, and has left the rank no other child.
-    fn prepare_to_run_again(&mut self, command: &[u8], home: Option<Key>) {
-        if let Err(deed) = self.require_no_trace(home) {
+    fn prepare_to_run_again(&mut self, command: &[u8], head: Option<Trailhead>) {
+        if let Err(deed) = self.require_no_trace(head.map(|it| it.home)) {
             self.recorder.halt(format!(
                 "it failed while it was running the command `{}`, and how far that got cannot be known{}",
                 String::from_utf8_lossy(command),

@@ -15,6 +15,7 @@ mod printing;
 pub mod rehearsal;
 mod relay;
 pub mod segments;
+mod trails;
 mod vfork;
 mod waiting;
 
@@ -23,7 +24,6 @@ pub use printing::print_before_abort;
 pub use waiting::{may_vanish, note_reaper, reap_in_place_of, wait};
 
 use crate::Session;
-use crate::files::claims::Key;
 use crate::files::{Intent, Lent};
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, borrow};
@@ -39,6 +39,7 @@ pub use relay::without_signals;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use trails::Trailhead;
 
 const START: i64 = SYS_clone;
 /// How long an exit after which a script goes on waits for another thread's turn to end.
@@ -63,6 +64,8 @@ pub struct Children {
     /// Whether its command is to be compared in replay.
     is_compared: bool,
     loan: Option<Loan>,
+    /// The family that has the trail.
+    trailed: Option<u64>,
     untold_segments: segments::Untold,
     /// The rank has exited or called `exec`, so its script or another program may run in its place.
     has_left: bool,
@@ -156,7 +159,7 @@ pub fn start(call: Syscall, stack: usize) -> Start {
         };
         loop {
             let start = |session: &mut Session| {
-                (!IS_STARTING.load(Acquire)).then(|| session.start_child(call, stack, origin))
+                (!IS_STARTING.load(Acquire)).then(|| session.start_child(call, stack, origin, None))
             };
             match threads::enter(Patience::Endless, start) {
                 None => return Start::Unrecorded,
@@ -227,6 +230,10 @@ pub fn started(result: Returned) {
             // Whatever leaves the rank from here on waits for this miss to be saved.
             session.recorder.recall();
             session.recorder.note(None);
+        }
+        if result < 0 {
+            session.require_trail_followed(lent.family);
+            session.take_back_trail(lent.family);
         }
         session.adopt_child(result, Child { printed, lent, offsets: Some(offsets), command });
     });
@@ -309,7 +316,14 @@ fn shares_memory(is_a_copy: bool, scratch: &[(u64, u64)]) -> bool {
 }
 
 impl Session<'_> {
-    fn start_child(&mut self, call: Syscall, stack: usize, origin: Origin) -> Start {
+    /// `first` is the trail of an earlier start of this child, which has come to nothing.
+    fn start_child(
+        &mut self,
+        call: Syscall,
+        stack: usize,
+        origin: Origin,
+        first: Option<Trailhead>,
+    ) -> Start {
         let is_a_copy = !suspends_parent(call);
         let runs_beside = is_a_copy && flags_of(call) & CLONE_VM != 0;
         let runs_program = matches!(origin, Origin::Fork | Origin::Vfork);
@@ -322,7 +336,7 @@ impl Session<'_> {
             pipes::hand_to_script();
             return Start::Unrecorded;
         }
-        let Intent { before: (is_unseen, home), in_doubt } =
+        let Intent { before: (is_unseen, head), in_doubt } =
             self.intend(Question::about(START, 0), |session| {
                 // A successor waits for seconds here, and a failure meanwhile must not leave the start in doubt.
                 session.recorder.await_lease();
@@ -332,18 +346,19 @@ impl Session<'_> {
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
                 // Only `posix_spawn`, which `popen` uses, runs none of the program's own code in the child.
-                (is_unseen, (origin == Origin::Spawn).then(|| session.home_of_fences()).flatten())
+                (is_unseen, first.or_else(|| (origin == Origin::Spawn).then(|| session.new_trailhead())?))
             });
         if !in_doubt {
             pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
             self.require_inherited_files();
             self.outside.children.starting = (printing::divert(), self.lend_files());
+            self.give_trail(self.outside.children.starting.1.family, head, first.is_some());
             self.outside.children.loan = self.await_lease_for_child();
             if runs_beside {
                 let board = regrow_shm::Board(borrow(regrow_shm::fd::LENT_BOARD));
                 crate::unwatched::note_deed(&board, "started a process that runs beside it in its memory");
             }
-            self.outside.children.is_repeatable = home.is_some();
+            self.outside.children.is_repeatable = head.is_some();
             self.outside.children.is_compared = origin.is_compared();
             let frames = if is_a_copy { Frames::default() } else { Frames::above(stack) };
             self.outside.children.before_start = (Offsets::share(), frames);
@@ -358,11 +373,11 @@ impl Session<'_> {
         }
         // No parent is given zero, so that stands for a start whose result was lost.
         let (result, changes): (Returned, Vec<_>) = self.remember(Question::about(START, 1), |session| {
-            session.require_traceless_child(home);
+            session.require_repeatable_child(head);
             Default::default()
         });
-        if result == 0 || result > 0 && home.is_some() && self.is_start_void(home) {
-            return self.start_child(call, stack, origin);
+        if result == 0 || result > 0 && head.is_some() && self.is_start_void(head) {
+            return self.start_child(call, stack, origin, head);
         } else if origin == Origin::Vfork && result > 0 {
             crate::doubt::note(
                 "has replayed a `vfork` of the program's own, and lacks whatever that child had stored in its memory. Use \
@@ -386,23 +401,23 @@ impl Session<'_> {
     }
 
     /// Whether a predecessor's child has to be started anew. It has to if replay ends here, since nothing has left the rank
-    /// that depends on the child or its id. That halts the job unless the child has left no trace either.
-    fn is_start_void(&mut self, home: Option<Key>) -> bool {
+    /// that depends on the child or its id. That halts the job unless the child can be run again.
+    fn is_start_void(&mut self, head: Option<Trailhead>) -> bool {
         let question = Question::about(START, 2);
         match self.recorder.recall() {
             Recalled::Missed => return false,
             Recalled::Found(outcome) => question.decode(&outcome, &mut []).unwrap_or_else(|| self.stray()),
             Recalled::Live => {
                 self.attach();
-                self.require_traceless_child(home);
+                self.require_repeatable_child(head);
                 self.recorder.note(Some(question.encode(&(), &[])));
             }
         }
         true
     }
 
-    fn require_traceless_child(&mut self, home: Option<Key>) {
-        if self.require_no_trace(home).is_err() {
+    fn require_repeatable_child(&mut self, head: Option<Trailhead>) {
+        if self.require_no_trace(head.map(|it| it.home)).is_err() {
             self.halt_for_child();
         }
     }
@@ -436,6 +451,7 @@ impl Session<'_> {
         let Some(child) = self.outside.children.unreaped.remove(&pid) else { return };
         UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         let question = Question::about(SYS_wait4, pid as usize);
+        self.require_trail_followed(child.lent.family);
         if let Some(rehearsed) = child.command {
             let board = regrow_shm::Board(borrow(regrow_shm::fd::BOARD));
             let command = self.remember(question, |_| rehearsal::command_of(&board, child.lent.family));
@@ -449,6 +465,7 @@ impl Session<'_> {
         self.take_back_files(question, child.printed.is_some().then_some(&child.lent));
         self.take_back_descriptors(question, child.offsets.as_ref());
         self.print_for_child(question, child.printed);
+        self.take_back_trail(child.lent.family);
         self.lower_fence_of_commands();
     }
 

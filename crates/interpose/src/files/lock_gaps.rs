@@ -203,7 +203,7 @@ fn find_intruded<'a>(
 }
 
 /// HDF5 and netCDF-4 lock each file that they open, and mean to guard no other by that.
-fn is_hdf5(fd: RawFd) -> bool {
+pub(super) fn is_hdf5(fd: RawFd) -> bool {
     let mut signature = [0; 4];
     rustix::io::pread(borrow(fd), &mut signature[..], 0).is_ok() && signature == *b"\x89HDF"
 }

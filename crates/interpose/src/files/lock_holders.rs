@@ -3,6 +3,7 @@
 //!
 //! ```text
 //! JOB/holders/2.7.1     in leg 2, incarnation 1 of rank 7 has asked for a lock. It keeps this file locked while it lives
+//! JOB/holders/2.7.1.0   the same for a command of its that reads a file of HDF5
 //! ```
 //!
 //! That file lists the locks that the process is sure to have in the kernel. While the file is locked they are too, so
@@ -50,13 +51,28 @@ fn holders(board: &Board<BorrowedFd>) -> (Log, u32) {
 
 /// Call in a rank before the kernel is asked for a lock. The job directory's file system may have none.
 pub fn enlist() -> Result<()> {
-    let board = Board(borrow(fd::BOARD));
+    enlist_as(Board(borrow(fd::BOARD)), "")
+}
+
+/// The same in a command or a script that takes a lock which raises no fence. It lists none, so that is only waited for.
+pub fn enlist_reader() -> Result<()> {
+    // One that has ended leaves its file to the next.
+    let attempt = |number| {
+        enlist_as(board(), &format!(".{number}"))?;
+        rustix::fs::fcntl_lock(borrow(fd::HOLDER), FlockOperation::NonBlockingLockExclusive)
+            .inspect_err(|_| put_at_holder(board().0.as_raw_fd()))
+    };
+    (1..16).fold(attempt(0), |enlisted, number| enlisted.or_else(|_| attempt(number)))
+}
+
+fn enlist_as(board: Board<BorrowedFd>, suffix: &str) -> Result<()> {
+    let _lifted = crate::lift_limits();
     let inode = |fd| rustix::fs::fstat(borrow(fd)).map(|it| (it.st_dev, it.st_ino));
-    if inode(fd::HOLDER).is_ok_and(|it| Ok(it) != inode(fd::BOARD)) {
+    if inode(fd::HOLDER).is_ok_and(|it| Ok(it) != inode(board.0.as_raw_fd())) {
         return Ok(());
     }
     let (log, leg) = holders(&board);
-    let name = format!("{leg}.{}.{}", board.rank(), board.incarnation());
+    let name = format!("{leg}.{}.{}{suffix}", board.rank(), board.incarnation());
     let file = log.open_despite_umask(name.as_bytes(), OFlags::RDWR | OFlags::CREATE)?;
     put_at_holder(file.as_raw_fd());
     // To close any descriptor of the file would end this lock, which no child inherits.
@@ -78,7 +94,7 @@ pub fn list(own: &Log, locks: &[(Key, Lock)]) -> Result<()> {
 }
 
 fn parse(name: &str) -> Option<[u32; 3]> {
-    name.split('.').map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+    name.split('.').take(3).map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 fn lock_on(file: &OwnedFd) -> Option<Flock> {

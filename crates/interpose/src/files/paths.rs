@@ -137,7 +137,7 @@ fn is_through_process(path: &[u8]) -> bool {
 }
 
 /// Where the answer goes, if the call only asks about a file.
-fn filled_by(call: Syscall, place: Place) -> Option<Filled> {
+pub(super) fn filled_by(call: Syscall, place: Place) -> Option<Filled> {
     let next = place.argument + 1;
     match call.number {
         SYS_stat | SYS_lstat | SYS_newfstatat => Some(Filled::Whole(next, size_of::<stat>())),

@@ -1,7 +1,18 @@
-//! **A command that is cut short is run again if it has left no trace.**
+//! **A command that is cut short is run again, and goes on where the first run stopped.**
 //!
-//! A child raises [`Fence::Command`] before it first does something that another process could see. The fence falls once
-//! the status of every child is saved, and none has left a process behind.
+//! Nothing is taken back, since another process may have seen it. Instead the command's processes leave a *trail*: each
+//! change to a file, and all that they had learnt of files before it. A second run is shown the same things, and must ask
+//! for the same changes in the same order. Those are only feigned. At the end of the trail it goes live, and any difference
+//! before that halts the job. So other processes see each change once, as if one run had paused.
+//!
+//! What no trail can hold, such as a signal or a lock, raises [`Fence::Command`] instead. The fence falls once the status of
+//! every child is saved, and none has left a process behind.
+
+mod following;
+mod step;
+mod tape;
+
+pub use following::{follow, is_covered, keep_before_removal};
 
 use super::claims::{Key, key};
 use super::location::{Location, open_path, path_of};
@@ -13,22 +24,71 @@ use crate::script::{is_a_file, may_change};
 use crate::syscall::{Syscall, borrow, buffer};
 use crate::threads::real_pid;
 use crate::undoing::calls::changed_through_descriptor;
-use crate::undoing::others::{await_any_lease, has_descendants};
+use crate::undoing::others::{await_any_lease, has_descendants, own_family};
 use libc::*;
 use regrow_shm::{Board, fd};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::Result;
 use std::os::fd::{AsFd, BorrowedFd};
+use tape::{Tape, Word};
+
+/// Stands for the script's processes, where a trail would be a family's.
+pub const SCRIPT: u64 = u64::MAX;
 
 const PIPEFS_MAGIC: i64 = 0x5049_5045;
-/// These ask about a terminal or a pipe, or concern only the descriptor.
-const HARMLESS_REQUESTS: [Ioctl; 8] =
-    [TCGETS, TCGETS2, TIOCGWINSZ, TIOCGPGRP, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX];
+const FS_IOC_FIEMAP: Ioctl = 0xc020_660b;
+/// These ask about a terminal, a pipe or a file's holes, or concern only the descriptor.
+const HARMLESS_REQUESTS: [Ioctl; 9] =
+    [FS_IOC_FIEMAP, TCGETS, TCGETS2, TIOCGWINSZ, TIOCGPGRP, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX];
+
+/// Begins the trail `id`, which follows the calls of `family`. It takes the place of any other.
+///
+/// If it `is_repeat`, a predecessor may have had it, and the caller must hold a lease. The result says whether that one had
+/// a change under way.
+pub fn begin(board: &Board<BorrowedFd>, family: u64, id: Key, is_repeat: bool) -> Result<bool> {
+    let (tape, _lifted) = (Tape(board), crate::lift_limits());
+    let _turn = tape.await_turn()?;
+    tape.clear(id)?;
+    let is_in_doubt = is_repeat && tape.load()?;
+    tape.set(Word::Device, step::glance(AT_FDCWD, &board.claims()).map_or(0, |it| step::device_of(&it)));
+    tape.set(Word::Owner, family);
+    Ok(is_in_doubt)
+}
+
+/// Halts the job unless every change of the first run has been asked for again.
+pub fn require_caught_up(board: &Board<BorrowedFd>) {
+    if Tape(board).is_behind() {
+        halt_for_difference(&Tape(board));
+    }
+}
+
+fn halt_for_difference(tape: &Tape) -> ! {
+    tape.0.complain(&format!(
+        "a command that a failure had cut short did not do the same when it was run again. The first time it had {}",
+        tape.next_deed()
+    ));
+    crate::script::end_incarnation(tape.0)
+}
+
+/// Ends the trail. `await_needless` returns once no successor can want it.
+pub fn discard(board: &Board<BorrowedFd>, await_needless: impl FnOnce()) {
+    let (tape, _lifted) = (Tape(board), crate::lift_limits());
+    let _turn = tape.await_turn();
+    if tape.get(Word::HasFile) != 0 {
+        await_needless();
+        tape.remove_files();
+    }
+    let _ = tape.clear(0);
+}
 
 /// In a child: comes before something that must not be done twice. `what` continues "it had".
 pub(super) fn end(what: &str) {
     // The first wait keeps a process that has outlived its rank from raising a fence for nothing.
     let board = Board(borrow(fd::LENT_BOARD));
+    if own_family() == Ok(Tape(&board).get(Word::Owner)) {
+        require_caught_up(&board);
+        Tape(&board).set(Word::Owner, 0);
+    }
     await_any_lease(&board);
     fence::raise(Fence::Command, &format!("it had {what}"));
     await_any_lease(&board);
@@ -36,7 +96,8 @@ pub(super) fn end(what: &str) {
 
 /// In a child: comes before each call.
 pub fn before(call: Syscall) {
-    if !fence::is_raised(Fence::Command)
+    if !is_covered()
+        && !fence::is_raised(Fence::Command)
         && let Some(what) = judge(call).unwrap_or_else(|_| Some("used a file".into()))
     {
         end(&what);
@@ -66,6 +127,7 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
         }
         SYS_execve => return Ok(None),
         _ if crate::route::is_unseen(call) => return lasts("made a call whose effects cannot be seen"),
+        SYS_flock if is_readers_lock(call) => return Ok(None),
         _ if is_lock_call(call) => return lasts("used a lock"),
         _ => {}
     }
@@ -75,6 +137,16 @@ pub fn judge(call: Syscall) -> Result<Option<String>> {
     let Some((fd, _)) = changed_through_descriptor(call) else { return Ok(None) };
     let is_private = is_passing(borrow(fd)) || is_cache(&path_of(fd));
     Ok((!is_private).then(|| format!("changed {}", show(&path_of(fd)))))
+}
+
+/// Whether this is the lock that HDF5 takes to read a file. That guards nothing else, so to lose it is as if the reader had
+/// begun later. A file server keeps it for a lost machine, and a writer must then know to wait.
+fn is_readers_lock(flock: Syscall) -> bool {
+    [LOCK_SH | LOCK_NB, LOCK_UN].contains(&flock.int(1))
+        && flock.int(0) >= 0
+        && !crate::undoing::calls::is_writable(flock.int(0))
+        && super::lock_gaps::is_hdf5(flock.int(0))
+        && super::lock_holders::enlist_reader().is_ok()
 }
 
 /// Python makes its caches again.
@@ -122,13 +194,26 @@ impl Session<'_> {
         Some(key(&(at.id, at.host)))
     }
 
-    /// Live, in a successor: fails unless it is as if the command had not begun. The error says why, if that is known.
+    /// Live, in a successor: fails unless the command can be run again. The error says why, if that is known.
     pub(crate) fn require_no_trace(&mut self, home: Option<Key>) -> std::result::Result<(), Option<String>> {
         // Until then the command may still be at work.
         self.recorder.await_lease();
         match fence::standing(Fence::Command) {
             None if home.is_some() && home == self.home_of_fences() => Ok(()),
             words => Err(words),
+        }
+    }
+
+    /// Live: `family` is about to start.
+    pub(crate) fn begin_trail(&mut self, family: u64, id: Key, is_repeat: bool) {
+        let board = Board(borrow(fd::BOARD));
+        if !is_repeat {
+            // Without a trail, its first change raises the fence.
+            let _ = begin(&board, family, id, false);
+        } else if self.in_job_directory(|_| begin(&board, family, id, true)) {
+            self.note_calls_of_helpers();
+        } else {
+            self.in_job_directory(|log| log.forget_helpers());
         }
     }
 

@@ -1,5 +1,5 @@
-//! The calls that children and scripts have under way on NFS. A failure beside one halts the job, so it is a resume that
-//! has to know of them (`in_flight`).
+//! The calls that children and scripts have under way on NFS. A resume has to know of them, and so has a successor
+//! that runs a command again (`in_flight`).
 //!
 //! ```text
 //! claims/helping/7.1f3a.4711    thread 4711 of that host, which belongs to rank 7, is changing the file that this names
@@ -10,7 +10,7 @@
 use crate::files::claims::{Action, Claim, Key, Log, Origin, Unended, key};
 use crate::files::file_times::calendar;
 use crate::files::location::Location;
-use crate::files::names::Name;
+use crate::files::names::{Name, unless_absent};
 use crate::files::{path_of, this_host};
 use crate::outage::patiently;
 use crate::syscall::{Syscall, borrow};
@@ -52,6 +52,7 @@ fn subject(call: Syscall) -> Option<(Vec<u8>, Option<FileId>)> {
 
 /// In a script or a child: comes before a change.
 pub fn note_helpers_change(board: &Board<BorrowedFd>, call: Syscall) {
+    crate::files::trail::keep_before_removal(board, call);
     let may_be_lost = board.has_real_address() && !crate::threads::is_rank();
     let Some((path, file)) = may_be_lost.then(|| subject(call)).flatten() else { return };
     let noted = (thread(), key(&(&path, file)));
@@ -91,6 +92,15 @@ pub fn end_helpers_change(call: Syscall) {
 }
 
 impl Log {
+    /// A trail has shown that those of this rank's predecessors had no call under way.
+    pub(in crate::files) fn forget_helpers(&self) -> Result<()> {
+        let mut own =
+            self.list(b"helping")?.into_iter().filter(|it| it.starts_with(&format!("{}.", self.rank)));
+        own.try_for_each(|name| {
+            unless_absent(rustix::fs::unlink(self.path(format!("helping/{name}").as_bytes()))).map(drop)
+        })
+    }
+
     /// What this rank's had under way on other computers. A file that the resume has taken away is in no danger.
     pub(super) fn unended_of_helpers(&self) -> Result<Vec<Unended>> {
         let mut all = Vec::new();

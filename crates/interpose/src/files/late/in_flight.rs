@@ -235,6 +235,17 @@ impl Session<'_> {
                 break;
             }
         }
+        self.watch_unknown(unended, calendar());
+    }
+
+    /// A command that is about to be run again had a change under way. Nothing has been taken back.
+    pub(in crate::files) fn note_calls_of_helpers(&mut self) {
+        let unended = self.in_job_directory(|log| log.unended_of_helpers());
+        self.watch_unknown(unended, Duration::ZERO);
+    }
+
+    /// Only their claims are known. What they had done by the time `undone` has been taken back.
+    fn watch_unknown(&mut self, unended: Vec<Unended>, undone: Duration) {
         for by in unended {
             let at = Location { path: by.origin.path.clone(), ..Location::default() };
             let is_on_nfs =
@@ -246,7 +257,7 @@ impl Session<'_> {
                     claim,
                     state: State::Opaque,
                     found: Default::default(),
-                    resumed: Some(calendar()),
+                    resumed: Some(undone),
                 });
             }
         }

@@ -1,0 +1,50 @@
+//! Which child has the trail (`files::trail`). Only one that started while the rank had no other can be run again.
+
+use crate::Session;
+use crate::files::claims::{Key, key};
+use crate::files::trail;
+use crate::syscall::borrow;
+use regrow_shm::{Board, fd};
+use serde::{Deserialize, Serialize};
+
+/// What the receipt that announces a child says of its trail.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Trailhead {
+    /// Tells the job directory from a copy of it.
+    pub home: Key,
+    id: Key,
+}
+
+impl Session<'_> {
+    /// Live. `None` if the job directory cannot be used, which a command can do without.
+    pub(super) fn new_trailhead(&self) -> Option<Trailhead> {
+        let id = key(&(self.recorder.position(), Board(borrow(fd::BOARD)).incarnation()));
+        Some(Trailhead { home: self.home_of_fences()?, id })
+    }
+
+    /// Live: `family` is about to start, perhaps for the second time.
+    pub(super) fn give_trail(&mut self, family: u64, head: Option<Trailhead>, is_repeat: bool) {
+        match head.filter(|_| self.outside.children.trailed.is_none()) {
+            Some(head) => {
+                self.begin_trail(family, head.id, is_repeat);
+                self.outside.children.trailed = Some(family);
+            }
+            None if is_repeat => self.halt_for_child(),
+            None => {}
+        }
+    }
+
+    /// Live: the child has ended.
+    pub(super) fn require_trail_followed(&self, family: u64) {
+        if self.outside.children.trailed == Some(family) {
+            trail::require_caught_up(&Board(borrow(fd::BOARD)));
+        }
+    }
+
+    /// All that the child has left is in receipts.
+    pub(super) fn take_back_trail(&mut self, family: u64) {
+        if self.outside.children.trailed.take_if(|it| *it == family).is_some() {
+            trail::discard(&Board(borrow(fd::BOARD)), || self.recorder.await_lease());
+        }
+    }
+}

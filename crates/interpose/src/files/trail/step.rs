@@ -1,0 +1,347 @@
+//! What one call is to a trail: how it is known again, and what the program learns from it.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::files::ask::Filled;
+use crate::files::change::at;
+use crate::files::claims::{Key, key};
+use crate::files::location::Location;
+use crate::files::paths::{filled_by, is_within};
+use crate::files::pinned::start_of_last;
+use crate::files::{Place, flags_of, is_in_system, parts, path_of, second_place};
+use crate::route::place_of;
+use crate::syscall::{Returned, Syscall, borrow, buffer};
+use crate::undoing::calls::changed_through_descriptor;
+use libc::*;
+use regrow_undo::identity::{is_hidden, is_own_disk, is_shared, system_of};
+use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
+use serde::{Deserialize, Serialize};
+use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+/// Of a longer read only a digest is kept, so the file must still have those bytes.
+const LONGEST_KEPT: usize = 4095;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Look,
+    /// The program is about to use a file's bytes without reading them. The look is at its length and time, before the call.
+    Use,
+    Change,
+}
+
+pub struct Step {
+    pub call: Syscall,
+    pub kind: Kind,
+    pub key: Key,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub result: Returned,
+    /// What the call has filled in.
+    bytes: Vec<u8>,
+    /// Where it has left its descriptors.
+    offsets: Vec<u64>,
+    /// Set if it has to be made again, and must then come to the same.
+    pub digest: Option<Key>,
+    pub opened: Option<Location>,
+}
+
+/// A file's length, and when it was last changed.
+pub type Stamp = (u64, i64, u32);
+
+pub fn stamp(fd: RawFd) -> Stamp {
+    glance(fd, b"").map_or_else(Stamp::default, |it| (it.stx_size, it.stx_ctime.tv_sec, it.stx_ctime.tv_nsec))
+}
+
+/// This asks no file server, where the kernel can help it.
+pub fn glance(directory: RawFd, path: &[u8]) -> Option<Statx> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(at(directory), path, flags, StatxFlags::BASIC_STATS).ok()
+}
+
+pub fn device_of(status: &Statx) -> u64 {
+    makedev(status.stx_dev_major, status.stx_dev_minor)
+}
+
+/// As in a rank, what the operating system has is not followed. It differs between computers, and no job changes it.
+fn is_followed(path: &[u8]) -> bool {
+    crate::script::is_a_file(path)
+        && !is_in_system(path)
+        && !is_within(path, &[b"/proc", b"/sys", b"/run/systemd", b"/var/cache", b"/sbin", b"/usr/sbin"])
+}
+
+fn is_followed_file(fd: RawFd) -> bool {
+    let is_file = |it: Statx| matches!(u32::from(it.stx_mode) & S_IFMT, S_IFREG | S_IFDIR);
+    fd >= 0
+        && glance(fd, b"").is_some_and(is_file)
+        && Some(path_of(fd)).is_some_and(|it| is_followed(&it) && !it.starts_with(b"/memfd:"))
+}
+
+/// The descriptor from which the call copies, and the argument that may point to an offset in that.
+pub fn source(call: Syscall) -> Option<(RawFd, usize)> {
+    match call.number {
+        SYS_sendfile => Some((call.int(1), 2)),
+        SYS_copy_file_range | SYS_splice => Some((call.int(0), 1)),
+        _ => None,
+    }
+}
+
+fn version(directory: RawFd, path: &[u8]) -> Key {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let status = rustix::fs::statx(at(directory), path, flags, StatxFlags::BASIC_STATS).ok();
+    key(&status.map(|it| (it.stx_size, it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec)))
+}
+
+/// The file that the call runs, maps or copies.
+fn used(call: &Syscall) -> Option<(RawFd, &[u8])> {
+    let open = |fd| is_followed_file(fd).then_some((fd, &[][..]));
+    match call.number {
+        SYS_execve => is_followed(call.path(0)).then(|| (AT_FDCWD, call.path(0))),
+        SYS_mmap if call.int(3) & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => open(call.int(4)),
+        _ => open(source(*call)?.0),
+    }
+}
+
+fn is_look(call: Syscall) -> bool {
+    match (place_of(call), call.number) {
+        (Some(place), _) => {
+            let is_look = flags_of(call, place)
+                .map_or(filled_by(call, place).is_some(), |it| it & (O_CREAT | O_TRUNC) == 0);
+            (is_look || call.number == SYS_chdir)
+                && match call.path(place.argument) {
+                    path if path.starts_with(b"/") || place.directory == AT_FDCWD => is_followed(path),
+                    _ => is_followed_file(place.directory),
+                }
+        }
+        (_, SYS_lseek) => call.int(2) >= SEEK_END && is_followed_file(call.int(0)),
+        (_, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_getdents64 | SYS_fstat)
+        | (_, SYS_fgetxattr | SYS_flistxattr | SYS_flock) => is_followed_file(call.int(0)),
+        _ => false,
+    }
+}
+
+/// What tells the call from others of its number and paths: the arguments that are numbers, and the bytes that others
+/// point to. `None` for a call that no trail can hold.
+fn details<'call>(call: Syscall) -> Option<(&'static [usize], Vec<&'call mut [u8]>)> {
+    // SAFETY: the kernel would read these bytes.
+    let bytes = |argument: usize, len: usize| unsafe { buffer(call.args[argument], len) };
+    let text = |argument: usize| bytes(argument, call.path(argument).len());
+    Some(match call.number {
+        SYS_write => (&[], vec![bytes(1, call.args[2])]),
+        SYS_pwrite64 => (&[3], vec![bytes(1, call.args[2])]),
+        SYS_writev => (&[], parts(call).collect()),
+        SYS_pwritev => (&[3], parts(call).collect()),
+        SYS_sendfile => (&[3], vec![bytes(2, 8)]),
+        SYS_copy_file_range => (&[4], vec![bytes(1, 8), bytes(3, 8)]),
+        SYS_ioctl if call.args[1] as u64 == FICLONE => (&[2], vec![]),
+        SYS_open | SYS_openat | SYS_creat | SYS_unlink | SYS_rmdir | SYS_rename | SYS_renameat | SYS_link => {
+            (&[], vec![])
+        }
+        SYS_mkdir | SYS_chmod | SYS_fchmod | SYS_truncate | SYS_ftruncate => (&[1], vec![]),
+        SYS_mkdirat | SYS_fchmodat | SYS_unlinkat => (&[2], vec![]),
+        SYS_chown | SYS_lchown | SYS_fchown => (&[1, 2], vec![]),
+        SYS_fchmodat2 => (&[2, 3], vec![]),
+        SYS_fchownat => (&[2, 3, 4], vec![]),
+        SYS_fallocate => (&[1, 2, 3], vec![]),
+        SYS_renameat2 | SYS_linkat => (&[4], vec![]),
+        SYS_symlink | SYS_symlinkat => (&[], vec![text(0)]),
+        SYS_utimensat => (&[3], vec![bytes(2, 2 * size_of::<timespec>())]),
+        SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr => (&[4], vec![text(1), bytes(2, call.args[3])]),
+        SYS_removexattr | SYS_lremovexattr | SYS_fremovexattr => (&[], vec![text(1)]),
+        _ => return None,
+    })
+}
+
+/// Whose disk the call changes: zero for a shared one, and otherwise this computer's since its last boot. `None` unless a
+/// change that has returned is sure to be there for a successor.
+fn disk(call: Syscall, job: u64) -> Option<u32> {
+    let of = |file: BorrowedFd, is_written: bool| match system_of(file).ok()? {
+        NFS_SUPER_MAGIC => Some(0),
+        system if is_shared(system) => (!is_written).then_some(0),
+        system if !is_own_disk(system) => None,
+        _ if rustix::fs::fstat(file).ok()?.st_dev == job => Some(0),
+        _ => Some(crate::files::this_host()),
+    };
+    let is_regular = |it: &Statx| u32::from(it.stx_mode) & S_IFMT == S_IFREG;
+    let Some(place) = place_of(call).filter(|place| !call.path(place.argument).is_empty()) else {
+        let fd = changed_through_descriptor(call).map_or(call.int(0), |it| it.0);
+        let status = glance(fd, b"")
+            .filter(|it| it.stx_nlink > 0 && is_followed_file(fd) && !is_hidden(&path_of(fd)))?;
+        return of(borrow(fd), is_regular(&status)).filter(|_| !path_of(fd).ends_with(b" (deleted)"));
+    };
+    let path = Some(call.path(place.argument)).filter(|it| is_followed(it))?;
+    if flags_of(call, place).is_some() && glance(place.directory, path).is_some_and(|it| !is_regular(&it)) {
+        return None;
+    }
+    let (above, flags) = ([&path[..start_of_last(path)], b"."].concat(), OFlags::PATH | OFlags::CLOEXEC);
+    match rustix::fs::openat(at(place.directory), above, flags, Mode::empty()) {
+        Err(rustix::io::Errno::NOENT) => Some(0),
+        directory => of(directory.ok()?.as_fd(), false),
+    }
+}
+
+impl Step {
+    /// `job` is the device of the job directory.
+    pub fn of(call: Syscall, job: impl FnOnce() -> u64) -> Option<Step> {
+        let mut words = vec![call.number as u64];
+        let change = || details(call).filter(|_| source(call).is_none_or(|it| is_followed_file(it.0)));
+        let is_opening =
+            place_of(call).and_then(|it| flags_of(call, it)).is_some_and(|it| it & (O_CREAT | O_TRUNC) == 0);
+        let kind = if is_look(call) {
+            words.extend(
+                match call.number {
+                    SYS_lseek => [call.args[1], call.int(2) as usize],
+                    SYS_read | SYS_getdents64 => [call.args[2], 0],
+                    SYS_pread64 | SYS_preadv | SYS_preadv2 => [call.args[2], call.args[3]],
+                    SYS_access => [call.int(1) as usize, 0],
+                    SYS_faccessat | SYS_faccessat2 | SYS_statx => [call.int(2) as usize, 0],
+                    SYS_newfstatat => [call.int(3) as usize, 0],
+                    SYS_getxattr | SYS_lgetxattr | SYS_fgetxattr => {
+                        [xxh3_64(call.path(1)) as usize, call.args[3]]
+                    }
+                    _ => [0; 2],
+                }
+                .map(|it| it as u64),
+            );
+            Kind::Look
+        } else if !is_opening
+            && let Some((numbers, bytes)) = change()
+            && let Some(disk) = disk(call, job())
+        {
+            words.extend(
+                numbers.iter().map(|&it| call.args[it] as u64).chain(bytes.iter().map(|it| xxh3_64(it))),
+            );
+            words.extend(source(call).map(|it| version(it.0, b"")).into_iter().chain([disk.into()]));
+            words.extend(changed_through_descriptor(call).map(|it| it.1.start));
+            Kind::Change
+        } else {
+            words.push(xxh3_64(used(&call)?.1));
+            return Some(Step { call, kind: Kind::Use, key: key(&words) });
+        };
+        let inode = |fd| glance(fd, b"").map_or(0, |it| it.stx_ino);
+        for place in [place_of(call), second_place(call)].into_iter().flatten() {
+            let path = call.path(place.argument);
+            let from = if path.starts_with(b"/") { 0 } else { inode(place.directory) };
+            words.extend([from, xxh3_64(path), flags_of(call, place).unwrap_or(0) as u64]);
+        }
+        if place_of(call).is_none() {
+            let target = changed_through_descriptor(call).map_or(call.int(0), |it| it.0);
+            words.extend([Some(target), source(call).map(|it| it.0)].into_iter().flatten().map(inode));
+        }
+        if matches!(call.number, SYS_read | SYS_readv | SYS_getdents64) {
+            words.extend(rustix::fs::tell(borrow(call.int(0))));
+        }
+        // Two programs of a pipeline may make the same call, and get different answers.
+        Some(Step { call, kind, key: key(&(words, rustix::thread::name().unwrap_or_default().as_bytes())) })
+    }
+
+    pub fn opening(&self) -> Option<(Place, i32)> {
+        place_of(self.call).and_then(|place| Some((place, flags_of(self.call, place)?)))
+    }
+
+    /// The descriptors whose offsets the call may move.
+    fn moved(&self) -> Vec<RawFd> {
+        let arguments: &[usize] = match self.call.number {
+            SYS_read | SYS_getdents64 | SYS_lseek | SYS_write | SYS_writev => &[0],
+            SYS_sendfile => &[0, 1],
+            SYS_copy_file_range => &[0, 2],
+            _ => &[],
+        };
+        arguments.iter().map(|&it| self.call.int(it)).collect()
+    }
+
+    /// The memory that the call fills if it gives `result`.
+    fn filled<'call>(&self, result: Returned) -> &'call mut [u8] {
+        let call = self.call;
+        let filled = match call.number {
+            SYS_read | SYS_pread64 | SYS_getdents64 | SYS_flistxattr => Some(Filled::Counted(1)),
+            SYS_fgetxattr => Some(Filled::Counted(2)),
+            SYS_fstat => Some(Filled::Whole(1, size_of::<stat>())),
+            _ => place_of(call).and_then(|place| filled_by(call, place)),
+        };
+        let (argument, len) = match filled.filter(|_| result >= 0) {
+            Some(Filled::Whole(argument, len)) => (argument, len),
+            Some(Filled::Counted(argument)) => (argument, call.args[argument + 1].min(result as usize)),
+            None => (0, 0),
+        };
+        // SAFETY: the kernel would fill this buffer.
+        unsafe { buffer(call.args[argument], len) }
+    }
+
+    /// The call has given `result`. `None` if what it has opened cannot be identified.
+    pub fn observe(&self, result: Returned) -> Option<Answer> {
+        let (call, mut answer) = (self.call, Answer { result, ..Answer::default() });
+        match call.number {
+            _ if self.kind == Kind::Use => answer.digest = used(&call).map(|(fd, path)| version(fd, path)),
+            _ if result < 0 => {}
+            _ if self.opening().is_some() && is_followed_file(result as RawFd) => {
+                answer.opened = Some(Location::of(borrow(result as RawFd)).ok()?)
+            }
+            // A link has led to a device, or to a file of the operating system's.
+            _ if self.opening().is_some() => {
+                answer.digest = Some(0).filter(|_| self.kind == Kind::Look).map(Some)?
+            }
+            SYS_flock => answer.digest = Some(0),
+            SYS_chdir => answer.digest = Some(glance(AT_FDCWD, b"")?.stx_ino),
+            SYS_read | SYS_pread64 if result as usize > LONGEST_KEPT => {
+                answer.digest = Some(xxh3_64(self.filled(result)))
+            }
+            SYS_readv | SYS_preadv | SYS_preadv2 => {
+                let (mut hasher, mut left) = (Box::new(Xxh3::new()), result as usize);
+                for part in parts(call) {
+                    hasher.update(&part[..left.min(part.len())]);
+                    left = left.saturating_sub(part.len());
+                }
+                answer.digest = Some(hasher.digest());
+            }
+            _ => {
+                answer.bytes = self.filled(result).to_vec();
+                answer.offsets = self
+                    .moved()
+                    .into_iter()
+                    .map(|fd| rustix::fs::tell(borrow(fd)).ok())
+                    .collect::<Option<_>>()?;
+            }
+        }
+        Some(answer)
+    }
+
+    /// Leaves the process as the call would have, without making it.
+    pub fn feign(&self, answer: &Answer) -> Option<Returned> {
+        let (call, filled) = (self.call, self.filled(answer.result));
+        (filled.len() == answer.bytes.len()).then(|| filled.copy_from_slice(&answer.bytes))?;
+        for (fd, &offset) in self.moved().into_iter().zip(&answer.offsets) {
+            rustix::fs::seek(borrow(fd), SeekFrom::Start(offset)).ok()?;
+        }
+        for pointer in
+            source(call).map(|it| it.1).into_iter().chain((call.number == SYS_copy_file_range).then_some(3))
+        {
+            call.input::<i64>(pointer).inspect(|offset| call.output(pointer, offset + answer.result.max(0)));
+        }
+        if answer.result == 0 {
+            self.renumber_device();
+        }
+        Some(answer.result)
+    }
+
+    /// Another computer has other numbers, and a program may compare this answer with a live one.
+    fn renumber_device(&self) -> Option<()> {
+        let (call, (argument, _)) = (self.call, self.call.status()?);
+        let (directory, path) =
+            place_of(call).map_or((call.int(0), &[][..]), |it| (it.directory, call.path(it.argument)));
+        let mut upwards =
+            std::iter::successors(Some(path), |it| (!it.is_empty()).then(|| &it[..start_of_last(it)]));
+        let now = upwards.find_map(|path| glance(directory, path))?;
+        if call.number == SYS_statx {
+            let mut status = call.input::<statx>(argument)?;
+            (status.stx_dev_major, status.stx_dev_minor) = (now.stx_dev_major, now.stx_dev_minor);
+            call.output(argument, status);
+        } else {
+            // It is the first field.
+            call.output(argument, device_of(&now));
+        }
+        Some(())
+    }
+}
