@@ -49,6 +49,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [`MPI_Wtime` in a fast loop](forecast-clock.md) | predicted readings were built, and removed |
 | [Clocks that tick](ticking-clocks.md) | each call site was shown its own time once in a tick; that has been removed, as have readings that travel |
 | [The cycle counter](cycle-counter.md) | `rdtsc` is rewritten, and not trapped, and shows the job's time |
+| [The order of threads](order-of-threads.md) | notes say who printed, entered a section or took work next, and what second threads were told |
 | [Clocks across a resume](clocks-across-a-resume.md) | all ranks leave out the same pause |
 | [Gathers and sweeps](gathers-and-sweeps.md) | recovery pulls carried receipts through a tree, and sweeps free their holders and end repairs |
 | [Logger saturation](logger-saturation.md) | what a receipt costs and how long it takes to save; segments, a bound on loggers' memory, and small batches for standbys |
@@ -593,6 +594,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Tests that failed by chance](bugs/tests-that-failed-by-chance.md) | ignored signals, an unsaved receipt, and a delay that was too short |
 | [Timers in a dynamic OpenMP loop read zero after a recovery](bugs/openmp-timers-read-zero-after-a-recovery.md) | the clock stood still through readings that replay added; what no clock can mend |
 | [A program that sent its cycle counts halted at a failure](bugs/cycle-counter-halts.md) | `rdtsc` was not recorded |
+| [Threads that printed to a log halted a replay](bugs/threads-print-to-a-log.md) | a lock in memory decided the order of the lines |
 | [The main thread's clock went back after a parallel region](bugs/clock-goes-back-after-a-parallel-region.md) | readings that replay added ran ahead without bound |
 | [Many timers in a static OpenMP loop halted a replay](bugs/openmp-timers-go-unrecorded.md) | readings in a region had no receipt from the 57,344th on |
 | [A sleep was left out long after a recovery](bugs/sleep-is-skipped-long-after-a-recovery.md) | the note of a replayed miss outlived replay |

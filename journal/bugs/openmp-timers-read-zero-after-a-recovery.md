@@ -28,7 +28,7 @@ No clock can mend the first. Four blocks of 1 ms do not fit between two recorded
 | Hold the main thread at its last recorded reading until the others have taken all blocks | nothing tells a thread that spins at the barrier from one that works |
 | Record the runtime's schedule | it would mend both, but needs the loops and tasks of each runtime to be intercepted. There was no time for it |
 
-The doubt was [built later](clock-goes-back-after-a-parallel-region.md), and the others were not.
+The doubt was [built later](clock-goes-back-after-a-parallel-region.md), and so was [the record of the schedule](../order-of-threads.md). Both points stay open for tasks, and for work that a program shares out by itself.
 
 ## Test
 

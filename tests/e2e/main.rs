@@ -60,6 +60,7 @@ mod own_calls;
 mod own_disks;
 mod patterns;
 mod promises;
+mod races;
 mod random_files;
 mod rank_variables;
 mod rebalancing;

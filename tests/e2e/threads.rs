@@ -100,7 +100,7 @@ fn a_python_thread_that_writes_history_beside_the_time_loop_survives_failures() 
     }
 }
 
-/// The file has the first order in it. The lock that decided that order is the C library's, and makes no call.
+/// The program itself decides that order, by something that is not recorded.
 #[test]
 #[should_panic(expected = "it has halted for threads that race")]
 fn known_issue_a_rank_survives_a_failure_after_its_threads_have_raced_to_print_to_a_file() {

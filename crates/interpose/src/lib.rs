@@ -63,13 +63,14 @@ pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
-pub use patch::divert_counters;
+pub use patch::{divert_counters, wrap_imports};
 pub use script::{
     await_lease_of_script, before_change, die_with_parent, halt_by, is_awaited, note_finalized,
     take_over_from_tee,
 };
 pub use session::{Recorder, Session};
 pub use signals::take_termination;
+pub use threads::notes as thread_notes;
 pub use threads::{Entrance, Patience, Sleep, is_rank, note_recorded_thread, thread};
 pub use time::{RESOLUTION as CLOCK_RESOLUTION, now_for_any_thread};
 pub use unplaced_output::{excuse_buffered_output, note_acting_thread, note_call_among_threads};

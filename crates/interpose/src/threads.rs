@@ -1,6 +1,11 @@
 //! Who is calling: the thread whose clock readings are recorded, another of the rank's, or a child.
 
 pub mod lookups;
+pub mod names;
+pub mod notes;
+mod order;
+pub mod sharing;
+pub mod values;
 
 use crate::Session;
 use std::arch::asm;

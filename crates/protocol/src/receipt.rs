@@ -67,6 +67,8 @@ pub enum Receipt {
     Placed {
         pass: Call,
     },
+    /// What the rank's threads have decided and learnt since the last of these. It belongs to no call.
+    Threads(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.

@@ -12,7 +12,7 @@ use crate::link::Link;
 use crate::owner_lock::{OwnerLock, Taken};
 use crate::program_buffer::ProgramBuffer;
 use crate::recorder::Recorder;
-use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread};
+use regrow_interpose::{Entrance, Outside, Patience, Session, Step, Wait, thread, thread_notes};
 use regrow_protocol::rank::{Address, Answer, Engine, Pattern, Payload, Query, Request, Stall, Timing};
 use regrow_shm::fd::{self, inherited};
 use regrow_shm::{Board, Record};
@@ -149,6 +149,7 @@ fn run<T>(runtime: &mut Runtime, action: impl FnOnce(&mut Runtime) -> T) -> T {
     crate::stack::apart(|| {
         if crate::owner_lock::has_had_threads() {
             regrow_interpose::note_call_among_threads();
+            runtime.report_threads();
         }
         let result = action(runtime);
         runtime.report_handlers();
@@ -167,7 +168,7 @@ pub fn is_in_use() -> bool {
 }
 
 fn is_inside() -> bool {
-    OWNER_LOCK.is_mine() || guest::is_me() || crate::heap::is_entered()
+    OWNER_LOCK.is_mine() || guest::is_me() || crate::heap::is_entered() || thread_notes::is_busy()
 }
 
 /// Like `with`, for a caller that may have interrupted Regrow itself.
@@ -331,6 +332,8 @@ impl Runtime {
 
     pub fn send(&mut self, address: Address, payload: &dyn Payload, synchronous: bool) -> Option<Request> {
         self.prepare_to_communicate();
+        // Replay may have ended since this call began.
+        self.report_threads();
         let mut sending = self.engine.start_send(address, payload, synchronous);
         self.drive(Stay::Send, None, |_| None, |engine, link| engine.poll_send(link, &mut sending, payload));
         // Replay may end in a visit, and what follows that must not get ahead of this message.
@@ -514,9 +517,11 @@ impl Runtime {
                         true => || guest::is_waiting() || regrow_interpose::has_handler_news(),
                         false => regrow_interpose::has_handler_news,
                     };
+                    thread_notes::set_awaits_peers(self.replays_threads());
                     if self.link.wait(self.checkpointer.not_before, is_wanted) {
                         self.describe_wait(query);
                     }
+                    thread_notes::set_awaits_peers(false);
                     self.report_handlers();
                 }
             }
@@ -570,6 +575,8 @@ impl Runtime {
         }
         self.signals.agree_with(&mut self.link);
         self.session(|session| session.before_capture());
+        thread_notes::hold();
+        self.report_threads();
         let capture = self.engine.capture(&mut self.link).unwrap_or_else(|stall| self.stalled(stall));
         let daemon = self.link.daemon().expect("a daemon asked for it");
         let returned = self.checkpointer.take(daemon, capture, &self.outside);
@@ -589,6 +596,7 @@ impl Runtime {
             self.session(|session| session.lose_script());
             self.join();
         }
+        thread_notes::release();
     }
 
     fn begin_incarnation(&mut self, replays: bool) {
@@ -601,6 +609,7 @@ impl Runtime {
             let receipts = if replays { read_all(inherited(fd::RECEIPTS)) } else { Ok(Vec::new()) };
             let receipts = receipts
                 .unwrap_or_else(|error| self.link.halt(format!("its receipts cannot be read: {error}")));
+            thread_notes::inherit(&receipts);
             self.signals.inherit(&receipts, &mut self.link);
             resume(&mut self.engine, &mut self.link, receipts).unwrap_or_else(|stall| self.stalled(stall));
         }

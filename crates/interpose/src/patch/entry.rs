@@ -226,6 +226,7 @@ fn deal_with(call: &mut Syscall) -> u8 {
         call.number = count;
         return ANSWERED;
     }
+    crate::threads::names::note_start(*call);
     let stack = &raw const *call as usize + ABOVE_CALL;
     let make = |call: Syscall| match route::route(call, stack) {
         Routed::Answered(result) => result,
@@ -248,6 +249,10 @@ fn deal_with(call: &mut Syscall) -> u8 {
             }
             NEW_STACK.store(stack, Relaxed);
             MOVES_STACK
+        }
+        Routed::Unwatched if call.number == libc::SYS_getrandom && crate::threads::is_rank() => {
+            call.number = crate::threads::values::draw(*call);
+            ANSWERED
         }
         Routed::Unwatched => 0,
         Routed::Answered(result) => {

@@ -104,6 +104,14 @@ pub fn find_object<T>(mut ask: impl FnMut(&[u8], usize, &[libc::Elf64_Phdr]) -> 
     found
 }
 
+/// The tags and values of a loaded object's dynamic section.
+pub fn dynamic_entries(base: usize, segments: &[libc::Elf64_Phdr]) -> Option<&[[usize; 2]]> {
+    let dynamic = segments.iter().find(|it| it.p_type == libc::PT_DYNAMIC)?;
+    let first = (base + dynamic.p_vaddr as usize) as *const [usize; 2];
+    // SAFETY: the loader has mapped the section there.
+    Some(unsafe { std::slice::from_raw_parts(first, dynamic.p_memsz as usize / size_of::<[usize; 2]>()) })
+}
+
 /// All segments of whichever object has one at this address. Empty if none has.
 pub fn extent_around(address: usize) -> Range<usize> {
     let extent = find_object(|_, base, segments| {

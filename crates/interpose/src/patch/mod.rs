@@ -13,6 +13,7 @@
 
 mod counters;
 mod entry;
+mod imports;
 mod library;
 mod randomness;
 mod sites;
@@ -20,6 +21,7 @@ mod symbols;
 
 pub use counters::{divert_counters, follow_loader};
 pub use entry::{entry, entry_keeping_flags};
+pub use imports::wrap_imports;
 pub use library::{extent_around, loader_state};
 
 use library::Library;

@@ -1,14 +1,14 @@
 //! Some functions are replaced by name, since they make no system call that is diverted. A caller may look those up in the
 //! C library itself, as `ctypes` and `RTLD_DEEPBIND` do. So the library's own table of symbols is made to name ours.
 
-use super::library::{Library, find_object};
+use super::library::{Library, dynamic_entries, find_object};
 use crate::{identity, time};
-use libc::{Elf64_Sym, PF_W, PF_X, PT_DYNAMIC, PT_LOAD};
+use libc::{Elf64_Sym, PF_W, PF_X, PT_LOAD};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::CStr;
 
-const STRING_TABLE: usize = 5;
-const SYMBOL_TABLE: usize = 6;
+pub const STRING_TABLE: usize = 5;
+pub const SYMBOL_TABLE: usize = 6;
 const FUNCTION: u8 = 2;
 
 fn replacement(name: &[u8]) -> Option<*const ()> {
@@ -46,11 +46,7 @@ pub fn replace(library: &Library) -> rustix::io::Result<()> {
 /// Where its symbols begin, where their names do, and how they are mapped. GNU's linker puts the names straight after them.
 fn tables(library: usize) -> Option<(usize, usize, MprotectFlags)> {
     find_object(|_, base, segments| {
-        let dynamic = segments.iter().find(|it| base == library && it.p_type == PT_DYNAMIC)?;
-        let first = (base + dynamic.p_vaddr as usize) as *const [usize; 2];
-        // SAFETY: the dynamic section is a list of tags and values.
-        let entries =
-            unsafe { std::slice::from_raw_parts(first, dynamic.p_memsz as usize / size_of::<[usize; 2]>()) };
+        let entries = dynamic_entries(base, segments).filter(|_| base == library)?;
         let address = |tag| entries.iter().find(|it| it[0] == tag).map(|it| it[1]);
         let (symbols, strings) = (address(SYMBOL_TABLE)?, address(STRING_TABLE)?);
         let are_adjacent =

@@ -54,7 +54,7 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
         _ if is_recorded => timeline::now_for_any_thread(source)
             .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
-        _ => timeline::now_for_any_thread(source),
+        _ => unrecorded::repeated(source).unwrap_or_else(|| timeline::now_for_any_thread(source)),
     };
     let left = || deadline.saturating_sub(zero + now());
     let (whole, began) = (left(), running_time());

@@ -20,6 +20,7 @@ mod unrecorded;
 mod waits;
 
 pub use children::Used;
+pub use count::is_more_than_readings_cost;
 pub use deadlines::wait;
 pub use places::note_thread;
 pub use readings::Clocks;
@@ -55,6 +56,15 @@ const TICKS_PER_SECOND: u128 = 100;
 /// What `MPI_Wtime` shows where it cannot be recorded.
 pub fn now_for_any_thread() -> Duration {
     unrecorded::elapsed(Source::Job)
+}
+
+/// The kernel's count of processor time.
+pub fn of_process() -> Duration {
+    Duration::from_nanos(readings::measure(Source::Process, 0)[0])
+}
+
+pub fn of_thread() -> Duration {
+    Duration::from_nanos(readings::measure(Source::Thread, 0)[0])
 }
 
 impl Session<'_> {

@@ -5,7 +5,7 @@ use super::Runtime;
 use crate::guest;
 use crate::owner_lock::{NAP, has_had_threads};
 use crate::recorder::finish_recall;
-use regrow_interpose::{Step, Wait};
+use regrow_interpose::{Step, Wait, thread_notes};
 use regrow_protocol::rank::Recalled;
 use regrow_protocol::receipt::Outcome;
 use regrow_shm::clock;
@@ -27,6 +27,14 @@ impl Runtime {
     #[inline]
     pub(super) fn replays_threads(&self) -> bool {
         self.engine.is_replaying_receipts() && has_had_threads()
+    }
+
+    /// Makes receipts of the threads' notes. Nothing that replay repeats can depend on new ones.
+    #[inline]
+    pub(super) fn report_threads(&mut self) {
+        if thread_notes::has_news() && !self.engine.is_replaying_receipts() && regrow_interpose::is_rank() {
+            thread_notes::take_news().into_iter().for_each(|it| self.engine.note_threads(&mut self.link, it));
+        }
     }
 
     /// Returns when the file calls that came before this call have been replayed.

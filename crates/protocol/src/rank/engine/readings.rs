@@ -84,6 +84,13 @@ impl<B: Buffer> Engine<B> {
         port.report(self.report_of(receipt, true));
     }
 
+    /// Makes a [`Receipt::Threads`]. No receipts may be left to replay.
+    pub fn note_threads(&mut self, port: &mut impl Port, bytes: Vec<u8>) {
+        port.explain(Occasion::Other(Reason::Clock));
+        self.report_reliance(port);
+        port.report(self.report_of(Receipt::Threads(bytes), true));
+    }
+
     /// The outcome that the next call will find, if it has one. `None` if no later call has a receipt.
     pub fn peek(&self) -> Option<Option<Outcome>> {
         self.outcome_of((self.call | crate::receipt::GLANCE_BITS) + 1)

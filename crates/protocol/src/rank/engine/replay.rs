@@ -213,6 +213,7 @@ impl<B: Buffer> Engine<B> {
                     | Receipt::Fence
                     | Receipt::Receiver(_)
                     | Receipt::Wrote(_)
+                    | Receipt::Threads(_)
                     | Receipt::Placed { .. },
                 ) => {}
                 Some(Receipt::Acknowledged { call }) if call == self.call => self.queue_acknowledgements(),

@@ -1,0 +1,133 @@
+//! What threads decide and learn beside the rank's one sequence of calls.
+//!
+//! Any thread makes such *notes* at any time, with no session. They become receipts at the rank's next call, and so before
+//! anything that depends on them can leave it. A successor reads them all before its threads go on.
+//!
+//! A note that is missing only leaves a thread to itself, as if there were none. The digests then judge its replay.
+
+use super::{order, values};
+use regrow_protocol::receipt::Receipt;
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// A receipt has no more than this many runs or values.
+pub(super) const MOST_IN_NOTE: usize = 64;
+
+static HAS_NEWS: AtomicBool = AtomicBool::new(false);
+/// From before a capture until it is known whether there are notes to follow.
+static IS_HELD: AtomicBool = AtomicBool::new(false);
+
+static AWAITS_PEERS: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_BUSY: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Note {
+    Order(order::Note),
+    Values(Vec<values::Note>),
+}
+
+/// Bounds what notes cost a program that would make millions. Each checkpoint renews it.
+pub(super) struct Budget {
+    spent: u64,
+    since: Option<Duration>,
+}
+
+impl Budget {
+    pub const NEW: Budget = Budget { spent: 0, since: None };
+    const AT_ONCE: u64 = 200_000;
+    const IN_A_MILLISECOND: u64 = 50;
+
+    /// False if it is used up.
+    pub fn spend(&mut self, now: Duration) -> bool {
+        self.spent += 1;
+        let passed = now.saturating_sub(*self.since.get_or_insert(now)).as_millis() as u64;
+        self.spent <= Self::AT_ONCE + Self::IN_A_MILLISECOND * passed
+    }
+}
+
+/// Runs `action`, unless this is no rank, or a signal handler that has interrupted Regrow.
+pub(super) fn apart<T>(action: impl FnOnce() -> T) -> Option<T> {
+    (super::is_open() && !super::is_inside() && !IS_BUSY.replace(true)).then(|| {
+        std::sync::atomic::compiler_fence(SeqCst);
+        let result = action();
+        std::sync::atomic::compiler_fence(SeqCst);
+        IS_BUSY.set(false);
+        result
+    })
+}
+
+/// Whether this thread may have one of these locks. A handler that has interrupted it must not wait for that.
+pub fn is_busy() -> bool {
+    IS_BUSY.get()
+}
+
+pub(super) fn lock<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
+    state.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The same for a thread that is about to make a note or follow one.
+pub(super) fn lock_to_decide<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
+    loop {
+        if let Some(state) = Some(lock(state)).filter(|_| !IS_HELD.load(SeqCst)) {
+            return state;
+        }
+        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 200_000 });
+    }
+}
+
+/// Call with the lock under which a note has been made.
+pub(super) fn announce() {
+    if !has_news() {
+        HAS_NEWS.store(true, SeqCst);
+    }
+}
+
+#[inline]
+pub fn has_news() -> bool {
+    HAS_NEWS.load(SeqCst)
+}
+
+/// The contents of the receipts that are due.
+pub fn take_news() -> Vec<Vec<u8>> {
+    HAS_NEWS.store(false, SeqCst);
+    let notes = order::take_notes().into_iter().chain(values::take_notes());
+    notes.map(|note| postcard::to_stdvec(&note).expect("a Vec has room")).collect()
+}
+
+/// Call before a capture. No thread decides anything from when this returns until [`release`].
+pub fn hold() {
+    IS_HELD.store(true, SeqCst);
+    order::renew();
+    values::renew();
+}
+
+/// Says whether replay is waiting for other ranks. No thread is late meanwhile.
+pub fn set_awaits_peers(awaits: bool) {
+    AWAITS_PEERS.store(awaits, Relaxed);
+}
+
+pub(super) fn awaits_peers() -> bool {
+    AWAITS_PEERS.load(Relaxed)
+}
+
+pub fn release() {
+    IS_HELD.store(false, SeqCst);
+}
+
+/// Call as a later incarnation begins, with the receipts that it is to replay.
+pub fn inherit(receipts: &[u8]) {
+    for (receipt, _) in Receipt::all(receipts) {
+        let Receipt::Threads(bytes) = receipt else { continue };
+        match postcard::from_bytes(&bytes) {
+            Ok(Note::Order(note)) => order::inherit(note),
+            Ok(Note::Values(notes)) => values::inherit(notes),
+            Err(_) => {}
+        }
+    }
+}

@@ -1,0 +1,60 @@
+# The order of threads
+
+## The problem
+
+Three bugs had one cause: replay did not follow what threads decide in memory.
+[Threads that printed to a log halted](bugs/threads-print-to-a-log.md), a second thread's timers or random numbers halted if they were sent,
+and [timers in a dynamic loop were wrong](bugs/openmp-timers-read-zero-after-a-recovery.md), since the main thread got other blocks.
+
+## The rule
+
+Threads make *notes* beside the rank's numbered calls (`interpose/src/threads/notes.rs`). The rank's next call turns them into receipts that belong to no call, and a successor reads them all at its start.
+
+- **Who came next** to a stream or unit that is a file, to a critical section, and to OpenMP's dynamic loops, sections and `single`. In replay a thread waits until it is next.
+- **What a second thread was told:** its random numbers, and its readings of elapsed time in a parallel region.
+
+## Why it gives no wrong answer
+
+The order only delays threads. The runtime still hands out the blocks, and the library still takes its own lock, so any replay is a run that could have happened. If the order is missing or given up, the digests judge as before.
+
+Any random number will do for any draw. A reading is true only for the same work, so readings are not kept in a program that makes tasks, nor while the order of loops is not kept.
+A program may still share out work by its own atomics. A thread that then has readings left at the end of a region, and has timed over 0.5 ms, leaves a doubt.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Accept a write that has the same lines in another order | A buffer that fills in the middle of a race holds other lines |
+| Let threads print in the order of their numbers | It would run a loop's threads one after another |
+| Hand each thread its recorded blocks | A record that ends in the middle of a loop would need Regrow to be a scheduler, and a mistake would skip work |
+| Define the functions in Regrow's library | That reaches every script and command, and takes the calls of a plugin that has its own copy of a runtime. The callers' tables are changed instead |
+| Know a thread by its address | A race with `malloc`'s arenas may decide that. It is known by its place among its parent's threads |
+
+## What went wrong
+
+Regrow's lock must not outlive a thread that is cancelled in `fprintf`, so at first any waiter took it after 2 s. At a load of 100, one job of ten halted within 20 kills. The likely cause is that a write had taken longer, and two threads then raced at the library's own lock.
+A stream's lock is now taken from its holder only if the library's own is free, and a section's or a unit's never.
+
+## Bounds
+
+A program may enter a section millions of times a second. So each order gets 200,000 uses after each checkpoint and 50,000 more in each second, and is then dropped until the next checkpoint. The same goes for all values together.
+
+If tasks bring other threads to a section in replay, the next one never comes. Replay drops the order once that thread is 5 s later than four times its first pause, or 30 s if the process computes. Waits for other ranks do not count.
+
+## Cost
+
+Microseconds for a dynamic loop on two threads and a message to the rank itself, in three alternating runs at a load of 90, so these are rough:
+
+| Blocks | Before | After |
+|---|---|---|
+| 16 of about 20 µs | 196, 185, 196 | 185, 193, 199 |
+| 10,000 of about 60 ns, for 300 steps | 890, 474, 700 | 1,342, 2,398, 1,199 |
+
+The second is beyond the bound after 20 steps, and then pays only for the wrapper. What the receipts cost on messages between machines was not measured.
+
+## Still open
+
+- A single `reduction` of reals, which GCC compiles to a compare-and-swap with no call.
+- Tasks, `omp_set_lock`, mutexes and a program's own atomics.
+- Runtimes that are linked statically or loaded later, Intel Fortran's units, and anything under Python or Julia.
+- A second thread's processor time, and its readings outside OpenMP. A watchdog reads as often as timing says, and is better shown the present.

@@ -1,0 +1,84 @@
+//! Replay follows the order in which threads have printed, entered critical sections and taken work, and repeats what they were told.
+
+use regrow_tests::{Job, Outcome, Program};
+
+const FROM_THE_START: &str = "-n 2 --machines 5 --checkpoint-every 1h";
+
+/// Once with no checkpoint, and once with many. The second kill comes before the first recovery has ended.
+fn broken(source: &str, race: &str) -> [Outcome; 2] {
+    [FROM_THE_START, "-n 2 --machines 5 --checkpoint-every 100ms"].map(|options| {
+        let mut job = Job::run(options, &Program::new(source, race));
+        job.wait_for_line("step 20 ").kill_rank(0).kill_rank(1).wait_for_recovery();
+        job.wait_for_line("step 40 ").kill_machines(&["m0"]).wait_for_recovery();
+        job.stop().with_whole_output()
+    })
+}
+
+fn assert_logs_have_each_line_once(outcome: &Outcome) {
+    let steps = outcome.stdout.lines().count();
+    let mut right = Vec::from_iter((0..12 * steps).map(|it| format!("{} {} 12345 0.5", it / 12, it % 12)));
+    right.sort();
+    for log in ["log.0", "log.1"].map(|name| outcome.read(name)) {
+        let mut lines = Vec::from_iter(log.lines().map(str::trim_end));
+        lines.sort();
+        assert!(lines == right, "a log lacks or repeats lines");
+    }
+}
+
+#[test]
+fn a_dynamic_loop_that_prints_to_a_log_survives_failures() {
+    broken("races.c", "loop").iter().for_each(assert_logs_have_each_line_once);
+}
+
+#[test]
+fn plain_threads_that_print_to_one_log_survive_failures() {
+    broken("races.c", "pthreads").iter().for_each(assert_logs_have_each_line_once);
+}
+
+#[test]
+fn threads_that_write_to_one_fortran_unit_survive_failures() {
+    broken("races.f90", "").iter().for_each(assert_logs_have_each_line_once);
+}
+
+#[test]
+fn the_order_of_critical_sections_and_of_several_reductions_is_replayed() {
+    broken("races.c", "sums");
+}
+
+#[test]
+fn each_block_of_a_dynamic_loop_keeps_its_timing_in_replay_on_any_thread() {
+    broken("races.c", "timers");
+}
+
+#[test]
+fn the_random_numbers_of_second_threads_are_replayed() {
+    broken("races.c", "random_numbers");
+}
+
+fn killed_once(race: &str) -> Job {
+    let mut job = Job::run(FROM_THE_START, &Program::new("races.c", race));
+    job.wait_for_line("step 10 ").kill_rank(0).wait_for_recovery();
+    job
+}
+
+#[test]
+fn a_replay_in_which_other_threads_come_to_a_critical_section_goes_on() {
+    killed_once("strangers").stop();
+}
+
+#[test]
+fn a_loop_with_too_many_blocks_to_record_survives_a_failure() {
+    killed_once("millions").stop();
+}
+
+#[test]
+fn a_thread_that_times_less_work_in_replay_leaves_a_doubt() {
+    killed_once("own_shares").stop_with_doubt("has shared out the work of a parallel region otherwise");
+}
+
+#[test]
+fn a_thread_that_is_cancelled_as_it_prints_keeps_no_other_from_the_file() {
+    let mut job = Job::run(FROM_THE_START, &Program::new("races.c", "cancelled"));
+    job.wait_for_line("step 1 ");
+    job.stop();
+}
