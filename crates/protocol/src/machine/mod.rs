@@ -422,8 +422,9 @@ impl Machine {
         if cx.roster.prepares_for(cx.config.me).is_some() || !cx.roster.balance.moves.is_empty() {
             let is_any_away =
                 hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.delays_move(cx));
+            let is_any_in_replay = hosted_ranks_mut(&mut self.slots).any(|it| it.replays_before_move());
             hosted_ranks_mut(&mut self.slots)
-                .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, cx));
+                .for_each(|hosted_rank| hosted_rank.begin_moving(is_any_away, is_any_in_replay, cx));
         }
         let is_needed = hosted_ranks_mut(&mut self.slots).any(|hosted_rank| hosted_rank.is_in_need(cx));
         if is_needed && self.rounds.opening(cx) == Opening::Uncalled {

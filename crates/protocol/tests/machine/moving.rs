@@ -4,6 +4,8 @@ use crate::hosting::*;
 use crate::lone::*;
 use regrow_protocol::machine::{Exit, RankEvent};
 use regrow_protocol::message::Message;
+use regrow_protocol::rank::Report;
+use regrow_protocol::receipt::{Outcome, Receipt};
 use regrow_protocol::roster::{Drain, Proposal};
 use std::sync::Arc;
 
@@ -91,4 +93,15 @@ fn the_capture_for_an_archive_is_not_taken_for_the_last_before_a_move() {
     drain(&mut lone);
     cut(&mut lone);
     assert!(!lone.machine.is_congested(0));
+}
+
+/// A partner may need the rest of its replay to get a lease, and can be captured only after that.
+#[test]
+fn a_rank_in_replay_is_not_held_for_a_move_however_long_that_takes() {
+    let mut lone = restarted(config(), &[Receipt::Decided { call: 9 << 16, outcome: Outcome::All }]);
+    save(&mut lone);
+    drain(&mut lone);
+    assert!(!lone.wait(90 * SECOND).contains(&Act::RequestCapture(0)));
+    lone.rank(0, RankEvent::Report(Report::CaughtUp));
+    assert!(lone.wait(SECOND).contains(&Act::RequestCapture(0)));
 }

@@ -28,7 +28,8 @@ pub struct Moving {
 enum Step {
     #[default]
     Staying,
-    /// It runs on while another rank here is away, since it would be held until that has captured.
+    /// It runs on while another rank here is away, since it would be held until that has captured. So it does while
+    /// any is in replay: a partner of that may be waiting for its lease, and can be captured only afterwards.
     Waiting,
     /// A round comes first, while the rank runs on, so that its last checkpoint has short tails.
     Trimming { is_captured: bool },
@@ -80,9 +81,17 @@ impl HostedRank {
         self.moving.order.is_some() && self.is_away(cx)
     }
 
+    pub fn replays_before_move(&self) -> bool {
+        self.moving.order.is_some() && (self.recovering || self.is_withholding())
+    }
+
     /// Ranks that are away go first.
-    pub fn begin_moving(&mut self, is_any_away: bool, cx: &Context<impl World>) {
+    pub fn begin_moving(&mut self, is_any_away: bool, is_any_in_replay: bool, cx: &Context<impl World>) {
         self.moving.step = match self.moving.step {
+            Step::Waiting if is_any_in_replay => {
+                // Nobody here is held for that, so it uses up no patience.
+                return self.moving.order.iter_mut().for_each(|(_, since)| *since = cx.now);
+            }
             Step::Waiting if self.is_away(cx) => Step::Capturing,
             Step::Waiting if is_any_away => return,
             Step::Waiting if self.has_long_tails(cx) => Step::Trimming { is_captured: false },
