@@ -249,8 +249,7 @@ fn stderr_lacks_no_line_of_successors_whose_predecessors_wrote_other_lines_and_l
 }
 
 #[test]
-#[should_panic(expected = "the line is lost")]
-fn known_issue_what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay() {
+fn what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay() {
     let mut job = Job::init("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("last_complaint.c", ""));
     job.tell("gate").start_nodes(5).wait_for_file("heard");
     std::fs::remove_file(job.path("gate")).unwrap();
@@ -261,4 +260,17 @@ fn known_issue_what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_durin
     job.comes_within(4, |job| job.has_ended());
     job.tell("gate").attach();
     assert_eq!(job.end_leg(3)[0], "the tide has blown up\n", "the line is lost");
+}
+
+#[test]
+fn what_a_rank_had_printed_outlives_an_abort_before_its_machine_is_missed() {
+    let options = "-n 2 --machines 5 --checkpoint-every 1h --failure-timeout 8s";
+    let mut cluster = regrow_tests::Cluster::init(options, &Program::new("last_complaint.c", ""));
+    cluster.tell("gate");
+    for number in 0..5 {
+        cluster.boot(&format!("m{number}"));
+    }
+    let machine = cluster.wait_for_file("heard").status().ranks[1].machine.clone().unwrap();
+    cluster.lose(&[&machine]).tell("abort").attach();
+    assert_eq!(cluster.finish_with(3).stdout, "the tide has blown up\n", "the line is lost");
 }

@@ -3,6 +3,7 @@
 //! Every machine applies the same commands in the same order to its own [`Ledger`], so a decision
 //! travels as a few bytes, however many placements it changes. Nothing here depends on Raft.
 
+mod aborts;
 mod archives;
 mod balancing;
 mod copies;
@@ -139,6 +140,8 @@ pub struct Ledger {
     shortages: BTreeMap<IncarnationId, (u64, Shortage)>,
     /// The machines that have still to do their part of an archive's phase.
     awaited: Arc<BTreeSet<MachineId>>,
+    /// The ranks that an aborted job still waits for.
+    owing_output: Arc<BTreeSet<Rank>>,
     events: Arc<Vec<Event>>,
     /// The time of the command being applied.
     unix_ms: u64,
@@ -172,6 +175,7 @@ impl Ledger {
             finishes: BTreeMap::new(),
             shortages: BTreeMap::new(),
             awaited: Arc::default(),
+            owing_output: Arc::default(),
             events: Arc::default(),
             unix_ms: 0,
         }
@@ -309,7 +313,9 @@ impl Ledger {
 
     fn close(&mut self, end: End) {
         Arc::make_mut(&mut self.roster).archives.attempt = None;
-        self.declare(end);
+        if !self.end_by_abort(Some(&end.report)) {
+            self.declare(end);
+        }
     }
 
     fn declare(&mut self, end: End) {

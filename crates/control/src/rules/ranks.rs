@@ -49,6 +49,10 @@ impl Ledger {
             placement.is_some_and(|rank| rank.incarnation == incarnation_id.incarnation && condition(rank))
         };
         match proposal {
+            _ if self.is_void_after_abort(proposal) => false,
+            Proposal::HasOutput { incarnation_id } => {
+                holds(incarnation_id, &|_| self.owing_output.contains(&incarnation_id.rank))
+            }
             Proposal::Interrupt { .. } => true,
             &Proposal::UserSignals { counts } => self.roster.lacks_user_signals(counts),
             &Proposal::Store { machine, report, .. } => self.is_store_news(machine, report),
@@ -215,11 +219,9 @@ impl Ledger {
             }
             Proposal::Abort { incarnation_id, code, finish } => {
                 self.note_finish(incarnation_id.rank, finish);
-                self.end_by_program(
-                    code,
-                    format!("rank {} aborted the job with code {code}.", incarnation_id.rank),
-                );
+                self.abort(incarnation_id.rank, code);
             }
+            Proposal::HasOutput { incarnation_id } => self.note_output(incarnation_id.rank),
             Proposal::Deserted { incarnation_id } => self.end(
                 self.first_failure().map_or(1, |(_, code)| code),
                 format!(
@@ -271,7 +273,7 @@ impl Ledger {
         }
     }
 
-    fn end_by_program(&mut self, code: i32, report: String) {
+    pub(super) fn end_by_program(&mut self, code: i32, report: String) {
         match self.notes.iter().find(|(_, notes)| notes.is_terminated && code == 0) {
             Some((rank, _)) => self.halt(format!(
                 "rank {rank} had been sent SIGTERM from outside the job, or its script another signal, so the program may have \
@@ -297,6 +299,7 @@ impl Ledger {
     /// Starts the next incarnation. The caller gives it a set, once every partner is known.
     pub(super) fn reincarnate(&mut self, rank: Rank, home: MachineId) -> Incarnation {
         self.note_restart(rank);
+        self.forget_output(rank);
         if self.is_doomed(rank) {
             self.orders_mut().doomed_ranks.retain(|incarnation_id| incarnation_id.rank != rank);
         }

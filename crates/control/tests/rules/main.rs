@@ -1,5 +1,6 @@
 //! The rules alone, as stories. Machine `i` is named `m{i}`, and hosts the ranks `2i` and `2i + 1`.
 
+mod aborts;
 mod balancing;
 mod copies;
 mod losses;

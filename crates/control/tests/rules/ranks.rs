@@ -151,11 +151,7 @@ fn a_job_does_not_succeed_after_a_sigterm_unless_that_was_forgotten_with_its_mac
         if is_lost {
             job.silence([1]);
         }
-        job.propose(0, |incarnation_id| Proposal::Abort {
-            incarnation_id,
-            code: 0,
-            finish: Finish::default(),
-        });
+        job.abort(0, 0).hand_over_output();
         assert_eq!(job.end().halted, !is_lost);
     }
 }
@@ -225,7 +221,7 @@ fn a_doubt_turns_0_into_1_though_its_rank_was_replaced_and_leaves_other_codes_al
         for rank in [2, 3] {
             job.propose(0, |_| Proposal::Doubt(Doubt { rank, text: "has seen a ghost".into() }));
         }
-        job.propose(0, |incarnation_id| Proposal::Abort { incarnation_id, code, finish: Finish::default() });
+        job.abort(0, code).hand_over_output();
         assert_eq!((job.end().code, job.end().halted, job.0.roster().doubts.len()), (expected, false, 1));
         assert_eq!(job.end().report.contains("rank 2 has seen a ghost"), code == 0);
     }

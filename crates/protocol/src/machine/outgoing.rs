@@ -196,6 +196,11 @@ impl Outgoing {
         self.expected.is_some()
     }
 
+    /// Whether a predecessor wrote more than the receiver has, and than this incarnation has released.
+    pub fn is_owing(&self) -> bool {
+        self.accounted > self.confirmed.max(self.released)
+    }
+
     /// Whether no incarnation is known to have let the stream out as far as `end`.
     pub fn is_new(&self, end: u64) -> bool {
         end > self.accounted

@@ -446,6 +446,10 @@ impl SenderLog {
             .map(|to| self.streams.get(&to).map_or(0, |stream| stream.tail().end - ORIGIN))
     }
 
+    pub fn owes_output(&self) -> bool {
+        self.streams.range(Destination::Stdout..).any(|(_, stream)| stream.is_owing())
+    }
+
     pub fn has_released_output(&self) -> bool {
         self.streams.range(Destination::Stdout..).any(|(_, stream)| !stream.released_range().is_empty())
     }

@@ -65,6 +65,8 @@ pub struct Roster {
     pub absentee: Option<Rank>,
     /// How often the user has sent all ranks `SIGUSR1`, and `SIGUSR2`.
     pub user_signals: [u32; 2],
+    /// The first rank that has called `MPI_Abort`, and its code, until the end.
+    pub abort: Option<(Rank, i32)>,
     pub end: Option<End>,
     /// Of the ranks that had exited or aborted by the end. Empty until then.
     pub finishes: Arc<BTreeMap<Rank, Finish>>,
@@ -214,7 +216,7 @@ pub enum Proposal {
     GiveUpRound { round: Round },
     /// The rank has exited, its receipts are saved, and its output has been handed over.
     Exited { incarnation_id: IncarnationId, code: i32, finish: Finish },
-    /// The rank called `MPI_Abort`. End the job with `code`.
+    /// The rank called `MPI_Abort`. End the job with `code`, once every rank [has its output](Proposal::HasOutput).
     Abort { incarnation_id: IncarnationId, code: i32, finish: Finish },
     /// The rank exited without `MPI_Finalize`, and the others have not followed. End the job with
     /// the code of the lowest rank that failed, or 1. With no such rank it is void while a failure may be keeping the others.
@@ -258,6 +260,8 @@ pub enum Proposal {
     /// The restart of any rank would halt the job, so none may move by itself. That stays so if this rank has been
     /// replaced. `text` is as in a warning.
     ForbidMoves { rank: Rank, text: String },
+    /// Answers [`Roster::abort`]. What the rank or its predecessors had printed has been released, or is with a console.
+    HasOutput { incarnation_id: IncarnationId },
 }
 
 /// What a rank's daemon knows of the moment at which a signal killed the rank.

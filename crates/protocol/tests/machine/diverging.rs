@@ -220,3 +220,21 @@ fn stderr_beyond_the_limit_that_only_an_unfinished_replay_has_written_leaves_a_d
         assert_eq!(ends_with_doubt(lone, 100), is_lost);
     }
 }
+
+#[test]
+fn an_abort_waits_for_a_replay_only_while_that_may_print_what_no_console_has() {
+    let ends: [fn(&mut Lone) -> Vec<Act>; 3] = [
+        |lone| write(lone, Stdout, 80),
+        |lone| answer(lone, Stdout, mark(80), Mark::START),
+        |lone| lone.rank(0, RankEvent::ReplayHasPrinted),
+    ];
+    let has_output = Act::Propose(Proposal::HasOutput { incarnation_id: incarnation_id(1) });
+    for end in ends {
+        let mut lone = restarted(config(), &[Receipt::Printed(mark(80))]);
+        let acts = [lone.decide(|roster| roster.abort = Some((1, 3))), save(&mut lone)];
+        assert!(!acts.concat().contains(&has_output));
+        assert!([end(&mut lone), save(&mut lone)].concat().contains(&has_output));
+        let acts = [lone.rank(0, RankEvent::Effect), lone.wait(5 * crate::hosting::SECOND), save(&mut lone)];
+        assert!(!acts.concat().iter().any(|act| matches!(act, Act::PermitEffect(..))));
+    }
+}

@@ -23,6 +23,8 @@ pub(super) enum Held {
     /// Something that the rank is waiting to do to the world outside.
     Effect,
     Exit,
+    /// An aborted job waits for no output after this.
+    LastOutput,
     /// What follows came after the capture for this archive, and waits until all ranks have captured.
     Cut(u64),
 }
@@ -101,6 +103,9 @@ impl HostedRank {
             (Held::Deliveries(count), _) => self.deliveries_saved = count,
             (Held::Cut(archive), _) => return !cx.roster.archives.holds_back(archive),
             (Held::Effect, _) => self.effect = Some(Time::ZERO),
+            (Held::LastOutput, _) => {
+                cx.world.propose(Proposal::HasOutput { incarnation_id: self.incarnation_id })
+            }
             (Held::Exit, _) if self.is_withholding() => return false,
             (Held::Exit, Stage::Exiting(exit)) => self.stage = Stage::Released { exit, at: cx.now },
             (Held::Exit, _) => unreachable!("an exit is held once"),
@@ -122,9 +127,9 @@ impl HostedRank {
     pub(super) fn permit_effect(&mut self, cx: &mut Context<impl World>) {
         self.time_wait_for_predecessor(cx);
         let pinged = self.effect.into_iter().chain(self.helpers_effect).min();
-        let Some(pinged) = pinged.filter(|_| cx.now >= self.sole_from && !self.withholds_leases()) else {
-            return;
-        };
+        let is_free =
+            |_: &Time| cx.now >= self.sole_from && !self.withholds_leases() && !self.is_held_by_abort(cx);
+        let Some(pinged) = pinged.filter(is_free) else { return };
         let unsealed = if cx.config.protected {
             self.receipt_replicator.unsealed_at(cx.config.replicas)
         } else {

@@ -1,5 +1,6 @@
 //! One incarnation of a rank on this machine, from its start to the end of the job.
 
+mod aborting;
 mod carrying;
 mod checkpoints;
 mod cut;
@@ -71,6 +72,10 @@ pub struct HostedRank {
     on_new_ground: bool,
     /// It has done something there that output waits for. A write to a file is no such thing.
     is_past_output: bool,
+    /// All that its replay has printed is in the log.
+    has_replayed_output: bool,
+    /// The job has been aborted, and needs no more output from it.
+    is_aborted: bool,
     /// From [`RankEvent::StillFenced`] until its capture.
     is_still_fenced: bool,
     /// On the capture that is about to be reported.
@@ -164,6 +169,8 @@ impl HostedRank {
             standstill: None,
             on_new_ground: false,
             is_past_output: false,
+            has_replayed_output: false,
+            is_aborted: false,
             is_still_fenced: false,
             verdict: Default::default(),
             wait_for_probe: WaitForProbe::default(),
@@ -473,6 +480,7 @@ impl HostedRank {
             self.caught_up(cx);
         }
         self.review_withholding(cx);
+        self.follow_abort(cx);
         self.save(cx);
         self.release_saved(cx);
         self.publish_clearance(cx);

@@ -176,6 +176,7 @@ impl HostedRank {
 
     /// Call once all that replay has printed is in the log.
     pub(super) fn judge_output(&mut self, cx: &mut Context<impl World>) {
+        self.has_replayed_output = true;
         let has_skipped = self.withholding.as_ref().is_some_and(|it| self.printed.position < it.placed);
         self.halt_if(has_skipped.then_some(DivergedAt(Destination::Stdout)), cx);
     }
