@@ -383,10 +383,8 @@ fn a_wild_pointer_makes_no_replay_wait_for_bytes_that_were_never_sent() {
     cluster.finish().assert_passed();
 }
 
-/// A known issue. An outlet has no check.
 #[test]
-#[should_panic(expected = "the job hangs")]
-fn known_issue_a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
+fn a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job() {
     let mut cluster = Cluster::run(
         "-n 3 --machines 3 --slots 3 -k 2 --checkpoint-every 1h",
         &Program::new("wild_sender.c", ""),

@@ -16,6 +16,8 @@ pub const FURTHEST: u64 = !CLOSED;
 pub struct Outlet {
     claimed: AtomicU64,
     shipped: AtomicU64,
+    /// The furthest that the rank has tried to claim, [scrambled](scramble). It bounds what a wild store makes of `claimed`.
+    bound: AtomicU64,
     kept_from: AtomicU64,
     /// How far the daemon has shipped the stream on its own path.
     by_daemon: AtomicU64,
@@ -36,12 +38,13 @@ impl Outlet {
         [&self.claimed, &self.shipped, &self.by_daemon]
             .into_iter()
             .for_each(|word| word.store(sent, Relaxed));
+        self.bound.store(scramble(sent), Relaxed);
         self.kept_from.store(u64::MAX, Release);
     }
 
     pub fn state(&self) -> OutletState {
         let shipped = self.shipped.load(Acquire);
-        let claimed = self.claimed.load(Acquire) & !CLOSED;
+        let claimed = (self.claimed.load(Acquire) & !CLOSED).min(unscramble(self.bound.load(Relaxed)));
         OutletState { claimed, shipped: shipped.min(claimed), kept_from: self.kept_from.load(Relaxed) }
     }
 
@@ -68,6 +71,7 @@ impl Outlet {
     #[inline]
     pub(crate) fn claim(&self, at: u64, len: u64) -> bool {
         self.bytes.store(self.bytes.load(Relaxed).wrapping_add(len), Relaxed);
+        self.bound.store(scramble(at + len), Relaxed);
         self.claimed.compare_exchange(self.claimed.load(Relaxed) & !CLOSED, at + len, AcqRel, Relaxed).is_ok()
     }
 
@@ -90,6 +94,16 @@ impl Outlet {
     pub(super) fn keep_from(&self, position: u64) {
         self.kept_from.store(position, Relaxed);
     }
+}
+
+/// Nearly any change to such a word makes it stand for a position that no stream reaches, and so do zeros.
+#[inline]
+fn scramble(position: u64) -> u64 {
+    (!position).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+fn unscramble(word: u64) -> u64 {
+    !word.wrapping_mul(0xf1de_83e1_9937_733d)
 }
 
 /// A mark is two words. So the rank writes it beside the last one, and commits it by counting. Beside the digest is a
@@ -150,6 +164,18 @@ fn seal(mark: Mark, commits: u64) -> u64 {
 #[cfg(all(test, not(loom)))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wild_store_into_an_outlet_is_not_taken_for_a_claim() {
+        for (word, bit) in (0..3).flat_map(|word| (0..63).map(move |bit| (word, bit))) {
+            let outlet = Outlet::default();
+            outlet.open(100);
+            assert!(outlet.claim(100, 20));
+            outlet.note_shipped();
+            [&outlet.claimed, &outlet.bound, &outlet.shipped][word].fetch_add(1 << bit, Relaxed);
+            assert_eq!((outlet.state().claimed, outlet.state().shipped), (120, 120));
+        }
+    }
 
     #[test]
     fn a_wild_store_into_an_inlet_is_not_taken_for_a_mark() {
