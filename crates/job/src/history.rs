@@ -70,9 +70,14 @@ impl JobDir {
         file.write_all(format!("{unix_ms} {}\n", this_network()).as_bytes())
     }
 
+    /// It changes for as long as the job runs.
+    pub fn heartbeat(&self) -> Option<String> {
+        regrow_nfs::read_to_string(self.leg_path().join(HEARTBEAT)).ok()
+    }
+
     /// When the latest was given, and on which computer. `None` if that was on this network, where a refused call says more.
     pub fn heartbeat_from_elsewhere(&self) -> Option<(u64, String)> {
-        let text = regrow_nfs::read_to_string(self.leg_path().join(HEARTBEAT)).ok()?;
+        let text = self.heartbeat()?;
         let (unix_ms, network) = text.lines().next()?.split_once(' ').filter(|it| it.1 != this_network())?;
         Some((unix_ms.parse().ok()?, network.split_once(' ')?.1.into()))
     }

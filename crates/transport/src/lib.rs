@@ -16,6 +16,7 @@ mod frame;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod handshake;
+mod knock;
 mod listener;
 mod mesh;
 mod network;
@@ -30,6 +31,7 @@ pub use credentials::{Channel, Credentials, Key, MAX_FRAME};
 pub use datagram::{DATAGRAM_OVERHEAD, Datagrams, Opened, keep_strangers_out};
 pub use dial::dial;
 pub use error::Error;
+pub use knock::{is_port_closed, knock};
 pub use listener::{Listener, Serving};
 pub use mesh::{Failure, Idleness, MAX_QUEUED, Mesh};
 pub use network::{Completion, DataNetwork, Frame, Haste, Loan};

@@ -208,10 +208,18 @@ fn under_slurm_a_console_that_is_cut_off_stays_while_it_cannot_see_the_job_direc
     cluster.wait("the console to give up", |job| job.has_ended().then_some(()));
 }
 
-/// A known issue. Calls that are all refused pass for proof that the daemons are gone, long before a sign of life is due.
 #[test]
-#[should_panic(expected = "the console has taken the daemons for gone")]
-fn known_issue_a_launcher_waits_for_daemons_behind_a_firewall_that_rejects_its_calls() {
+fn a_machine_behind_a_firewall_that_rejects_both_ways_gets_the_whole_failure_timeout() {
+    let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --failure-timeout 30s");
+    cluster.reject("m3").wait_to_see("it to be missed", |status| !status.is_up("m3"));
+    let is_lost = cluster.comes_within(8, |job| job.event_kinds().iter().any(|kind| kind == "machine_lost"));
+    assert!(!is_lost, "a healthy machine was replaced");
+    cluster.heal("m3").wait_for_progress();
+    cluster.end_orphans();
+}
+
+#[test]
+fn a_launcher_waits_for_daemons_behind_a_firewall_that_rejects_its_calls() {
     let mut cluster = Cluster::run_orphans("-n 5 --machines 5 --wait-for-machines 1h");
     cluster.lose_console().attach_under_slurm().wait_for_progress();
     let has_ended = cluster.reject_console().comes_within(60, |job| job.has_ended());

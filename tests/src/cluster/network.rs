@@ -24,6 +24,17 @@ impl Cluster {
         self.apply_rules()
     }
 
+    /// Cuts a machine off as most firewalls do, which is to say that its ports are unreachable.
+    pub fn reject(&mut self, name: &str) -> &mut Cluster {
+        for field in ["saddr", "daddr"] {
+            self.rules.push((
+                name.into(),
+                format!("ip {field} {} meta l4proto != icmp reject", self.machines[name].ip),
+            ));
+        }
+        self.apply_rules()
+    }
+
     /// Cuts every link between the two sides, until the first machine of `left` is healed.
     pub fn cut_between(&mut self, left: &[&str], right: &[&str]) -> &mut Cluster {
         self.drop_between(left, right, "")

@@ -17,6 +17,8 @@ const WATCHED: usize = 5;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How many addresses to try in each turn, while no quorum is answering.
 const SEARCH_WIDTH: usize = 8;
+/// A job's heartbeat changes sooner than this.
+const HEARTBEAT_LASTS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Contacts {
@@ -29,6 +31,8 @@ pub struct Contacts {
     probed: HashMap<SocketAddr, Time>,
     next_probe: Time,
     cursor: usize,
+    /// The heartbeat in the job directory, and when it was first seen to be that.
+    heartbeat: Option<(String, Time)>,
 }
 
 impl Contacts {
@@ -118,6 +122,16 @@ impl Contacts {
             |addresses: &[SocketAddr]| addresses.iter().all(|address| self.refusing.contains(address));
         !self.refusing.is_empty()
             && if roster.machines.is_empty() { refuse(known) } else { refuse(&live_addresses(roster)) }
+    }
+
+    pub fn note_heartbeat(&mut self, heartbeat: String, now: Time) {
+        self.heartbeat.take_if(|(known, _)| *known != heartbeat);
+        self.heartbeat.get_or_insert((heartbeat, now));
+    }
+
+    /// Whether refusals may be a firewall's.
+    pub fn has_heartbeat(&self, now: Time) -> bool {
+        self.heartbeat.as_ref().is_some_and(|&(_, seen)| now < seen + HEARTBEAT_LASTS)
     }
 
     pub fn forget(&mut self, machine: MachineId) {

@@ -283,6 +283,9 @@ if !self.is_terse && self.quiet_since.is_none() && self.verdict.view().roster.ho
                 self.verdict.read(self.now, exit_record);
                 self.sources.note_view();
             }
+            if let Some(heartbeat) = self.job.heartbeat() {
+                self.contacts.note_heartbeat(heartbeat, self.now);
+            }
             if self.holds_allocation && self.may_be_running() {
                 self.verdict.note_sign_of_life(self.now);
             }
@@ -357,7 +360,9 @@ if !self.is_terse && self.quiet_since.is_none() && self.verdict.view().roster.ho
             }
         }
 
-        let all_gone = !daemons_live && self.contacts.all_refuse(&view.roster, &self.known);
+        let all_gone = !daemons_live
+            && !self.contacts.has_heartbeat(self.now)
+            && self.contacts.all_refuse(&view.roster, &self.known);
         let ending = self.verdict.judge(self.now, all_gone);
         let view = self.verdict.view();
         match ending {

@@ -96,7 +96,7 @@ fn a_machine_whose_firewall_rejects_what_comes_in_gets_the_whole_failure_timeout
     rejected(Cluster::deafen);
 }
 
-/// A known issue. Nothing tells this machine from one whose daemon has died.
+/// A known issue. If it rejects with resets, nothing tells this machine from one whose daemon has died.
 #[test]
 #[should_panic(expected = "a healthy machine was replaced")]
 fn known_issue_a_machine_whose_firewall_rejects_and_lets_nothing_out_is_given_time() {

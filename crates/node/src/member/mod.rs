@@ -268,21 +268,21 @@ impl Driver {
         let slot = self.next_knock;
         self.next_knock = (slot + 1) % KNOCKS.len();
         self.end_knock(slot);
-        let begun = TcpStream::connect(address).and_then(|mut stream| {
+        let begun = regrow_transport::knock(address).and_then(|mut stream| {
             self.poll.registry().register(&mut stream, Token(KNOCKS.start + slot), Interest::WRITABLE)?;
             Ok(stream)
         });
         match begun {
             Ok(stream) => self.knocks[slot] = Some((machine, stream, Instant::now())),
-            Err(error) => self.knock_failed(machine, &error),
+            Err(error) => tracing::debug!("could not knock at {address}: {error}"),
         }
     }
 
     fn check_knock(&mut self, slot: usize) {
         if let Some((machine, stream)) = self.end_knock(slot)
-            && let Ok(Some(error)) = stream.take_error()
+            && regrow_transport::is_port_closed(&stream)
         {
-            self.knock_failed(machine, &error);
+            self.control.handle_refused(self.now(), machine);
         }
     }
 
@@ -291,11 +291,5 @@ impl Driver {
         // Closing is not enough while a child, between fork and exec, shares the socket.
         let _ = self.poll.registry().deregister(&mut stream);
         Some((machine, stream))
-    }
-
-    fn knock_failed(&mut self, machine: MachineId, error: &io::Error) {
-        if error.kind() == ErrorKind::ConnectionRefused {
-            self.control.handle_refused(self.now(), machine);
-        }
     }
 }
