@@ -93,3 +93,10 @@ fn known_issue_a_recovered_rank_acknowledges_a_synchronous_send_though_all_its_s
     let is_sent = job.tell("send").comes_within(3, |job| job.stdout().contains("sent"));
     assert!(is_sent, "the synchronous send waits for the forecasts to end");
 }
+
+#[test]
+fn replay_fills_no_buffer_before_the_send_that_asks_for_its_message() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::new("prefetching.c", ""));
+    job.wait_for_line("ready").kill_rank(1).wait_for_recovery();
+    job.stop().assert_passed();
+}

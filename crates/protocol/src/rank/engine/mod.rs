@@ -88,7 +88,7 @@ impl<B: Buffer> Engine<B> {
     /// Beyond `unexpected_limit` bytes of unexpected messages, sources that nobody awaits are throttled.
     pub fn new(ranks: u32, unexpected_limit: usize) -> Self {
         Engine {
-            mailbox: Mailbox::new(ranks, slack(EVIDENCE)),
+            mailbox: Mailbox::new(ranks, slack(EVIDENCE), unexpected_limit),
             replay_log: ReplayLog::default(),
             replay: None,
             owes_new_ground: false,

@@ -3,6 +3,9 @@
 //! The match itself is [repeated](super::replay) only when it is needed. Until then the message is *destined* for that receive, whose
 //! buffer has its bytes. That cannot be taken back, so it is done only where the receipts and MPI's rules of order leave no choice.
 //! A wildcard that has no receipt may be given any source that its forecast allows, and then keeps that on new ground too.
+//!
+//! It is also done only where the copies would be too large. Survivors send far ahead, so the buffer may get its bytes before the
+//! send that asks for them. MPI allows that, but a program may still be reading it.
 
 use super::{Cursor, Mailbox, Unexpected, peer};
 use crate::Rank;
@@ -68,6 +71,9 @@ impl<B: Buffer> Mailbox<B> {
     fn destination(&self, source: Rank, envelope: Envelope, wildcards: &mut Vec<u64>) -> Option<Request> {
         let peer = self.peers[source as usize].as_ref()?;
         let posted = peer.posted.len() + self.wildcards.len();
+        if envelope.len.saturating_mul(self.reach.most_open()) <= self.most_copied as u64 {
+            return None;
+        }
         // The search must not cost much more than the copy that it saves.
         if posted == 0 || envelope.len < (posted + peer.unexpected.len()) as u64 {
             return None;

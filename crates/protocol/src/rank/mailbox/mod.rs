@@ -71,6 +71,8 @@ pub struct Mailbox<B> {
     /// The sources that replay has chosen for posted wildcards, by their numbers.
     pinned: BTreeMap<u64, Rank>,
     pub unexpected_bytes: usize,
+    /// What replay may spend on second copies of messages whose receives are posted.
+    most_copied: usize,
     pub deliveries: u64,
     /// For the engine to record, and to learn from.
     pub matches: Vec<Match>,
@@ -95,7 +97,7 @@ pub struct Match {
 }
 
 impl<B: Buffer> Mailbox<B> {
-    pub fn new(ranks: u32, slack: u64) -> Self {
+    pub fn new(ranks: u32, slack: u64, most_copied: usize) -> Self {
         Mailbox {
             peers: vec![None; ranks as usize],
             wildcards: VecDeque::new(),
@@ -110,6 +112,7 @@ impl<B: Buffer> Mailbox<B> {
             fates: Fates::default(),
             pinned: BTreeMap::new(),
             unexpected_bytes: 0,
+            most_copied,
             deliveries: 0,
             matches: Vec::new(),
             owed: Vec::new(),

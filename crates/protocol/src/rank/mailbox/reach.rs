@@ -40,6 +40,10 @@ impl Reach {
         self.collected[source] += 1;
     }
 
+    pub fn most_open(&self) -> u64 {
+        self.most_open
+    }
+
     #[inline]
     pub fn includes(&self, source: Rank, sequence: u64) -> bool {
         sequence - ORIGIN < self.collected.get(source as usize).unwrap_or(&0) + self.most_open + self.slack
