@@ -60,12 +60,11 @@ fn known_issue_a_restarted_rank_keeps_an_unrecorded_seed_that_it_has_printed_to_
 }
 
 #[test]
-#[should_panic(expected = "the job waits for the stopped rank")]
-fn known_issue_a_rank_that_stays_stopped_for_several_failure_timeouts_is_restarted() {
-    let mut job = after_errand(ONE, "true");
-    job.pause_rank(0).give_cores_back();
-    let is_restarted = job.comes_within(10, |job| job.status().ranks[0].incarnation > 0);
-    assert!(is_restarted, "the job waits for the stopped rank");
+fn a_rank_that_stays_stopped_is_restarted() {
+    let mut job = Job::run("-n 2 --machines 5 --wait-for-machines 20s", &Program::new("prefetching.c", ""));
+    job.wait_for_line("ready").expect_restart_of(&[0]).pause_rank(0);
+    job.wait_until("its restart", |status| status.ranks[0].incarnation > 0);
+    job.stop().assert_passed();
 }
 
 #[test]
