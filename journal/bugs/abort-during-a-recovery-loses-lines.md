@@ -8,11 +8,20 @@ A review of the documents found it. A rank prints why the job must end, its mach
 
 The abort ended the job before the replay had printed the line again.
 
-## Still open
+## Fix
 
 One try had the aborting rank's daemon wait for recoveries. An independent test showed the others running on meanwhile, and a later abort ending the job with 0, so that was undone.
-The abort would have to be decided first, and the survivors held, while the replays finish.
 
-## Test
+Now the abort is decided first (`control/src/rules/aborts.rs`), and the job ends when every rank has answered (`protocol/src/machine/hosted_rank/aborting.rs`).
+To wait only for ranks that are recovering would miss the likeliest case, in which nobody has noticed the loss yet.
+A restarted rank answers once a console has what its receipts say was printed, or its replay has printed that, or has ended. A rank that has answered gets no lease on new ground.
+Later aborts are void, no archive is made, and a halt or an interrupt ends the job with the abort's code, or with 1 for 0.
 
-`output::known_issue_what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay`
+## Cost
+
+An abort takes one more proposal for each rank, as an exit does. With a silent machine it takes the failure timeout and a restore, and a replay only if lines are missing. The roster has one more field.
+
+## Tests
+
+`output::what_a_rank_had_printed_on_a_lost_machine_outlives_an_abort_during_its_replay`, `output::what_a_rank_had_printed_outlives_an_abort_before_its_machine_is_missed`, `aborts` in the tests of `crates/control`, and
+`an_abort_waits_for_a_replay_only_while_that_may_print_what_no_console_has`.

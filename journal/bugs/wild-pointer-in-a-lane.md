@@ -26,7 +26,8 @@ A receiver has a buffer of up to 32 KiB for each lane. The layout of shared memo
 `faults::lanes::a_wild_pointer_damages_no_message_of_a_neighbour`, and `a_wild_store_into_an_inlet_is_not_taken_for_a_mark` in `crates/shm`.
 An independent review overwrote each word of the outlets and inlets, with and without kills. That showed the wait, whose test is `faults::lanes::a_wild_pointer_makes_no_replay_wait_for_bytes_that_were_never_sent`.
 
-## Still open
+## A sender's own outlets
 
-A sender can overwrite its own outlets. In one trial without a failure the next message still arrived. But a receiver that is then restarted waits for ever for a message that was forecast and never sent
-(`faults::lanes::a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job`, which is expected to fail). A store into its own log [is noticed](wild-store-into-a-log.md).
+A sender can overwrite those, and a receiver that was then restarted waited in the same way. So before each claim the sender stores that position a second time, multiplied by an odd number, and the daemon believes the lesser of the two.
+Damage to the second word nearly always makes it stand for a huge position, so the first then counts. That costs one multiplication and one store for each frame, which was not measured.
+The tests are `faults::lanes::a_wild_store_into_a_senders_own_outlet_does_not_hang_the_job` and `a_wild_store_into_an_outlet_is_not_taken_for_a_claim`. A store into its own log [is noticed](wild-store-into-a-log.md).
