@@ -234,6 +234,7 @@ fn an_abort_waits_for_a_replay_only_while_that_may_print_what_no_console_has() {
         let acts = [lone.decide(|roster| roster.abort = Some((1, 3))), save(&mut lone)];
         assert!(!acts.concat().contains(&has_output));
         assert!([end(&mut lone), save(&mut lone)].concat().contains(&has_output));
+        lone.rank(0, RankEvent::Report(Report::NewGround));
         let acts = [lone.rank(0, RankEvent::Effect), lone.wait(5 * crate::hosting::SECOND), save(&mut lone)];
         assert!(!acts.concat().iter().any(|act| matches!(act, Act::PermitEffect(..))));
     }
