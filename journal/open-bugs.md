@@ -16,7 +16,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - A late stdin whose launcher dies, and a `TMPDIR` that only other computers cannot make.
 - On NFS: stores to mapped pages from several machines, an append after a freeze, a lost machine's lock on NFS 3, and what is left of the wait of 90 s. These need the emulated computer.
 - Stale bytes on GlusterFS, and what a power cut undoes there or on an own disk.
-- A static program in a short outage.
+- An unwatched program in a short outage.
 - An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
 - Processor time across the end of a replay.
 - A false report of a deadlock, a machine that loses packets, and an edit to the job's own bytes.

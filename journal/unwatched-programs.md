@@ -11,7 +11,7 @@ failed rank's id, and the time of a resume on a file that had been put back. A f
 | Option | Result |
 |---|---|
 | Guess what it writes, from its arguments and its working directory | Built earlier. It missed any other file, and halted jobs for files that others had changed there |
-| Trace it, or give it a seccomp filter | Breaks set-user-ID helpers and `strace -f`, and cannot work where tracing is forbidden |
+| Trace it, or give it a seccomp filter | Breaks set-user-ID helpers and `strace -f`, and cannot work where tracing is forbidden. [Built later](bugs/static-command-spoils-a-recovery.md), with the mark for those cases |
 | Doubt the job at once | Every job with a static tool would exit with 1, with no failure |
 | Doubt any restart in a job that has run one | One static tool on rank 0 would spoil every long job |
 | **Mark its computer, and doubt a restart from or on that** | Chosen. With 84 of 512 machines lost, a tool on one of them spoils about one job in six (calculated), and `--trust` spares that |

@@ -80,6 +80,7 @@ mod systems;
 mod threads;
 mod timed_waits;
 mod toolchains;
+mod traced;
 mod tuning;
 mod undoing;
 mod unrecorded;

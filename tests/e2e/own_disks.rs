@@ -763,8 +763,8 @@ fn a_file_that_a_script_has_only_opened_for_writing_too_is_no_loss() {
 #[test]
 fn a_program_that_cannot_be_watched_leaves_a_doubt_after_a_move() {
     let cases = [
-        (SPARE, "2:write:/mnt/f 2:run:'env -i rm /mnt/f' *:wait:go", "lose b; finish"),
-        ("-n 2 --host-list a:2", "*:wait:go 0:write:/mnt/f 1:run:'env -i test -e /mnt/f'", PART),
+        (SPARE, "2:write:/mnt/f 2:run:'env -u LD_PRELOAD rm /mnt/f' *:wait:go", "lose b; finish"),
+        ("-n 2 --host-list a:2", "*:wait:go 0:write:/mnt/f 1:run:'env -u LD_PRELOAD test -e /mnt/f'", PART),
     ];
     for (options, steps, commands) in cases {
         assert_says(options, PLAIN, steps, commands, &["cannot be watched", "exit 1"]);

@@ -39,7 +39,7 @@ fn whatever_a_script_has_done_that_others_could_notice_halts_a_fresh_start() {
         ("echo seed $RANDOM >&2", "had printed to stderr"),
         ("kill -WINCH $$", "had sent a signal"),
         ("echo x 2>/dev/null >/dev/udp/127.0.0.1/9", "had used a socket"),
-        ("env -i /bin/true", "had run /bin/true, which cannot be watched"),
+        ("env -u LD_PRELOAD /bin/true", "had run /bin/true, which cannot be watched"),
     ] {
         killed(waiting(&format!("{line}; \"$@\""), "plain")).assert_halts(&[FENCED, words]);
     }

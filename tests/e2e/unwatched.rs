@@ -103,9 +103,11 @@ fn a_trusted_program_leaves_no_doubt_and_exempts_no_other() {
 }
 
 #[test]
-fn a_static_program_or_one_of_32_bits_is_unwatched() {
+fn a_static_program_that_takes_a_lock_or_one_of_32_bits_is_unwatched() {
     let exits = "void _start(void) { __asm__(\"int $0x80\" : : \"a\"(1), \"b\"(0)); }";
-    for (source, options) in [("int main(void) {}", "-static"), (exits, "-m32 -nostdlib -pie")] {
+    for (source, options) in
+        [("int flock(int, int); int main(void) { flock(-1, 0); }", "-static"), (exits, "-m32 -nostdlib -pie")]
+    {
         let mut job = errands(ONE);
         fs::write(job.path("tool.c"), source).unwrap();
         let mut gcc = Command::new("gcc");

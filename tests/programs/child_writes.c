@@ -50,8 +50,8 @@ static void put(int file, const char *text, long offset) {
 #endif
 }
 
-/* A program that does not load Regrow is like a static one. */
-static void run_unwatched(const char *command) { execle("/bin/sh", "sh", "-c", command, NULL, (char *[]){NULL}); }
+/* With this environment the program does not load Regrow, and is not traced either. */
+static void run_unwatched(const char *command) { execle("/bin/sh", "sh", "-c", command, NULL, (char *[]){"REGROW_RANK=0", NULL}); }
 
 /* In the child: gets ready, says so, and overwrites the 1 when it sees that. */
 static void answer(int ready) {

@@ -39,7 +39,7 @@ static int run(const char *how) {
         posix_spawn_file_actions_t actions;
         posix_spawn_file_actions_init(&actions);
         if (!strcmp(how, "spawn-opening")) posix_spawn_file_actions_addopen(&actions, 9, "meddled", O_CREAT | O_WRONLY, 0644);
-        char **environment = strcmp(how, "spawn-bare") ? environ : (char *[]){NULL};
+        char **environment = strcmp(how, "spawn-bare") ? environ : (char *[]){"REGROW_RANK=1", NULL};
         REQUIRE(!posix_spawnp(&child, "sh", &actions, NULL, (char *[]){"sh", "command", NULL}, environment), "it has not started");
         if (!strcmp(how, "spawn-told")) MPI_Send(&child, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
         REQUIRE(waitpid(child, &status, 0) == child, "it is another child");

@@ -326,7 +326,7 @@ int main(int argc, char **argv) {
         gate();
         printf("%d %d\n", was_told, action.sa_flags & SA_SIGINFO);
     } else if (is("counter-after-a-command") && rank == 1) {
-        MPI_Barrier(MPI_COMM_WORLD), system("env -i /bin/true"), MPI_Barrier(MPI_COMM_WORLD);
+        MPI_Barrier(MPI_COMM_WORLD), system("env -u LD_PRELOAD /bin/true"), MPI_Barrier(MPI_COMM_WORLD);
     } else if (!strncmp(what, "counter", 7)) {
         char text[16] = "";
         REQUIRE(flock(open("lock", O_CREAT | O_RDWR, 0644), LOCK_EX) == 0, "the file cannot be locked");
@@ -336,9 +336,9 @@ int main(int argc, char **argv) {
         REQUIRE(read(open("count", O_RDONLY), text, 8) >= 0, "the count cannot be read");
         if (is("counter-after-a-command")) MPI_Barrier(MPI_COMM_WORLD), MPI_Barrier(MPI_COMM_WORLD), put("other", "w", "data");
         gate();
-        if (is("counter-before-a-command")) system("env -i /bin/true");
+        if (is("counter-before-a-command")) system("env -u LD_PRELOAD /bin/true");
         /* A file's time is coarse. */
-        if (is("counter-by-a-command")) system("env -i /bin/sh -c 'sleep 0.05; echo c >count'");
+        if (is("counter-by-a-command")) system("env -u LD_PRELOAD /bin/sh -c 'sleep 0.05; echo c >count'");
         if (!strncmp(what, "counter-read", 12)) printf("%zd\n", read(open("count", O_RDONLY), text, 8));
         else put(is("counter-renamed") ? "draft" : "count", is("counter-in-place") ? "r+" : "w", strcat(text, "r"));
         if (is("counter-renamed")) rename("draft", "count");

@@ -73,7 +73,7 @@ beside-starting) { sleep 1; "$1" plain; } | $PYTHON -c 'import sys; sys.stdin.re
 early-unwatched) exec env -u LD_PRELOAD sh -c '"$1" early victim; true' - "$1" ;;
 early-peeking) exec $PYTHON -c 'import os, sys
 os.waitid(os.P_PID, os.spawnl(os.P_NOWAIT, sys.argv[1], "struck", "early", "victim"), os.WEXITED)' "$1" ;;
-early-beside) "$1" early victim & env -i /bin/true; echo beside; wait $!; true ;;
+early-beside) "$1" early victim & env -u LD_PRELOAD /bin/true; echo beside; wait $!; true ;;
 early-of-two) if mkdir first 2>/dev/null; then "$1" early victim; else "$1" plain; fi; true ;;
 unloaded) sh -c 'echo under way; until [ -e go ] || [ ! -e job ]; do sleep 0.1; done; exec "$0" plain' "$1" victim; true ;;
 background) ($PYTHON -c "$STEP" go victim; true) & "$1" held; wait ;;

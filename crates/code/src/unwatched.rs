@@ -48,6 +48,11 @@ pub fn ignores_preload(path: &[u8]) -> bool {
     false
 }
 
+/// Whether to run it changes the user, the group or the capabilities.
+pub fn gains_privilege(path: &[u8]) -> bool {
+    rustix::fs::stat(path).is_ok_and(|status| is_privileged(path, &status))
+}
+
 fn is_privileged(path: &[u8], status: &rustix::fs::Stat) -> bool {
     let (user, group) = (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw());
     status.st_mode & libc::S_ISUID != 0 && status.st_uid != user

@@ -95,6 +95,7 @@ pub fn divert_system_calls() {
     script::watch();
     undoing::others::watch();
     identity::watch();
+    unwatched::serve_if_summoned();
 }
 
 /// These load MPI only when the script asks for it.

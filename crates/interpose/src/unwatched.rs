@@ -1,9 +1,15 @@
 //! Code that runs without this library, or that the library can no longer follow.
 //!
-//! It counts as a change to every file, makes a resume from an earlier archive refuse, and marks its computer
-//! ([`regrow_code::unwatched`]).
+//! A command or a script's program is traced instead, if it can be (`tracer`). Any other counts as a change to every file,
+//! makes a resume from an earlier archive refuse, and marks its computer ([`regrow_code::unwatched`]).
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+mod proxy;
+mod tracee;
+mod tracer;
+
+pub use tracer::serve_if_summoned;
 
 use crate::code::{library_in, words};
 use crate::files::{path_of, show, this_host};
@@ -11,8 +17,9 @@ use crate::outage::others::look_before;
 use crate::syscall::Syscall;
 use crate::undoing::others::{is_child, keep_unseen};
 use libc::*;
-use regrow_code::unwatched::{ignores_preload, is_trusted, mark_computer};
+use regrow_code::unwatched::{gains_privilege, ignores_preload, is_trusted, mark_computer};
 use regrow_shm::{Board, fd};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
@@ -82,11 +89,37 @@ pub fn before(board: &Board<BorrowedFd>, call: Syscall) {
             let _ = rustix::io::fcntl_setfd(board.0, rustix::io::FdFlags::empty());
             if cannot_be_watched(call) {
                 let program = program_of(call);
-                note(board, &program, &format!("the job ran {}", show(&program)));
+                if !may_be_traced(board, call, &program) || tracer::summon(&program).is_none() {
+                    note_program(board, &program);
+                }
             }
         }
         _ => {}
     }
+}
+
+fn may_be_traced(board: &Board<BorrowedFd>, exec: Syscall, program: &[u8]) -> bool {
+    let mut head = [0; 5];
+    let _ = rustix::fs::open(program, OFlags::CLOEXEC, Mode::empty())
+        .and_then(|it| rustix::io::read(it, &mut head));
+    let has_32_bits = head == *b"\x7fELF\x01";
+    if exec.number != SYS_execve || has_32_bits {
+        return false;
+    }
+    let environment = words(exec, 2);
+    let has = |name: &str| environment.iter().any(|it| it.starts_with(name.as_bytes()));
+    // To remove that one variable is how a user asks Regrow to keep out of a program.
+    let is_left_alone = has("REGROW_RANK=") && !has("LD_PRELOAD=") || is_trusted(board, program);
+    let is_first = board.first_process() == Some(crate::threads::real_pid() as u32);
+    !(is_left_alone
+        || is_first
+        || crate::threads::is_rank()
+        || board.is_dismissed()
+        || gains_privilege(program))
+}
+
+fn note_program(board: &Board<BorrowedFd>, program: &[u8]) {
+    note(board, program, &format!("the job ran {}", show(program)));
 }
 
 /// This process is unwatched from now on, be it the rank, its script or a child. `deed` follows the program's name.

@@ -55,19 +55,23 @@ pub fn begin(board: &Board<BorrowedFd>, family: u64, id: Key, is_repeat: bool) -
     Ok(is_in_doubt)
 }
 
-/// Halts the job unless every change of the first run has been asked for again.
+/// Whether a change of the first run has yet to be asked for again.
+pub fn is_behind(board: &Board<BorrowedFd>) -> bool {
+    Tape(board).is_behind()
+}
+
 pub fn require_caught_up(board: &Board<BorrowedFd>) {
-    if Tape(board).is_behind() {
-        halt_for_difference(&Tape(board));
+    if is_behind(board) {
+        halt_for_difference(board);
     }
 }
 
-fn halt_for_difference(tape: &Tape) -> ! {
-    tape.0.complain(&format!(
+pub fn halt_for_difference(board: &Board<BorrowedFd>) -> ! {
+    board.complain(&format!(
         "a command that a failure had cut short did not do the same when it was run again. The first time it had {}",
-        tape.next_deed()
+        Tape(board).next_deed()
     ));
-    crate::script::end_incarnation(tape.0)
+    crate::script::end_incarnation(board)
 }
 
 /// Ends the trail. `await_needless` returns once no successor can want it.

@@ -104,16 +104,16 @@ fn repeat(tape: &Tape, step: &Step) -> Option<Returned> {
     let (mut since, mut place) = (Duration::ZERO, 0);
     while tape.is_behind() {
         let attempt = || {
-            let _turn = tape.await_turn().unwrap_or_else(|_| super::halt_for_difference(tape));
+            let _turn = tape.await_turn().unwrap_or_else(|_| super::halt_for_difference(tape.0));
             if std::mem::replace(&mut place, tape.get(Word::Next)) != place {
                 since = clock();
             }
             let waited = clock() - since;
             let Some((at, former, is_early)) = tape.find(step.key) else {
-                return (waited > PATIENCE.1 && tape.is_behind()).then(|| super::halt_for_difference(tape));
+                return (waited > PATIENCE.1 && tape.is_behind()).then(|| super::halt_for_difference(tape.0));
             };
             (step.kind != Kind::Change || !is_early || waited > PATIENCE.0).then_some(())?;
-            let result = answer(tape, step, at, former).unwrap_or_else(|| super::halt_for_difference(tape));
+            let result = answer(tape, step, at, former).unwrap_or_else(|| super::halt_for_difference(tape.0));
             tape.note_repeated(at);
             Some(result)
         };
