@@ -1,5 +1,7 @@
 # Monitors in the background
 
+A wrapper's monitors [are now captured](bugs/filter-or-monitor-halts.md). This entry holds for those that cannot be.
+
 ## The problem
 
 A process that ran beside a rank, started by its wrapper or by `system("... &")`, made every capture unfit for an archive. A job with

@@ -14,6 +14,7 @@ mod clocks;
 mod coast;
 mod collective_io;
 mod commands;
+mod companions;
 mod confined;
 mod copied_jobs;
 mod coupled;

@@ -1,4 +1,5 @@
-//! A monitor in the background is in the way of no archive. To go on without it is a doubt, unless it is trusted.
+//! A monitor in the background is in the way of no archive. A wrapper's comes back. To go on without a command's is a doubt,
+//! unless it is trusted.
 
 use regrow_tests::{Job, Outcome, Program};
 
@@ -17,14 +18,23 @@ fn assert_script_has_ended_once(outcome: &Outcome, way: &str) {
 }
 
 #[test]
-fn a_job_with_a_monitor_is_stopped_and_its_resume_leaves_a_doubt() {
-    for way in WAYS {
+fn a_job_whose_command_has_left_a_monitor_is_stopped_and_its_resume_leaves_a_doubt() {
+    let mut job = monitored("", "command");
+    job.stop_with_archive();
+    job.resume("").wait_for_recovery();
+    // The monitor is no longer part of the job.
+    job.kill_rank(0).wait_for_recovery();
+    assert_script_has_ended_once(&job.stop_with_doubt("was resumed without `monitor"), "command");
+}
+
+#[test]
+fn a_job_with_a_monitor_is_resumed_with_no_doubt() {
+    for way in &WAYS[..3] {
         let mut job = monitored("", way);
         job.stop_with_archive();
         job.resume("").wait_for_recovery();
-        // The monitor is no longer part of the job.
-        job.kill_rank(0).wait_for_recovery();
-        assert_script_has_ended_once(&job.stop_with_doubt("was resumed without `monitor"), way);
+        job.wait_for_growth("samples");
+        assert_script_has_ended_once(&job.stop(), way);
     }
 }
 
@@ -32,7 +42,8 @@ fn a_job_with_a_monitor_is_stopped_and_its_resume_leaves_a_doubt() {
 fn a_job_with_a_monitor_writes_archives_and_has_no_doubt_unless_it_is_resumed() {
     for way in WAYS {
         let mut job = monitored("--archive-every 1s", way);
-        job.wait_for_warning("a resume will leave a doubt").wait_for_archive();
+        (way == "command").then(|| job.wait_for_warning("a resume will leave a doubt"));
+        job.wait_for_archive();
         assert_script_has_ended_once(&job.stop(), way);
     }
 }
@@ -58,11 +69,10 @@ fn a_job_goes_on_without_a_trusted_monitor_after_a_failure() {
 }
 
 #[test]
-fn a_failure_beside_a_monitor_that_is_not_trusted_halts_the_job() {
+fn a_failure_beside_a_monitor_that_has_appended_since_the_checkpoint_halts_the_job() {
     for way in WAYS {
-        let mut job = monitored("--checkpoint-every 500ms", way);
-        let count = job.status().ranks[0].checkpoints;
-        job.wait_for_checkpoints(count + 2).kill_rank(0);
+        let mut job = monitored("--checkpoint-every 1h", way);
+        job.kill_rank(0);
         job.assert_halts(&[if way == "command" {
             "while a child process was running"
         } else {
@@ -72,10 +82,19 @@ fn a_failure_beside_a_monitor_that_is_not_trusted_halts_the_job() {
 }
 
 #[test]
+#[should_panic(expected = "the job has halted for the monitor's log")]
+fn known_issue_a_job_survives_a_failure_after_its_monitor_has_appended_to_a_log() {
+    let mut job = monitored("--checkpoint-every 1h", WAYS[0]);
+    job.kill_rank(0).tell("stop").wait("the job to end", |job| job.has_ended().then_some(()));
+    assert!(!job.has_warned_of("since the last checkpoint"), "the job has halted for the monitor's log");
+    job.finish();
+}
+
+#[test]
 #[should_panic(expected = "was resumed without `monitor")]
-fn known_issue_a_job_with_a_monitor_is_resumed_with_no_doubt() {
-    let mut job = monitored("", WAYS[0]);
+fn known_issue_a_job_whose_command_has_left_a_monitor_is_resumed_with_no_doubt() {
+    let mut job = monitored("", "command");
     job.stop_with_archive();
     job.resume("").wait_for_recovery();
-    assert_script_has_ended_once(&job.stop_or_report(), WAYS[0]);
+    assert_script_has_ended_once(&job.stop_or_report(), "command");
 }

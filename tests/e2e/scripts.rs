@@ -282,10 +282,10 @@ fn a_static_launcher_is_stopped_before_it_runs_again() {
 }
 
 #[test]
-fn a_process_that_a_script_has_detached_halts_the_job() {
+fn a_process_that_a_script_has_detached_comes_back() {
     let mut job = early("detached", "around.sh");
-    job.tell("go").wait_for_file("joined").kill_rank(0).tell("stop");
-    job.assert_halts(&["beside the rank"]);
+    job.tell("go").wait_for_file("joined").kill_rank(0).wait_for_recovery();
+    assert_eq!(job.stop().read("watched"), "stopped\n");
 }
 
 #[test]

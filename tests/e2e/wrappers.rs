@@ -302,9 +302,9 @@ fn known_issue_a_restored_rank_behind_a_script_may_end_its_main_thread_first() {
 
 /// The second `tee` has the first one's pipe too, so the rank can take over from neither.
 #[test]
-fn a_program_with_a_tee_for_each_output_runs_with_a_warning() {
+fn a_program_with_a_tee_for_each_output_survives_a_failure() {
     let mut job = hidden_by(r#""$@" > >(tee log) 2> >(tee errors >&2)"#, "", "held");
-    job.wait_for_line("joined").wait_for_warning("`tee` running in the background");
+    job.wait_for_line("joined").wait_for_line("joined").kill_rank(0).wait_for_recovery();
     let outcome = job.stop();
     assert_eq!(outcome.read("log"), outcome.stdout);
 }

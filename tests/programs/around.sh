@@ -21,5 +21,5 @@ text) printf '"$@"\necho c >final\n' >data; bash -o pipefail data "$@" ;;
 unused) timeout 1h "$@" <<<1; echo c >final ;;
 twice) "$@"; "$@" ;;
 fifo) mkfifo pipe; exec 3<>pipe; "$@" 3>&- ;;
-detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done' &); "$@"; echo end ;;
+detached) (setsid sh -c 'until [ -e stop ] || [ ! -e "$PWD" ]; do sleep 0.1; done; echo stopped >>watched' &); "$@"; echo end ;;
 esac

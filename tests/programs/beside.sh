@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs another program beside this one.
-sleep 1h &
+# Runs another program beside this one, which has a file that has no name.
+(exec 3>gone; rm gone; exec sleep 1h) &
 "$@"
 kill $!

@@ -1,12 +1,15 @@
-/* Counts for ever, on stdout and in the file `log`. It reads nothing and sends nothing, so it never needs a new receipt. */
+/* Rank 0 prints `line 1`, `line 2` and so on until there is a file `stop`, and then writes how many to `count`. */
 #include "testing.h"
 
 int main(int argc, char **argv) {
     start(&argc, &argv, 0, "");
-    FILE *log = fopen("log", "w");
-    for (long step = 0;; step++) {
-        for (volatile int work = 0; work < 2000000; work++) {}
-        fprintf(log, "%ld\n", step), fflush(log);
-        printf("%ld\n", step), fflush(stdout);
+    long count = 0;
+    while (!is_told("stop")) {
+        if (rank == 0) printf("line %ld\n", ++count), fflush(stdout);
+        REQUIRE(!is_told("abort"), "its last words");
+        usleep(2000);
     }
+    FILE *file = rank == 0 ? fopen("count", "w") : NULL;
+    if (file) fprintf(file, "%ld", count), fclose(file);
+    MPI_Finalize();
 }

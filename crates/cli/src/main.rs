@@ -38,6 +38,7 @@ fn main() {
     match env::args_os().nth(1) {
         Some(word) if word == "__restore" => regrow_node::restore(),
         Some(word) if word == "__start" => regrow_node::start_rank(),
+        Some(word) if word == "__keep" => regrow_node::keep(),
         Some(word) if word == "__finish" => regrow_node::finish(),
         Some(word) if word == "__sweep" => commands::sweeper::sweep(),
         _ => {}

@@ -1,10 +1,10 @@
-//! Processes that run beside the rank, such as a monitor. No checkpoint holds them, and nothing tells one that the job can
-//! do without from one that has work left.
+//! Processes that run beside the rank, and that its checkpoint does not hold as companions. Nothing tells one that the job
+//! can do without from one that has work left.
 //!
 //! A failure halts the job. An archive is made all the same, and a resume goes on without them and leaves a doubt. Those
 //! that `--trust` names are left out of either in silence.
 
-use crate::script::{beside, name_of, parent_of, read};
+use crate::script::{beside, link, name_of, parent_of, read};
 use crate::{Outside, Session};
 use regrow_code::unwatched::is_trusted;
 use regrow_shm::Board;
@@ -15,6 +15,8 @@ pub struct Background {
     latest: Option<Process>,
     /// What a process of the script had beside the rank as it was captured. Its image goes on expecting that.
     of_script: Option<Process>,
+    /// If the latest capture holds companions: what it has found besides those.
+    besides_companions: Option<Option<Process>>,
 }
 
 struct Process {
@@ -22,17 +24,26 @@ struct Process {
     is_trusted: bool,
 }
 
+fn examine(&pid: &u32) -> Process {
+    let board = Board::inherited().expect("only a protected rank is captured");
+    let (name, line) = (name_of(pid), read(pid, "cmdline"));
+    // The second word is the script of an interpreter.
+    let has_trusted_word = line.split(|&byte| byte == 0).take(2).any(|it| is_trusted(&board, it));
+    let is_relay = line == b"/bin/cat\0" && link(pid, &format!("fd/{}", regrow_shm::fd::BOARD)).is_empty();
+    let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
+    Process { name, is_trusted }
+}
+
+/// Whether this process, or one beside the rank that it descends from, is left out in silence.
+pub fn is_trusted_to_go(pid: u32) -> bool {
+    let line = |pid| std::iter::successors(pid, |&pid| parent_of(pid));
+    let board = Board::inherited().expect("only a protected rank is captured");
+    let above = Vec::from_iter(line(board.rank_process()).chain(line(board.first_process())));
+    line(Some(pid)).take_while(|pid| !above.contains(pid)).any(|pid| examine(&pid).is_trusted)
+}
+
 /// One of these that is not trusted, if there is any. A trusted one answers for all that it has started.
 fn worst(pids: &[u32]) -> Process {
-    let board = Board::inherited().expect("only a protected rank is captured");
-    let examine = |&pid: &u32| {
-        let (name, line) = (name_of(pid), read(pid, "cmdline"));
-        // The second word is the script of an interpreter.
-        let has_trusted_word = line.split(|&byte| byte == 0).take(2).any(|it| is_trusted(&board, it));
-        let is_relay = line == b"/bin/cat\0";
-        let is_trusted = is_relay || has_trusted_word || is_trusted(&board, name.as_bytes());
-        Process { name, is_trusted }
-    };
     // One without a parent has ended since it was listed, as a monitor's commands do all the time.
     let tops = pids.iter().filter(|&&pid| parent_of(pid).is_some_and(|parent| !pids.contains(&parent)));
     let unknown = Process { name: "a process".into(), is_trusted: false };
@@ -41,11 +52,14 @@ fn worst(pids: &[u32]) -> Process {
 
 impl Background {
     fn worst(&self) -> Option<&Process> {
-        self.of_script.iter().chain(&self.latest).min_by_key(|it| it.is_trusted)
+        match &self.besides_companions {
+            Some(rest) => rest.as_ref(),
+            None => self.of_script.iter().chain(&self.latest).min_by_key(|it| it.is_trusted),
+        }
     }
 
     pub fn is_any(&self) -> bool {
-        self.worst().is_some()
+        self.worst().is_some() || self.besides_companions.is_some()
     }
 
     /// Why the rank could not be restored after a failure. It continues a sentence that starts with the rank's name.
@@ -65,7 +79,7 @@ impl Outside {
 impl Session<'_> {
     /// The script has just been captured with these beside the rank.
     pub(crate) fn note_background_of_script(&mut self, pids: &[u32]) {
-        self.outside.background.of_script = Some(worst(pids));
+        self.outside.background.of_script = (!pids.is_empty()).then(|| worst(pids));
     }
 
     /// Comes last before a capture.
@@ -73,19 +87,30 @@ impl Session<'_> {
         let outside = &mut *self.outside;
         let is_any = outside.detached.is_some() || outside.children.has_descendants;
         outside.background.latest = is_any.then(|| worst(&beside(!outside.children.may_be_running())));
+        outside.background.besides_companions = outside.companions.are_kept().then(|| {
+            let mut rest = beside(!outside.children.may_be_running());
+            rest.retain(|&pid| !outside.companions.has(pid));
+            (!rest.is_empty() || outside.children.has_descendants).then(|| worst(&rest))
+        });
         if let Some(hindrance) = outside.background.hindrance() {
+            let why = outside.companions.refusal().map(|it| format!(", because {it}")).unwrap_or_default();
             self.warn_once("background", || {
                 format!(
-                    "{hindrance}. A failure of this rank will halt the job, and a resume will leave a doubt, unless \
-                     `--trust` names that program"
+                    "{hindrance}{why}. A failure of this rank will halt the job, and a resume will leave a doubt, \
+                     unless `--trust` names that program"
                 )
             });
         }
     }
 
     /// In a restored rank. Whatever this leaves halts the job.
-    pub(crate) fn go_on_without_background(&mut self) {
-        let background = std::mem::take(&mut self.outside.background);
+    pub(crate) fn go_on_without_background(&mut self, has_companions: bool) {
+        let mut background = std::mem::take(&mut self.outside.background);
+        match has_companions {
+            true if background.worst().is_none() => self.outside.detached = None,
+            true => {}
+            false => background.besides_companions = None,
+        }
         match background.worst() {
             None => return,
             Some(Process { is_trusted: true, .. }) => {}

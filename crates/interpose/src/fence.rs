@@ -26,6 +26,8 @@ const LONGEST_WORDS: usize = 1500;
 static EPOCH: AtomicU64 = AtomicU64::new(1);
 /// When the rank began to collect the images that it has of its script.
 static SCRIPT_KEPT: AtomicU64 = AtomicU64::new(0);
+/// Companions count epochs of their own, on the board.
+static COMPANIONS_KEPT: AtomicU64 = AtomicU64::new(0);
 /// The latest epoch in which this process has raised each fence that a checkpoint ends.
 static RAISED: [AtomicU64; KINDS] = [const { AtomicU64::new(0) }; KINDS];
 const KINDS: usize = regrow_shm::FENCE_KINDS;
@@ -39,6 +41,8 @@ pub enum Fence {
     Datagram,
     /// A process of the script has gone on from the wait in which it was captured.
     Trap,
+    /// A process beside the rank has changed something since it was captured.
+    Companion,
     /// The script has changed a file before the program's first checkpoint.
     Start,
     /// The script has changed a file after the program.
@@ -52,7 +56,8 @@ const _: () =
 
 impl Fence {
     /// Those that every restart looks for. The others concern only one that gets as far as what they stand for.
-    pub const AT_RESTART: [Fence; 4] = [Fence::Handler, Fence::Signal, Fence::Datagram, Fence::Trap];
+    pub const AT_RESTART: [Fence; 5] =
+        [Fence::Handler, Fence::Signal, Fence::Datagram, Fence::Trap, Fence::Companion];
 
     /// The others are raised by processes that know no epoch.
     fn ends_with_checkpoint(self) -> bool {
@@ -61,12 +66,17 @@ impl Fence {
 
     /// What a successor's checkpoint holds of the epochs in this fence's file.
     fn first_unheld(self) -> u64 {
-        if self == Fence::Trap { &SCRIPT_KEPT } else { &EPOCH }.load(SeqCst)
+        match self {
+            Fence::Trap => &SCRIPT_KEPT,
+            Fence::Companion => &COMPANIONS_KEPT,
+            _ => &EPOCH,
+        }
+        .load(SeqCst)
     }
 
     /// Each incarnation has its own, so that one which has been replaced cannot lower its successor's.
     fn name(self, rank: u32, incarnation: u32) -> Vec<u8> {
-        let kinds = ["handler", "signal", "datagram", "trap", "start", "last-lines", "command"];
+        let kinds = ["handler", "signal", "datagram", "trap", "companion", "start", "last-lines", "command"];
         format!("fences/{}-{rank}.{incarnation}", kinds[self as usize]).into()
     }
 }
@@ -84,9 +94,14 @@ fn in_job_directory<T>(board: &Board<BorrowedFd>, action: impl Fn(&Log) -> Resul
 ///
 /// Wait for the lease after this and not before, so that a successor sees the fence of every change that was made.
 pub fn raise(fence: Fence, words: &str) {
-    let Some(board) = board().filter(|_| fence == Fence::Trap || !is_raised(fence)) else { return };
+    let Some(board) =
+        board().filter(|_| matches!(fence, Fence::Trap | Fence::Companion) || !is_raised(fence))
+    else {
+        return;
+    };
     let epoch = match fence {
         Fence::Trap => now(),
+        Fence::Companion => board.companions_epoch().into(),
         _ if fence.ends_with_checkpoint() => EPOCH.load(SeqCst),
         _ => u64::MAX,
     };
@@ -174,6 +189,13 @@ fn now() -> u64 {
 pub fn begin_keeping_script() {
     board().inspect(|board| board.set_fence(Fence::Trap as usize, false));
     SCRIPT_KEPT.store(now(), SeqCst);
+}
+
+/// The rank has collected its companions, or restored them.
+pub fn begin_epoch_of_companions(epoch: u32) {
+    board().inspect(|board| board.set_fence(Fence::Companion as usize, false));
+    board().inspect(|board| board.set_companions_epoch(epoch));
+    COMPANIONS_KEPT.store(epoch.into(), SeqCst);
 }
 
 /// Call before a capture. Gives whether a handler had raised its fence in the epoch that this ends.

@@ -119,6 +119,7 @@ pub struct Outside {
     script: script::Script,
     /// Why the latest capture left out a process of the script that does not wait for the rank.
     detached: Option<String>,
+    companions: script::companions::Companions,
     background: background::Background,
     undo_recorder: Option<regrow_undo::UndoRecorder>,
     alarm: Option<lease::Alarm>,
@@ -149,6 +150,7 @@ impl Outside {
             children: children::Children::default(),
             script: script::Script::None,
             detached: None,
+            companions: Default::default(),
             background: Default::default(),
             undo_recorder: None,
             alarm: None,
@@ -188,7 +190,7 @@ impl Outside {
 
     /// The descriptors that a checkpoint must not open again, because replay decides what they name.
     pub fn placeholders(&self) -> Vec<RawFd> {
-        self.files.placeholders()
+        self.files.placeholders().into_iter().chain(self.companions.placeholders()).collect()
     }
 
     /// The memory that a checkpoint must copy, because the files that are mapped there may be gone by the restore.
@@ -212,9 +214,9 @@ impl Outside {
             script::Script::Kept(Err(reason)) => {
                 Some(format!("was started by a script that cannot be brought back: {reason}"))
             }
-            _ => (code::flaw().or_else(files::handlers::flaw))
+            _ => (self.companions.flaw().or_else(code::flaw).or_else(files::handlers::flaw))
                 .or_else(|| self.files.flaw())
-                .or_else(|| self.script.flaw()),
+                .or_else(|| self.script.flaw(&self.companions)),
         }
     }
 
@@ -297,6 +299,8 @@ impl Session<'_> {
             self.detach_files();
             self.join_leg();
             self.replay_early_mappings();
+        } else {
+            self.outside.companions.release();
         }
     }
 }

@@ -308,7 +308,9 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
     let result = result.or_else(|| identity::translate_thread(call));
     let mut result = result.or_else(|| code::before_kernel(call));
     if result.is_none() && (threads::is_open() || script::is_watched()) {
-        result = time::wait_through_checkpoints(call).or_else(|| time::transfer_through_checkpoints(call));
+        result = script::companions::rest_in(call)
+            .or_else(|| time::wait_through_checkpoints(call))
+            .or_else(|| time::transfer_through_checkpoints(call));
     }
     if let Some(place) = kind.place(call)
         && files::flags_of(call, place).is_some()

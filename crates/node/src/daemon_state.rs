@@ -405,7 +405,7 @@ impl RankProcesses for DaemonIo<'_> {
     }
 
     fn isolate(&mut self, rank: Rank) -> bool {
-        let is_isolated = self.rank_process(rank).is_some_and(|rank_process| rank_process.link.isolate());
+        let is_isolated = self.rank_process(rank).is_some_and(|rank_process| rank_process.isolate());
         if is_isolated {
             tracing::debug!("archive: rank {rank} is isolated until it captures");
         }

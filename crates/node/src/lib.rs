@@ -24,6 +24,7 @@ mod clients;
 mod clock;
 #[expect(clippy::disallowed_methods, reason = "none of it runs on the event loop")]
 mod code;
+mod companions;
 mod console;
 mod cores;
 mod counters;
@@ -92,6 +93,7 @@ mod watchdog;
 
 pub use binding::Topology;
 pub use code::{check_build, clear_store_after_daemon, keep_build, other_command, start as start_rank};
+pub use companions::keep;
 pub use life::run;
 pub use linkage::{Linkage, inspect};
 pub use process::restore;

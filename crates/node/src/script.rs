@@ -5,59 +5,92 @@
 //! Each OPEN is a descriptor that takes the place of some of theirs, as `FILE:PLACE FD PLACE FD ...`. A PLACE counts
 //! images, and the FD of a working directory is `AT_FDCWD`.
 
-use regrow_shm::{Board, fd};
+use regrow_shm::{Board, Life, fd};
 use rustix::process::{Pid, Signal, WaitOptions};
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 
-/// The file, and who had it at which descriptor.
-fn parse_open(word: &[u8]) -> Option<(OwnedFd, Vec<[i32; 2]>)> {
+/// A file, and who had it at which descriptor.
+type Open = (OwnedFd, Vec<[i32; 2]>);
+
+fn parse_open(word: &[u8]) -> Option<Open> {
     let (file, holders) = str::from_utf8(word).ok()?.split_once(':')?;
     let holders: Vec<i32> = holders.split_whitespace().map(|it| it.parse().ok()).collect::<Option<_>>()?;
     // SAFETY: the rank left the file there, and nothing else owns it.
     Some((unsafe { OwnedFd::from_raw_fd(file.parse().ok()?) }, holders.as_chunks().0.to_vec()))
 }
 
+pub struct Arguments {
+    pub images: Vec<File>,
+    ids: Vec<Vec<u8>>,
+    pub open: Vec<Open>,
+}
+
+impl Arguments {
+    /// Call once. It also prepares this process to restore those images, and to wait for them.
+    pub fn take() -> Option<Arguments> {
+        let words = std::env::args_os().skip(2).map(OsStringExt::into_vec);
+        let (open, images): (Vec<_>, Vec<_>) = words.partition(|word| word.contains(&b':'));
+        let (ids, images): (Vec<_>, Vec<_>) = images.into_iter().partition(|word| word.contains(&b'/'));
+        let images: Vec<RawFd> =
+            images.iter().map(|word| str::from_utf8(word).ok()?.parse().ok()).collect::<Option<_>>()?;
+        Board::inherited()?;
+        let open = open.iter().map(|word| parse_open(word)).collect::<Option<_>>()?;
+        // SAFETY: the rank left the images there, and nothing else owns them.
+        let images = Vec::from_iter(images.into_iter().map(|image| unsafe { File::from_raw_fd(image) }));
+        regrow_snapshot::make_room_for(&images);
+        for (output, stream) in fd::OUTPUTS.into_iter().zip([1, 2]) {
+            // SAFETY: this replaces what the rank printed to, which nothing here owns.
+            unsafe { libc::dup2(output, stream) };
+        }
+        // SAFETY: no handler is set. The program may have ignored the signal.
+        unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+        Some(Arguments { images, ids, open })
+    }
+}
+
+/// Restores the image in a child, which calls `prepare` first.
+pub fn start(
+    board: &Board<impl AsFd>,
+    image: File,
+    place: i32,
+    open: &[Open],
+    prepare: impl Fn(),
+) -> Option<Pid> {
+    let given = Vec::from_iter(open.iter().flat_map(|(file, holders)| {
+        holders.iter().filter(|holder| holder[0] == place).map(|holder| (holder[1], file.as_raw_fd()))
+    }));
+    // SAFETY: this process has one thread.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        prepare();
+        let error = regrow_snapshot::restore_sharing(image, 0, &crate::code::locate, &given);
+        board.complain(&format!("the script that started it cannot be brought back: {error}"));
+        std::process::exit(regrow_snapshot::RESTORE_FAILED);
+    }
+    Pid::from_raw(child.max(0))
+}
+
 pub fn finish() -> ! {
-    let words = std::env::args_os().skip(2).map(OsStringExt::into_vec);
-    let (open, images): (Vec<_>, Vec<_>) = words.partition(|word| word.contains(&b':'));
-    let (ids, images): (Vec<_>, Vec<_>) = images.into_iter().partition(|word| word.contains(&b'/'));
-    let images: Option<Vec<RawFd>> =
-        images.iter().map(|word| str::from_utf8(word).ok()?.parse().ok()).collect();
-    let open: Option<Vec<_>> = open.iter().map(|word| parse_open(word)).collect();
-    let (Some(images), Some(mut open), Some(board)) = (images, open, Board::inherited()) else {
+    let (Some(Arguments { images, ids, mut open }), Some(board)) = (Arguments::take(), Board::inherited())
+    else {
         eprintln!("regrow: only a rank finishes its script");
         std::process::exit(2);
     };
-    // SAFETY: the rank left the images there, and nothing else owns them.
-    let images = Vec::from_iter(images.into_iter().map(|image| unsafe { File::from_raw_fd(image) }));
-    regrow_snapshot::make_room_for(&images);
-    for (output, stream) in fd::OUTPUTS.into_iter().zip([1, 2]) {
-        // SAFETY: this replaces what the rank printed to, which nothing here owns.
-        unsafe { libc::dup2(output, stream) };
-    }
     take_back_input(&board);
     for (image, place) in images.into_iter().zip(0..) {
-        let given = Vec::from_iter(open.iter().flat_map(|(file, holders)| {
-            holders.iter().filter(|holder| holder[0] == place).map(|holder| (holder[1], file.as_raw_fd()))
-        }));
-        // SAFETY: this process has one thread.
-        let child = unsafe { libc::fork() };
-        if child == 0 {
-            let error = regrow_snapshot::restore_sharing(image, 0, &crate::code::locate, &given);
-            board.complain(&format!("the script that started it cannot be brought back: {error}"));
-            std::process::exit(regrow_snapshot::RESTORE_FAILED);
-        }
+        let child = start(&board, image, place, &open, || ());
         // A description that stayed open here would keep its locks after the script had closed it.
         open.retain(|(_, holders)| holders.iter().any(|holder| holder[0] > place));
-        let child = Pid::from_raw(child.max(0));
         match child.map(|child| rustix::process::waitpid(Some(child), WaitOptions::empty())) {
             Some(Ok(Some((_, status)))) if board.complaint().is_none() => {
                 board.set_child_status(status.as_raw())
             }
             _ => crash(),
         }
+        let life = child.map(|child| Life::Running(child.as_raw_pid() as u32));
+        board.members().position(|it| Some(it.life) == life).inspect(|&it| board.set_life(it, Life::Gone));
         ids.get(place as usize).into_iter().for_each(|id| forget_id(&board, id));
     }
     let status = board.child_status();

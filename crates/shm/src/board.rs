@@ -3,6 +3,10 @@
 //! A script is any number of processes, most of them short-lived. So they read and write it without
 //! mapping it, a word at a time.
 
+mod companions;
+
+pub use companions::{Life, MOST_MEMBERS, Member};
+
 use crate::{FirstIds, Home, fd};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
@@ -36,6 +40,7 @@ struct Layout {
     has_lock_gaps: u32,
     has_rank_left: u32,
     wants_lease: u32,
+    captured_epoch: u32,
     abort: u64,
     lease: u64,
     has_late_input: u32,
@@ -88,6 +93,7 @@ struct Layout {
     /// Each of these two is a length, and then so many bytes.
     first_ids: [u8; LONGEST_ENCODED],
     home: [u8; LONGEST_ENCODED],
+    companions: companions::Part,
     cpu_limit: u32,
 }
 
@@ -104,7 +110,7 @@ pub const WRITES_MADE_AT: u64 = at!(writes_made);
 pub const MOST_FORMER_IDS: u64 = 16;
 pub const FENCE_KINDS: usize = 16;
 /// So many of those, from the first, are ended by a checkpoint that begins after them.
-pub const PASSING_FENCE_KINDS: usize = 4;
+pub const PASSING_FENCE_KINDS: usize = 5;
 /// Those before the first table.
 const GLANCED_WORDS: usize = at!(systems) as usize / 4;
 const FAMILIES: u64 = 1024;
@@ -128,6 +134,8 @@ pub struct Board<F>(pub F);
 pub struct Glance {
     pub wants_lease: bool,
     pub has_passing_fence: bool,
+    /// See [`Board::set_captured_epoch`].
+    pub captured_epoch: u32,
     /// The number of the latest fence that the script has asked its daemon to save as a receipt, or zero.
     pub wanted_fence: u32,
     pub is_own_disk_in_use: bool,
@@ -203,6 +211,7 @@ impl<F: AsFd> Board<F> {
         Glance {
             wants_lease: word(at!(wants_lease)) != 0,
             has_passing_fence: word(at!(has_passing_fence)) != 0,
+            captured_epoch: word(at!(captured_epoch)),
             wanted_fence: word(at!(wanted_fence)),
             is_own_disk_in_use: word(at!(is_own_disk_in_use)) != 0,
             is_terminated: word(at!(is_terminated)) != 0,

@@ -42,8 +42,8 @@ mod user_signals;
 mod wake_socket;
 
 pub use board::{
-    Board, CODE_SERVER_AT, FENCE_KINDS, Glance, MOST_FORMER_IDS, PASSING_FENCE_KINDS, WRITES_MADE_AT, Want,
-    host_of, start_of,
+    Board, CODE_SERVER_AT, FENCE_KINDS, Glance, Life, MOST_FORMER_IDS, MOST_MEMBERS, Member,
+    PASSING_FENCE_KINDS, WRITES_MADE_AT, Want, host_of, start_of,
 };
 pub use carrying::marks::create as create_marks;
 pub use carrying::reader::RingReader;

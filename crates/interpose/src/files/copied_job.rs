@@ -20,13 +20,21 @@ impl Outside {
         let open = table.descriptors().chain(working_directory).map(|fd| &table[fd]);
         let open = open
             .filter(|it| !it.is_lost && !it.is_copy && it.attributes.is_none() && it.state != State::Scratch);
-        let of_script = self.script.needed_files().filter(|it| Name::in_path(&it.at.path).is_none());
+        let of_script = self
+            .script
+            .needed_files()
+            .chain(self.companions.files())
+            .filter(|it| Name::in_path(&it.at.path).is_none());
         let (mut seen, locked) = (BTreeSet::new(), table.select(|file| !file.locks.locks.is_empty()));
         let attached = table.select(|file| file.state == State::Attached && file.captured_version.is_some());
         let mapped = mappings.values().filter(|it| !it.is_replayed).map(|it| it.file.at.id);
         let attached =
             BTreeSet::from_iter(attached.into_iter().map(|fd| table[fd].found.at.id).chain(mapped));
-        let writable = table.descriptors().map(|fd| &table[fd].found).chain(self.script.needed_files());
+        let writable = table
+            .descriptors()
+            .map(|fd| &table[fd].found)
+            .chain(self.script.needed_files())
+            .chain(self.companions.files());
         let writable =
             BTreeSet::from_iter(writable.filter(|it| it.flags & libc::O_ACCMODE != 0).map(|it| it.at.id));
         // Of those that have one file, the first knows best where it is.
@@ -65,7 +73,10 @@ impl Session<'_> {
         files.table.files().for_each(|file| apply(&mut file.found.at));
         let mapped = files.mappings.values_mut().map(|it| &mut it.file);
         let locked = files.script_files.iter_mut().map(|it| &mut it.found);
-        for found in mapped.chain(locked).chain(script.named().iter_mut().map(|it| &mut it.found)) {
+        let beside = self.outside.companions.files_mut();
+        for found in
+            mapped.chain(locked).chain(beside).chain(script.named().iter_mut().map(|it| &mut it.found))
+        {
             renew_host(&mut found.at);
             apply(&mut found.at);
         }

@@ -40,6 +40,28 @@ pub fn parent(pid: u32) -> Option<u32> {
     numbers(read(pid, "stat").rsplit(|&byte| byte == b')').next()?).next().filter(|&parent| parent != 0)
 }
 
+pub fn group(pid: u32) -> Option<u32> {
+    let group = rustix::process::getpgid(Some(rustix::process::Pid::from_raw(pid as i32)?));
+    group.ok().map(|it| it.as_raw_pid() as u32)
+}
+
+/// Whether any of its threads has yet to begin to exit.
+pub fn is_alive(pid: u32) -> bool {
+    let threads = || rustix::fs::open(format!("/proc/{pid}/task"), OFlags::CLOEXEC, Mode::empty());
+    let has_memory = |it: rustix::fs::DirEntry| {
+        numbers(it.file_name().to_bytes()).any(|thread| !link(pid, &format!("task/{thread}/exe")).is_empty())
+    };
+    !link(pid, "exe").is_empty()
+        || threads().and_then(rustix::fs::Dir::new).into_iter().flatten().flatten().any(has_memory)
+}
+
+/// What a wait for it will say, if it has ended.
+pub fn status_of_zombie(pid: u32) -> Option<i32> {
+    let stat = read(pid, "stat");
+    let fields = stat.rsplit(|&byte| byte == b')').next().filter(|it| it.starts_with(b" Z"))?;
+    numbers(fields.split(|&byte| byte == b' ').nth(50)?).next().map(|status| status as i32)
+}
+
 pub fn children(pid: u32) -> Vec<u32> {
     numbers(&read(pid, &format!("task/{pid}/children"))).collect()
 }
@@ -56,7 +78,6 @@ pub fn ancestors(pid: u32) -> Vec<u32> {
 pub fn beside(with_children: bool) -> Vec<u32> {
     let rank = crate::threads::real_pid() as u32;
     let line = |pid| Vec::from_iter(std::iter::successors(Some(pid), |&pid| parent(pid)));
-    let group = |pid: u32| rustix::process::getpgid(Some(rustix::process::Pid::from_raw(pid as i32)?)).ok();
     let board_of = |pid| {
         let names = [regrow_shm::fd::BOARD, regrow_shm::fd::LENT_BOARD].map(|fd| format!("fd/{fd}"));
         let name = names.iter().find(|name| link(pid, name).starts_with(b"/memfd:regrow-board"))?;
@@ -66,7 +87,8 @@ pub fn beside(with_children: bool) -> Vec<u32> {
     let groups = [group(rank), board().first_process().and_then(group)];
     let all = rustix::fs::open(c"/proc", OFlags::CLOEXEC, Mode::empty()).and_then(rustix::fs::Dir::new);
     let pids = all.into_iter().flatten().flatten().filter_map(|it| numbers(it.file_name().to_bytes()).next());
-    pids.filter(|pid| !above.contains(pid))
+    let keeper = board().keeper();
+    pids.filter(|&pid| !above.contains(&pid) && Some(pid) != keeper)
         .filter(|&pid| {
             group(pid).is_some_and(|it| groups.contains(&Some(it)))
                 || board_of(pid).is_some_and(|it| Some(it) == own_board)

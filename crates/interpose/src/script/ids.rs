@@ -60,18 +60,14 @@ fn is_strangers(board: &Board<BorrowedFd>, pid: u32, is_signal: bool) -> bool {
     let is_its_child = || super::family::parent(pid).is_some_and(|parent| board.is_former_id(parent));
     let has_board = |fd| super::family::link(pid, &format!("fd/{fd}")).starts_with(b"/memfd:regrow-board");
     let is_unheld = || board.is_failed_id(pid) && !has_board(fd::BOARD) && !has_board(fd::LENT_BOARD);
+    let is_member = || board.members().any(|it| it.life == regrow_shm::Life::Running(pid));
     (board.is_former_id(pid) || is_unheld() || is_signal && board.has_former_ids() && is_its_child())
         && !line.any(|pid| Some(pid) == board.first_process())
+        && !is_member()
 }
 
 fn is_noted(board: &Board<BorrowedFd>, pid: u32) -> bool {
     patiently(|_| Log::of_rank(board).read(&name(pid), 0)) != Ok(None)
-}
-
-fn is_zombie(pid: u32) -> bool {
-    // The state follows the name, which is in brackets and may contain anything.
-    let status = super::family::read(pid, "stat");
-    status.rsplit(|&byte| byte == b')').next().is_some_and(|it| it.starts_with(b" Z"))
 }
 
 /// Whether a script that has not finished has an id that `is_meant`, and no process here that a watcher would find.
@@ -127,7 +123,7 @@ pub fn check(board: &Board<BorrowedFd>, call: Syscall, place: Option<Place>) -> 
             super::halt_by(board, &format!("its script cannot use the job directory: {errno}"));
         }
     }
-    if (is_gone || is_zombie(pid)) && is_noted(board, pid) {
+    if (is_gone || super::family::status_of_zombie(pid).is_some()) && is_noted(board, pid) {
         if call.number == SYS_kill && call.int(1) == 0 {
             return Some(0);
         }

@@ -15,6 +15,8 @@ const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000 };
 const PATIENCE: Duration = Duration::from_secs(10);
 
 static HAS_THREADS: AtomicBool = AtomicBool::new(false);
+/// Whether this program has started a process before `MPI_Init`.
+static HAS_FORKED: AtomicBool = AtomicBool::new(false);
 /// The process that is beginning to record. A copy of it has another id.
 static JOINING: AtomicI32 = AtomicI32::new(0);
 static PASSES: AtomicU32 = AtomicU32::new(0);
@@ -31,8 +33,21 @@ impl Drop for Pass {
     }
 }
 
+pub fn has_threads() -> bool {
+    HAS_THREADS.load(SeqCst)
+}
+
+pub fn has_forked() -> bool {
+    HAS_FORKED.load(SeqCst)
+}
+
 /// Comes before each call.
 pub fn admit(call: Syscall) -> Option<Pass> {
+    let is_start =
+        [libc::SYS_clone, libc::SYS_clone3, libc::SYS_fork, libc::SYS_vfork].contains(&call.number);
+    if is_start && super::is_watched() && !crate::children::starts_thread(call) {
+        HAS_FORKED.store(true, SeqCst);
+    }
     if threads::is_open() || !super::is_watched() {
         return None;
     } else if crate::children::starts_thread(call) {

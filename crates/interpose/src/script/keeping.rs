@@ -2,16 +2,18 @@
 //! memory and so in its checkpoints. A restored rank has no ancestors. As it exits, it hands the images to
 //! `regrow __finish`, which restores each in turn.
 
-use super::sharing::{Named, argument};
-use super::waiting::{CROWDED, IMAGE, OUTDATED, REFUSAL};
+use super::companions::Companions;
+use super::image::{self, REFUSAL};
+use super::sharing::{Command, Named, argument, outlets, pipe_at};
+use super::waiting::{CROWDED, IMAGE, OUTDATED, digest};
 use super::{board, family, nameless};
 use crate::Session;
 use crate::fence::{self, Fence};
 use crate::files::Found;
 use crate::session::Question;
-use crate::syscall::{Syscall, borrow};
+use crate::syscall::borrow;
 use regrow_shm::fd;
-use rustix::fs::{MemfdFlags, OFlags};
+use rustix::fs::OFlags;
 use rustix::io::FdFlags;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,6 +25,7 @@ const PATIENCE: (u32, Duration) = (1000, Duration::from_millis(10));
 const FOR_WRITERS: u32 = 200;
 /// The most that the kernel lets a pipe hold by default.
 const PIPE_CAPACITY: usize = 1 << 20;
+const LOST_PIPE: &str = "it has a pipe to another process";
 const MOVED_ON: &str = "has a script that has acted on a signal or beside the program";
 
 /// Whether the rank has a script that is to go on after it, and whether that has to be restored first. An exit that
@@ -88,6 +91,10 @@ pub struct Images {
     named: Vec<Named>,
     /// The descriptors that get a stand-in (`nameless`), each after its process's place.
     lost: Vec<(usize, RawFd)>,
+    /// Likewise, those of pipes that they write to. Only companions can be at the other ends again.
+    outlets: Vec<(usize, RawFd)>,
+    /// A digest of the children that each had.
+    children: Vec<String>,
     /// A file of theirs that a capture has found to be gone.
     gone: Option<String>,
     /// One of them has gone on since, and the latest capture did not find it back in its wait.
@@ -117,44 +124,51 @@ impl Script {
         matches!(self, Script::Kept(Ok(images)) if images.is_outdated).then(|| MOVED_ON.into())
     }
 
+    fn has_lost_pipe(&self, companions: &Companions) -> bool {
+        let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return false };
+        images.outlets.iter().any(|it| !companions.has_pipe_of(it))
+    }
+
     /// It continues a sentence that starts with the rank's name.
-    pub fn flaw(&self) -> Option<String> {
+    pub fn flaw(&self, companions: &Companions) -> Option<String> {
         let (Script::Kept(Ok(images)) | Script::Lost(images)) = self else { return None };
+        if self.has_lost_pipe(companions) {
+            return Some(format!("was started by a script that cannot be brought back: {LOST_PIPE}"));
+        }
         let name = images.gone.as_ref()?;
         Some(format!("was started by a script that has {name} open, which has been deleted or replaced"))
     }
 }
 
-fn has_left(pid: u32, kind: &str) -> bool {
-    family::link(pid, &format!("fd/{}", fd::IMAGE)).starts_with(format!("/memfd:{kind}").as_bytes())
+/// The digest of its children, if it has left an image of this kind since they last changed.
+fn has_left(pid: u32, kind: &str) -> Option<String> {
+    image::published(pid, kind).filter(|it| *it == digest(&family::children(pid)))
 }
 
-/// The other children that the process had as it was captured are added to `siblings`.
-fn image_of(pid: u32, siblings: &mut Vec<u32>) -> Result<Vec<u8>, String> {
-    let path = format!("fd/{}", fd::IMAGE);
+/// Comes with that digest. The other children are added to `siblings`, and are given `grace` attempts to end.
+fn image_of(pid: u32, siblings: &mut Vec<u32>, grace: u32) -> Result<(Vec<u8>, String), String> {
     let mut reason = "it does not simply wait for the rank".into();
     for attempt in 0..PATIENCE.0 {
-        let is = |kind| has_left(pid, kind);
         // It may be withdrawn at any moment.
-        let image = || Some(family::read(pid, &path)).filter(|image| !image.is_empty());
-        if is(IMAGE)
-            && let Some(image) = image()
-        {
+        let image = |kind| {
+            let (digest, image) = (has_left(pid, kind)?, image::read(pid));
+            (!image.is_empty() && has_left(pid, kind)? == digest).then_some((image, digest))
+        };
+        if let Some(image) = image(IMAGE) {
             return Ok(image);
         }
         // A child that has just ended may be all that is in the way.
         let is_final = || {
             family::children(pid).into_iter().filter(|&it| !family::link(it, "exe").is_empty()).count() > 1
         };
-        if is(CROWDED)
-            && attempt >= FOR_WRITERS
+        if attempt >= grace
             && is_final()
-            && let Some(image) = image()
+            && let Some(image) = image(CROWDED)
         {
             siblings.extend(family::children(pid));
             return Ok(image);
-        } else if is(REFUSAL) {
-            reason = String::from_utf8_lossy(&family::read(pid, &path)).into_owned();
+        } else if image::published(pid, REFUSAL).is_some() {
+            reason = String::from_utf8_lossy(&image::read(pid)).into_owned();
             if attempt >= FOR_WRITERS && is_final() {
                 break;
             }
@@ -168,10 +182,15 @@ impl Session<'_> {
     /// Timing decides when a checkpoint is taken, so this must make no receipt.
     pub(crate) fn keep_script(&mut self) {
         if matches!(self.outside.script, Script::Running) {
+            self.note_line();
             self.keep_ancestors();
         }
         if matches!(self.outside.script, Script::Kept(Ok(_))) && fence::is_raised(Fence::Trap) {
             self.keep_ancestors_again();
+        }
+        self.look_for_detached();
+        if !matches!(self.outside.script, Script::Kept(Err(_))) {
+            self.keep_companions();
         }
         if let Script::Kept(Ok(images)) = &mut self.outside.script {
             images.named.iter_mut().for_each(Named::keep_if_deleted);
@@ -179,6 +198,9 @@ impl Session<'_> {
         if let Script::Kept(Ok(images)) | Script::Lost(images) = &mut self.outside.script {
             images.gone = images.named.iter_mut().find_map(Named::look_for_loss);
         }
+    }
+
+    fn look_for_detached(&mut self) {
         let had_detached = self.outside.detached.is_some();
         let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
         if is_hopeless || !had_detached && !board().awaits_checkpoint() {
@@ -195,7 +217,12 @@ impl Session<'_> {
     /// One has gone on from its wait. This capture does not wait for it to come back, since it may never do so.
     fn keep_ancestors_again(&mut self) {
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
-        if ancestors.iter().all(|&pid| has_left(pid, IMAGE)) && self.forget_script_files() {
+        let Script::Kept(Ok(Images { children, .. })) = &self.outside.script else { return };
+        // A shell that waits for a command of its trap has another child than before.
+        let is_back = |(&pid, before)| {
+            has_left(pid, IMAGE).is_some() || has_left(pid, CROWDED).as_ref() == Some(before)
+        };
+        if ancestors.iter().zip(children).all(is_back) && self.forget_script_files() {
             self.keep_ancestors();
         } else if let Script::Kept(Ok(images)) = &mut self.outside.script {
             images.is_outdated = true;
@@ -207,30 +234,53 @@ impl Session<'_> {
         }
     }
 
+    /// Says whether the images expect just the children that there are now.
+    pub(super) fn refresh_ancestors(&mut self) -> bool {
+        let ancestors = family::ancestors(crate::threads::real_pid() as u32);
+        let is_current = |script: &Script| match script {
+            Script::Kept(Ok(images)) => {
+                images.children == Vec::from_iter(ancestors.iter().map(|&pid| digest(&family::children(pid))))
+            }
+            _ => true,
+        };
+        let is_waiting = |&pid: &u32| has_left(pid, IMAGE).or_else(|| has_left(pid, CROWDED)).is_some();
+        if !is_current(&self.outside.script)
+            && ancestors.iter().all(is_waiting)
+            && !fence::is_raised(Fence::Trap)
+            && self.forget_script_files()
+        {
+            self.keep_ancestors();
+        }
+        is_current(&self.outside.script)
+    }
+
     fn keep_ancestors(&mut self) {
         fence::begin_keeping_script();
         let ancestors = family::ancestors(crate::threads::real_pid() as u32);
         // What the program has yet to read of `cat input | ./model` can be kept once it is all in the pipe.
+        let mut grace = 0;
         for fd in self.inherited_descriptors() {
             if rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|flags| !flags.contains(OFlags::WRONLY)) {
                 let _ = rustix::pipe::fcntl_setpipe_size(borrow(fd), PIPE_CAPACITY);
+                grace = pipe_at((crate::threads::real_pid() as u32, fd)).map_or(grace, |_| FOR_WRITERS);
             }
         }
         let mut siblings = Vec::new();
-        let images = match ancestors.is_empty() {
+        let images: Result<(Vec<_>, Vec<_>), String> = match ancestors.is_empty() {
             true => Err("it has left the rank running in the background".into()),
-            false => ancestors.iter().map(|&pid| image_of(pid, &mut siblings)).collect(),
+            false => ancestors.iter().map(|&pid| image_of(pid, &mut siblings, grace)).collect(),
         };
         siblings.retain(|&pid| !ancestors.contains(&pid) && pid != crate::threads::real_pid() as u32);
-        if !siblings.is_empty() {
-            self.note_background_of_script(&siblings);
-        }
-        let images = images.and_then(|processes| {
+        self.note_background_of_script(&siblings);
+        let outlets = |(place, &pid)| outlets(pid).into_iter().map(move |fd| (place, fd));
+        let images = images.and_then(|(processes, children)| {
             Ok(Images {
                 processes,
                 ids: self.note_ids(&ancestors),
                 named: self.find_named(&ancestors)?,
                 lost: nameless::find_shared(&ancestors),
+                outlets: ancestors.iter().enumerate().flat_map(outlets).collect(),
+                children,
                 gone: None,
                 is_outdated: false,
             })
@@ -255,7 +305,12 @@ impl Session<'_> {
     /// This process has just been restored.
     pub fn lose_script(&mut self) {
         super::fences::require_none();
-        self.go_on_without_background();
+        if self.outside.script.has_lost_pipe(&self.outside.companions) {
+            self.outside.script = Script::Kept(Err(LOST_PIPE.into()));
+        }
+        let is_hopeless = matches!(self.outside.script, Script::Kept(Err(_)));
+        let has_companions = !is_hopeless && self.revive_companions();
+        self.go_on_without_background(has_companions);
         let script = std::mem::take(&mut self.outside.script);
         self.outside.script = match self.outside.detached.take().map_or(script, |it| Script::Kept(Err(it))) {
             Script::Kept(Ok(images)) => Script::Lost(images),
@@ -265,6 +320,8 @@ impl Session<'_> {
             )),
             other => other,
         };
+        // The next capture must look for them.
+        self.outside.detached = has_companions.then(String::new);
         if let Script::Lost(images) = &mut self.outside.script
             && std::mem::take(&mut images.is_outdated)
         {
@@ -332,7 +389,7 @@ impl Session<'_> {
             let mut opened = Vec::from_iter(images.named.iter().map(|it| self.open_named(it)));
             self.return_locks_to_script(Some(&mut opened));
             board().set_child_status(libc::W_EXITCODE(code & 0xff, 0));
-            let Err(errno) = finish(&images, opened);
+            let Err(errno) = finish(&images, opened, self.outside.companions.spares());
             self.recorder.halt(format!("the script that started it cannot be brought back: {errno}"));
         }
         self.return_to_script();
@@ -359,15 +416,25 @@ impl Session<'_> {
     }
 }
 
-/// `opened` has a file for each of the named ones that has been found.
-fn finish(images: &Images, opened: Vec<Option<OwnedFd>>) -> rustix::io::Result<std::convert::Infallible> {
-    let mut words = vec![board().regrow(), b"__finish".to_vec()];
-    for image in &images.processes {
-        let (file, mut rest) = (rustix::fs::memfd_create("script", MemfdFlags::empty())?, &image[..]);
-        while !rest.is_empty() {
-            rest = &rest[rustix::io::write(&file, rest)?..];
+/// `opened` has a file for each of the named ones that has been found. The `spares` take precedence.
+fn finish(
+    images: &Images,
+    opened: Vec<Option<OwnedFd>>,
+    spares: &[(RawFd, Vec<(usize, RawFd)>)],
+) -> rustix::io::Result<std::convert::Infallible> {
+    // A filter must see the end of its input.
+    for fd in crate::files::open_descriptors()? {
+        if fd > 2 && pipe_at((crate::threads::real_pid() as u32, fd)).is_some() {
+            rustix::io::fcntl_setfd(borrow(fd), FdFlags::CLOEXEC)?;
         }
-        words.push(file.into_raw_fd().to_string().into_bytes());
+    }
+    let mut words = vec![b"__finish".to_vec()];
+    for image in &images.processes {
+        words.push(image::as_file(image)?.into_raw_fd().to_string().into_bytes());
+    }
+    for (spare, holders) in spares {
+        rustix::io::fcntl_setfd(borrow(*spare), FdFlags::empty())?;
+        words.push(argument(*spare, holders));
     }
     words.extend(images.ids.iter().cloned());
     let holders = images.named.iter().map(|it| &it.holders);
@@ -381,10 +448,5 @@ fn finish(images: &Images, opened: Vec<Option<OwnedFd>>) -> rustix::io::Result<s
     for fd in fd::OUTPUTS.into_iter().chain([fd::BOARD, fd::CODE]) {
         rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty())?;
     }
-    words.iter_mut().for_each(|word| word.push(0));
-    let arguments: Vec<usize> = words.iter().map(|word| word.as_ptr() as usize).chain([0]).collect();
-    let (list, empty) = (arguments.as_ptr() as usize, &raw const arguments[words.len()] as usize);
-    let failed =
-        Syscall { number: libc::SYS_execve, args: [arguments[0], list, empty, 0, 0, 0] }.execute_for_regrow();
-    Err(rustix::io::Errno::from_raw_os_error(-failed as i32))
+    Err(Command::new(words).exec())
 }

@@ -6,17 +6,20 @@
 //! | A failure | What becomes of the script |
 //! |---|---|
 //! | before that checkpoint | it starts afresh, unless it has raised a fence (`fences`) |
-//! | while the program runs | the processes that wait for the rank come back with it (`waiting`, `keeping`) |
+//! | while the program runs | the processes that wait for the rank come back with it (`waiting`, `keeping`), and so do those beside it (`companions`) |
 //! | after the program | its last lines run again, unless they have raised a fence |
 
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod changes;
+pub mod companions;
 mod family;
 mod fences;
 pub mod ids;
+mod image;
 pub mod joining;
 mod keeping;
+pub mod members;
 mod nameless;
 mod sharing;
 mod tee;
@@ -49,6 +52,7 @@ static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 
 /// Watches this process, except while it is the rank.
 pub fn watch() {
+    members::watch();
     if Board::inherited().is_some() {
         IS_WATCHED.store(true, Relaxed);
         fences::require_none();
@@ -94,6 +98,7 @@ pub fn route(call: Syscall, place: Option<Place>) -> Option<Returned> {
         SYS_rt_sigsuspend => Some(waiting::suspend(call)),
         _ => {
             waiting::forestall(call, place);
+            companions::before_call(call, place);
             fences::before_call(call, place);
             if call.number == SYS_kill && call.int(1) != 0 {
                 waiting::note_signal(call);

@@ -10,6 +10,7 @@ use crate::files::{Found, Kept, keep_for_script, locks_shown_by, show};
 use crate::syscall::{Syscall, borrow};
 use libc::AT_FDCWD;
 use regrow_shm::fd;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, OFlags};
 use std::os::fd::{OwnedFd, RawFd};
 
@@ -73,11 +74,38 @@ pub fn flags_and_offset((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
 }
 
 /// The flags and offset of a directory, or of a regular file that has a name.
-fn describe((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
+pub fn describe((pid, fd): (u32, RawFd)) -> Option<(u32, u64)> {
     let status = rustix::fs::stat(format!("/proc/{pid}/fd/{fd}")).ok()?;
     let kind = FileType::from_raw_mode(status.st_mode);
     let has_name = !super::nameless::is_deleted(&status, &family::link(pid, &format!("fd/{fd}")));
     ((kind.is_file() || kind.is_dir()) && has_name).then(|| flags_and_offset((pid, fd)))?
+}
+
+/// The name of the pipe, unless it has one in a directory or is the daemon's.
+pub fn pipe_at((pid, fd): (u32, RawFd)) -> Option<Vec<u8>> {
+    let name = Some(family::link(pid, &format!("fd/{fd}"))).filter(|it| it.starts_with(b"pipe:"))?;
+    let is_input =
+        super::board().input().is_some_and(|[_, inode]| name == format!("pipe:[{inode}]").as_bytes());
+    (!is_input && !fd::OUTPUTS.map(crate::files::path_of).contains(&name)).then_some(name)
+}
+
+/// Its descriptors of such pipes that it only writes to. An ancestor's image leaves those to the rank.
+pub fn outlets(pid: u32) -> Vec<RawFd> {
+    let pipes = Vec::from_iter(descriptors(pid).filter_map(|fd| Some((fd, pipe_at((pid, fd))?))));
+    let writes =
+        |fd| flags_and_offset((pid, fd)).is_some_and(|it| it.0 as i32 & libc::O_ACCMODE == libc::O_WRONLY);
+    let is_outlet = |name| pipes.iter().filter(|it| &it.1 == name).all(|it| writes(it.0));
+    let has_reader = |fd| {
+        let end = rustix::fs::open(
+            format!("/proc/{pid}/fd/{fd}"),
+            OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC,
+            rustix::fs::Mode::empty(),
+        );
+        end.is_ok_and(|end| {
+            poll(&mut [PollFd::new(&end, PollFlags::empty())], Some(&Default::default())) == Ok(0)
+        })
+    };
+    pipes.iter().filter(|it| is_outlet(&it.1) && has_reader(it.0)).map(|it| it.0).collect()
 }
 
 /// A flag that means nothing to a regular file shows through every descriptor of its description.
@@ -99,7 +127,7 @@ pub fn are_distinct(one: (u32, RawFd), other: (u32, RawFd)) -> Option<bool> {
 impl Session<'_> {
     /// The ancestors must be waiting.
     pub(super) fn find_named(&mut self, ancestors: &[u32]) -> Result<Vec<Named>, String> {
-        let (own, mut all) = (self.outside.placeholders(), Vec::<Named>::new());
+        let (own, mut all) = (self.outside.files.placeholders(), Vec::<Named>::new());
         for (place, &pid) in ancestors.iter().enumerate() {
             let unknown = |what| format!("{what} of `{}` cannot be identified", family::name(pid));
             let found = self.identify_for_script(&format!("/proc/{pid}/cwd"), libc::O_PATH, 0);
@@ -176,4 +204,26 @@ impl Session<'_> {
 pub fn argument(file: RawFd, holders: &[(usize, RawFd)]) -> Vec<u8> {
     let holders = Vec::from_iter(holders.iter().map(|(place, fd)| format!("{place} {fd}")));
     format!("{file}:{}", holders.join(" ")).into_bytes()
+}
+
+/// The `regrow` command with its arguments, ready for a process that may not allocate.
+pub struct Command {
+    _words: Vec<Vec<u8>>,
+    arguments: Vec<usize>,
+}
+
+impl Command {
+    pub fn new(mut words: Vec<Vec<u8>>) -> Command {
+        words.insert(0, super::board().regrow());
+        words.iter_mut().for_each(|word| word.push(0));
+        let arguments = words.iter().map(|word| word.as_ptr() as usize).chain([0]).collect();
+        Command { _words: words, arguments }
+    }
+
+    pub fn exec(&self) -> rustix::io::Errno {
+        let (list, empty) = (self.arguments.as_ptr(), &raw const self.arguments[self.arguments.len() - 1]);
+        let failed =
+            crate::syscall::raw(libc::SYS_execve, [self.arguments[0], list as usize, empty as usize, 0]);
+        rustix::io::Errno::from_raw_os_error(-failed as i32)
+    }
 }

@@ -47,7 +47,11 @@ fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
 
 /// The child of the rank or of an ancestor that is at the other end of `pipe`, once it runs its own program.
 fn reader_of(pipe: &[u8], line: &[u32]) -> Option<u32> {
-    let is_reading = |pid| family::read(pid, "wchan").ends_with(b"pipe_read");
+    let is_reading = |pid| {
+        // A companion polls in place of reading.
+        let place = String::from_utf8_lossy(&family::read(pid, "wchan")).into_owned();
+        place.ends_with("pipe_read") || place.contains("poll") && !line.contains(&pid)
+    };
     eventually(|| {
         let mut children = line.iter().flat_map(|&pid| family::children(pid));
         let reader = children.find(|&pid| family::link(pid, "fd/0") == pipe);

@@ -1,32 +1,29 @@
 //! A process of the script that waits for the rank, or for another that does. It captures itself there, and the
 //! rank keeps the image. If the rank is restored and then ends, the image is restored too, and its wait returns.
 
-use super::sharing::descriptors;
-use super::{board, end_incarnation, family};
+use super::image::{self, Taken};
+use super::sharing::{descriptors, outlets};
+use super::{board, companions, end_incarnation, family, members};
 use crate::fence::{self, Fence};
 use crate::files::{Place, ProcessLocks};
 use crate::syscall::{Returned, Syscall};
 use libc::*;
-use regrow_shm::fd;
-use regrow_snapshot::{Captured, Options, Staging};
-use rustix::fs::MemfdFlags;
 use rustix::process::{Pid, Signal};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::time::Duration;
 
-/// The names of what a process leaves at [`fd::IMAGE`]: its image, or the reason why it has none.
+/// The name of an image begins with one of these, and ends with the [`digest`] of the process's children.
 pub const IMAGE: &str = "regrow-script-image";
-/// An image of a process that has other children too, which will not come back.
+/// An image of a process that has other children too.
 pub const CROWDED: &str = "regrow-script-crowded";
-pub const REFUSAL: &str = "regrow-script-refusal";
 
 pub const OUTDATED: &str = "its script had begun to act on a signal, or beside the program, and no checkpoint holds \
                             how far it got";
 
 /// A wait looks this often for the rank to have called `MPI_Init`. Most are short, so it starts at the least.
-const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(20));
+pub const NAPS: (Duration, Duration) = (Duration::from_micros(50), Duration::from_millis(20));
 
 /// In a restored process, the child that it had. That has ended, and it has yet to be told.
 static ENDED_CHILD: AtomicI32 = AtomicI32::new(0);
@@ -208,10 +205,18 @@ pub fn wait(call: Syscall) -> Returned {
     let result = loop {
         let is_patient = call.int(2) & WNOHANG == 0;
         let has_joined = is_patient && leave_image();
-        if let child @ 1.. = ENDED_CHILD.swap(0, Relaxed) {
+        if let child @ 1.. = ENDED_CHILD.load(Relaxed)
+            && (call.int(0) <= 0 || call.int(0) == child)
+        {
+            ENDED_CHILD.store(0, Relaxed);
             status = board().child_status();
             call.output(3, [0u8; size_of::<rusage>()]);
             break child.into();
+        }
+        if !is_patient {
+            break members::reap(call_for_us);
+        } else if has_joined && !has_image() {
+            break companions::wait_for_child(call_for_us);
         }
         let options = call.int(2) | if has_joined { 0 } else { WNOHANG };
         match call_for_us.with(2, options as usize).execute() {
@@ -265,10 +270,14 @@ pub fn suspend(call: Syscall) -> Returned {
             return failed;
         }
     }
-    call.execute()
+    if has_image() { call.execute() } else { companions::suspend(call) }
 }
 
-fn lengthen(nap: &mut Duration) -> rustix::thread::Timespec {
+pub fn digest(children: &[u32]) -> String {
+    format!("{:x}", xxhash_rust::xxh3::xxh3_64(format!("{children:?}").as_bytes()))
+}
+
+pub fn lengthen(nap: &mut Duration) -> rustix::thread::Timespec {
     *nap = (*nap + *nap / 8).min(NAPS.1);
     (*nap).try_into().expect("it is short")
 }
@@ -289,6 +298,7 @@ fn leave_image() -> bool {
     die_with_parent();
     super::tee::take_over_in_script();
     let mut others = family::children(own);
+    let digest = digest(&others);
     let is_parent = others.extract_if(.., |child| *child == above_rank).count() == 1;
     // The capture makes calls of its own.
     CAPTURED_THREAD.store(0, Relaxed);
@@ -296,19 +306,17 @@ fn leave_image() -> bool {
     CAPTURED_PROCESS.store(own as i32, Relaxed);
     let ids = [&[rank], &ancestors[..]].concat();
     let published = match is_parent {
-        true => capture(above_rank as i32, &others, &ids, ProcessLocks::own(place, descriptors(own))),
-        false => refusal("it does not simply wait for the rank"),
+        true => {
+            capture(above_rank as i32, &others, &digest, &ids, ProcessLocks::own(place, descriptors(own)))
+        }
+        false => image::refusal("", "it does not simply wait for the rank"),
     };
     IS_CROWDED.store(!others.is_empty(), Relaxed);
     if is_parent && published.is_some() {
         CAPTURED_THREAD.store(crate::threads::thread(), Relaxed);
     }
     if let Some(file) = published {
-        Syscall {
-            number: SYS_dup3,
-            args: [file.as_raw_fd() as usize, fd::IMAGE as usize, O_CLOEXEC as usize, 0, 0, 0],
-        }
-        .execute_for_regrow();
+        image::publish(file);
         // Another thread, or a handler, may have gone on during the capture.
         if CAPTURED_PROCESS.load(Relaxed) == 0 {
             withdraw_image();
@@ -327,31 +335,13 @@ pub fn die_with_parent() {
     }
 }
 
-fn refusal(reason: &str) -> Option<OwnedFd> {
-    let file = rustix::fs::memfd_create(REFUSAL, MemfdFlags::CLOEXEC).ok()?;
-    rustix::io::write(&file, reason.as_bytes()).ok().map(|_| file)
-}
-
 /// `None` in the restored process. The `ids` are those of the rank and its ancestors.
-fn capture(child: i32, others: &[u32], ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
-    let file = rustix::fs::memfd_create(if others.is_empty() { IMAGE } else { CROWDED }, MemfdFlags::CLOEXEC)
-        .ok()?;
-    regrow_snapshot::launcher_gave(board().input(), fd::OUTPUTS);
-    let options = Options {
-        ignore_fds: &fd::UNCAPTURED,
-        substitutes: &crate::files::machine::substitutes(),
-        surroundings: crate::files::machine::SURROUNDINGS,
-        leaves_out_children: true,
-        ..Options::default()
-    };
-    let pid = crate::identity::script::shown_pid();
-    match regrow_snapshot::capture(&mut Staging::new(file.as_raw_fd()), &options, &mut || ()) {
-        Ok(Captured::Original { len, .. }) => rustix::fs::ftruncate(&file, len).ok().map(|()| file),
-        Err(error) => refusal(&error.to_string()),
-        Ok(Captured::Restored) => {
-            // Its descriptor did not come back.
-            std::mem::forget(file);
-            crate::identity::script::keep_pid(pid);
+fn capture(child: i32, others: &[u32], digest: &str, ids: &[u32], locks: ProcessLocks) -> Option<OwnedFd> {
+    let kind = if others.is_empty() { IMAGE } else { CROWDED };
+    match image::take(kind, digest, &outlets(crate::threads::real_pid() as u32)) {
+        Taken::Original(file) => file,
+        Taken::Restored => {
+            members::note_return();
             board().set_former_ids(&[ids, others].concat());
             LOST_CHILDREN.iter().zip(others).for_each(|(lost, &pid)| lost.store(pid as i32, Relaxed));
             die_with_parent();
@@ -370,7 +360,7 @@ pub fn withdraw_image() {
     let _lifted = crate::lift_limits();
     WITHDRAWING_PROCESS.store(crate::threads::real_pid(), SeqCst);
     CAPTURED_PROCESS.store(0, SeqCst);
-    crate::syscall::raw(SYS_close, [fd::IMAGE as usize, 0, 0, 0]);
+    image::withdraw();
     let was_withdrawing = IS_WITHDRAWING.replace(true);
     fence::raise(Fence::Trap, OUTDATED);
     IS_WITHDRAWING.set(was_withdrawing);

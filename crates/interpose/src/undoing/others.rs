@@ -117,6 +117,11 @@ pub fn watch() {
     }
 }
 
+/// Call before a process of the script captures itself.
+pub fn forget_recorder() {
+    drop(UNDO_RECORDER.try_lock().map(|mut slot| slot.take()));
+}
+
 fn note_loan() {
     if Board::lent().is_some() {
         HAS_LOAN.store(true, Relaxed);

@@ -115,6 +115,7 @@ impl EventLoop {
         for rank_process in self.state.rank_processes.values_mut() {
             rank_process.pacing.end_rest();
             rank_process.check_passing_fence(&self.machine);
+            rank_process.open_epoch(&self.machine, self.state.roster.archives.cut);
             let placement = self.state.roster.placement(rank_process.incarnation_id.rank);
             rank_process.log.is_replaying = placement.is_some_and(|it| it.recovering);
             rank_process

@@ -52,6 +52,7 @@ impl RankProcess {
         let glance = (now >= self.next_look_at_board).then(|| self.board.glance());
         if let Some(glance) = &glance {
             self.next_look_at_board = now + TICK / 2;
+            self.captured_epoch = glance.captured_epoch;
             if glance.wants_lease && self.board.take_wish_for_lease() {
                 news.events.push(RankEvent::HelperWantsLease);
             }
@@ -276,6 +277,7 @@ impl RankProcess {
                 }
                 self.log.close_pages();
                 self.witness.wrote = 0;
+                self.board.set_capture_late(false);
                 if self.board.has_standing_passing_fence() {
                     let reason = "has just done something that cannot be repeated".into();
                     self.verdict.worsen(Verdict::Risky(reason));

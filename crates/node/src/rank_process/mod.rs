@@ -1,6 +1,7 @@
 //! One incarnation of a rank, as the daemon holds it: its process, its shared memory and its sender log.
 
 mod admission;
+mod companions;
 mod computers;
 mod deaths;
 mod doubts;
@@ -144,6 +145,8 @@ pub struct RankProcess {
     /// What it has said that it waits for, and when.
     pub blocked: Option<(regrow_protocol::rank::Blocked, Duration)>,
     passing_fence: passing_fence::PassingFence,
+    /// The latest epoch of its companions whose capture has been heard of.
+    captured_epoch: u32,
     pid: u32,
     ranks: u32,
     phase: Phase,
@@ -313,6 +316,7 @@ impl RankProcess {
             fence: 0,
             blocked: None,
             passing_fence: Default::default(),
+            captured_epoch: 0,
             pid: 0,
             board,
             inherited: Some(receipts_file),
@@ -427,7 +431,10 @@ impl RankProcess {
     /// Once the process has gone, whatever outlives it has either been dismissed or must change nothing more.
     pub fn lend_lease(&self, until: Duration, cut: u64) {
         if self.is_running() {
-            self.board.set_cut(cut);
+            // A late capture holds what companions have written until then, so no resume may take that back.
+            if !self.board.is_capture_late() {
+                self.board.set_cut(cut);
+            }
             self.board.set_lease(until);
         }
     }

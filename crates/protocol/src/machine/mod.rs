@@ -191,6 +191,11 @@ impl Machine {
         self.hosted_rank(rank).map(HostedRank::unsaved)
     }
 
+    /// Whether what the rank does now has to wait until all ranks have captured for an archive.
+    pub fn awaits_cut(&self, rank: Rank) -> bool {
+        self.hosted_rank(rank).is_some_and(HostedRank::awaits_cut)
+    }
+
     /// The receipts that this machine keeps as a logger.
     pub fn logger_bytes(&self) -> u64 {
         self.replicas.values().map(Replica::logger_bytes).sum()

@@ -200,6 +200,10 @@ impl HostedRank {
         }
     }
 
+    pub fn awaits_cut(&self) -> bool {
+        self.held.iter().any(|(_, held)| matches!(held, Held::Cut(_)))
+    }
+
     pub(super) fn is_held_at_cut(&self) -> bool {
         matches!(self.held.front(), Some((_, Held::Cut(_))))
     }

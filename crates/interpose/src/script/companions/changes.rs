@@ -1,0 +1,127 @@
+//! What a companion does after a checkpoint, it does again after a failure. These deeds bear that:
+//!
+//! | Deed | Why |
+//! |---|---|
+//! | reading | a process that had been paused would read the later state too |
+//! | using a pipe | all its users go back to the same instant, and the rank only writes |
+//! | printing | the console takes each line once, and the job halts if stdout differs |
+//! | writing at the end of a file that it had open, at its own offset | the second run is compared with what the file has there |
+//!
+//! Any other raises [`Fence::Companion`], which the next checkpoint ends.
+
+#![allow(non_upper_case_globals, reason = "the kernel's names")]
+
+use crate::fence::{self, Fence};
+use crate::files::{Place, bytes_written_by, flags_of, path_of, show, trail};
+use crate::outage::patiently;
+use crate::script::{await_lease_of_script, board, family, halt, may_change, named_file};
+use crate::syscall::{Syscall, borrow};
+use crate::threads::real_pid;
+use libc::*;
+use rustix::fs::{Mode, OFlags};
+use rustix::thread::Timespec;
+
+const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
+
+/// Comes before each call by a script.
+pub fn before_call(call: Syscall, place: Option<Place>) {
+    let is_in_force = !board().has_rank_left() || super::resting::is_restored() && !board().is_dismissed();
+    if board().companions_epoch() == 0 || !is_in_force {
+        return;
+    }
+    if place.is_some() && board().is_capture_late() {
+        board().note_late_look();
+    }
+    let opened = place.filter(|&place| flags_of(call, place).is_some() && may_change(call, Some(place)));
+    let what = patiently(|_| trail::judge(call)).unwrap_or(Some("used a file".into()));
+    let Some(what) = what.or(opened.map(|place| format!("changed {}", show(call.path(place.argument)))))
+    else {
+        return;
+    };
+    let _lifted = crate::lift_limits();
+    if crate::background::is_trusted_to_go(real_pid() as u32) {
+        return;
+    }
+    stand_still_if_rank_has_failed();
+    // If the capture was for an archive, a resume has to take this back.
+    while board().opened_epoch() < board().companions_epoch() {
+        let _ = rustix::thread::nanosleep(&NAP);
+        stand_still_if_rank_has_failed();
+    }
+    match extends_or_repeats(call) {
+        Some(true) => {}
+        Some(false) if board().keeper().is_some() => halt(&format!(
+            "`{}`, which runs beside it, has been restored and would write other bytes to {} than it had. Let the \
+             program write that file",
+            family::name(real_pid() as u32),
+            show(&path_of(call.int(0)))
+        )),
+        _ => raise(&what),
+    }
+}
+
+/// Replay does not send a signal again. One by which the machine shuts down is no part of the job.
+pub(super) fn before_signal(signal: i32) {
+    let is_strangers = [SIGTERM, SIGHUP, SIGINT].contains(&signal) && board().terminator().is_none();
+    if signal != SIGCHLD && signal != SIGCONT && !is_strangers && board().companions_epoch() != 0 {
+        let _lifted = crate::lift_limits();
+        if !crate::background::is_trusted_to_go(real_pid() as u32) {
+            stand_still_if_rank_has_failed();
+            raise("been sent a signal");
+        }
+    }
+}
+
+/// `what` continues "it had". Once the rank has left, the fence of the last lines does this.
+fn raise(what: &str) {
+    let epoch = board().companions_epoch();
+    if board().fenced_epoch() != epoch && !board().has_rank_left() {
+        let name = family::name(real_pid() as u32);
+        fence::raise(
+            Fence::Companion,
+            &format!(
+                "its script runs `{name}` beside the rank, and that had {what} since the last checkpoint. Give \
+                 `--trust` with the monitor's name if the job can go on without it"
+            ),
+        );
+        board().set_fenced_epoch(epoch);
+    }
+}
+
+/// A filter would take the rank's death for the end of its input, and a monitor for its cue.
+pub(super) fn stand_still_if_rank_has_failed() {
+    let has_failed = || {
+        board().rank_process().is_some_and(|rank| !family::is_alive(rank))
+            && !(board().has_rank_left() || board().is_script_ending_rank() || board().abort().is_some())
+            && !board().is_dismissed()
+    };
+    while board().companions_epoch() != 0 && has_failed() {
+        if board().first_process().is_some_and(|first| !family::is_alive(first)) && has_failed() {
+            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+        let _ = rustix::thread::nanosleep(&NAP);
+    }
+}
+
+/// Whether the call leaves every byte that its file has as it is, and no gap. `None` unless it writes at an offset of its own.
+fn extends_or_repeats(call: Syscall) -> Option<bool> {
+    let fd = matches!(call.number, SYS_write | SYS_writev).then_some(call.int(0))?;
+    rustix::fs::fcntl_getfl(borrow(fd)).ok().filter(|flags| !flags.contains(OFlags::APPEND))?;
+    // Until then a predecessor may still be writing.
+    await_lease_of_script();
+    let (size, offset) = (named_file(fd)?.st_size as u64, rustix::fs::tell(borrow(fd)).ok()?);
+    if board().keeper().is_none() {
+        return Some(offset == size);
+    }
+    // To open the file makes a client of NFS ask the server.
+    let file = patiently(|_| rustix::fs::open(format!("/proc/self/fd/{fd}"), OFlags::CLOEXEC, Mode::empty()));
+    let Ok(file) = file else { return Some(offset == size) };
+    let bytes = bytes_written_by(call);
+    let Some(ahead) = (rustix::fs::fstat(&file).map_or(size, |it| it.st_size as u64)).checked_sub(offset)
+    else {
+        return Some(false);
+    };
+    let mut present = vec![0; bytes.len().min(ahead as usize)];
+    let len = rustix::io::pread(&file, &mut present[..], offset);
+    Some(len == Ok(present.len()) && bytes.starts_with(&present))
+}

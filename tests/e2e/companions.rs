@@ -1,0 +1,118 @@
+//! What a wrapper runs beside the rank, such as a filter or a monitor, comes back with the rank's checkpoint.
+
+use regrow_tests::{Job, Outcome, Program};
+use std::process::{Command, Stdio};
+
+const OFTEN: &str = "--checkpoint-every 300ms";
+
+const FILTERS: [&str; 9] = [
+    r#""$@" | grep --line-buffered -v 7; echo "${PIPESTATUS[@]}""#,
+    r#""$@" 2>&1 | sed -u s/line/step/ | cat -n >log"#,
+    r#""$@" | tee log | wc -l"#,
+    r#"set -o pipefail; timeout 1h "$@" | grep absent; echo $?"#,
+    r#"{ echo first; "$@"; echo last; } | cat -n"#,
+    r#"exec > >(cat -n); exec "$@""#,
+    r#""$@" | while read -r _ number; do echo $((sum += number)); done"#,
+    r#"exec sh -c '"$@" | cat -n >log; wc -l <log' sh "$@""#,
+    r#"exec >log; echo first; "$@" | cat -n; echo last"#,
+];
+
+/// Each has work left when the program ends.
+const WATCHERS: [&str; 5] = [
+    r#"(until [ -s count ]; do sleep 0.1; done; cp count log; exit 3) & "$@"; wait $!; echo $?"#,
+    r#"exec sh -c '(until [ -s count ]; do sleep 0.1; done; cp count log) & "$@"; wait' sh "$@""#,
+    r#""$@" & model=$!; (while kill -0 $model 2>&-; do sleep 0.1; done; cp count log) & wait"#,
+    r#"(while kill -0 $$ 2>&-; do sleep 0.1; done; cp count log) & "$@""#,
+    r#"sleep 1h & "$@"; kill $!; wait $!; echo $?"#,
+];
+
+fn behind(script: &str, options: &str) -> Job {
+    let program = Program::new("counting.c", "").through("starting.sh");
+    let mut job = Job::init(&format!("-n 1 --machines 3 -k 2 {options}"), &program);
+    std::fs::write(job.path("script"), script).unwrap();
+    job.start_nodes(3).attach().wait_for_checkpoints(1);
+    job
+}
+
+fn after_checkpoints(job: &mut Job) -> &mut Job {
+    let count = job.status().ranks[0].checkpoints;
+    job.wait_for_checkpoints(count + 2)
+}
+
+/// Compares it with the same script around a command that prints the same, without Regrow.
+fn assert_is_right(outcome: &Outcome, script: &str) {
+    let (directory, count) = (tempfile::tempdir().unwrap(), outcome.read("count"));
+    let program = format!("seq -f 'line %.0f' {count}; printf {count} >count");
+    let mut plain = Command::new("bash");
+    plain.args(["-c", script, "bash", "sh", "-c", &program]).current_dir(&directory).stdout(Stdio::piped());
+    let mut plain = plain.spawn().unwrap();
+    let printed = plain.stdout.take().unwrap();
+    // A watcher ends only once its shell has been waited for.
+    let waiter = std::thread::spawn(move || plain.wait());
+    assert_eq!(outcome.stdout, std::io::read_to_string(printed).unwrap(), "{script}");
+    waiter.join().unwrap().unwrap();
+    let logs = [outcome.file("log"), directory.path().join("log")].map(|it| std::fs::read_to_string(it).ok());
+    assert_eq!(logs[0], logs[1], "{script}");
+}
+
+fn assert_survive_failures(scripts: &[&str]) {
+    for script in scripts {
+        let mut job = behind(script, OFTEN);
+        after_checkpoints(&mut job).kill_rank(0).wait_for_recovery();
+        after_checkpoints(&mut job).kill_machines(&["m0"]).wait_for_recovery();
+        assert_is_right(&job.stop(), script);
+    }
+}
+
+#[test]
+fn a_filter_passes_each_line_once_through_two_failures() {
+    assert_survive_failures(&FILTERS);
+}
+
+#[test]
+fn a_process_in_the_background_finishes_its_work_after_two_failures() {
+    assert_survive_failures(&WATCHERS);
+}
+
+#[test]
+fn a_filter_is_restored_twice_from_the_first_checkpoint() {
+    let mut job = behind(FILTERS[1], "--checkpoint-every 1h");
+    for _ in 0..2 {
+        job.wait_for_growth("log").kill_rank(0).wait_for_recovery();
+    }
+    assert_is_right(&job.stop(), FILTERS[1]);
+}
+
+#[test]
+fn a_resume_brings_back_filters_and_processes_in_the_background() {
+    for script in [FILTERS[1], FILTERS[4], r#""$@" | cat -n >>log"#, WATCHERS[0]] {
+        let mut job = behind(script, OFTEN);
+        after_checkpoints(&mut job).stop_with_archive();
+        job.resume("").wait_for_recovery();
+        assert_is_right(&job.stop().with_whole_output(), script);
+    }
+}
+
+#[test]
+fn a_failure_halts_the_job_if_a_filter_has_appended_since_the_checkpoint() {
+    let mut job = behind(r#""$@" | cat -n >>log"#, "--checkpoint-every 1h");
+    job.wait_for_growth("log").kill_rank(0);
+    job.assert_halts(&["runs `cat` beside the rank, and that had changed"]);
+}
+
+#[test]
+fn a_restored_filter_does_not_write_other_bytes_over_its_log() {
+    let script = r#""$@" | while read -r line; do echo "$EPOCHREALTIME $line"; done >log"#;
+    let mut job = behind(script, "--checkpoint-every 1h");
+    job.wait_for_growth("log").kill_rank(0);
+    job.assert_halts(&["would write other bytes"]);
+}
+
+#[test]
+fn a_filter_shows_the_last_words_of_a_rank_that_aborts() {
+    for script in [r#""$@" 2>&1 | tail -n 9"#, r#"exec > >(tail -n 9) 2>&1; exec "$@""#] {
+        let mut job = behind(script, OFTEN);
+        job.tell("abort");
+        assert!(job.finish_with(1).stdout.contains("its last words"), "{script}");
+    }
+}
