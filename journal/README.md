@@ -599,6 +599,8 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Timers in a dynamic OpenMP loop read zero after a recovery](bugs/openmp-timers-read-zero-after-a-recovery.md) | the clock stood still through readings that replay added; what no clock can mend |
 | [A program that sent its cycle counts halted at a failure](bugs/cycle-counter-halts.md) | `rdtsc` was not recorded |
 | [Threads that printed to a log halted a replay](bugs/threads-print-to-a-log.md) | a lock in memory decided the order of the lines |
+| [A thread's timed wait ran out at a restore](bugs/timed-wait-expires-at-a-restore.md) | the clocks leapt beyond its deadline |
+| [gfortran's backtrace of a passing fault halted the job](bugs/backtrace-halts-a-replay.md) | its reads had receipts |
 | [The main thread's clock went back after a parallel region](bugs/clock-goes-back-after-a-parallel-region.md) | readings that replay added ran ahead without bound |
 | [Many timers in a static OpenMP loop halted a replay](bugs/openmp-timers-go-unrecorded.md) | readings in a region had no receipt from the 57,344th on |
 | [A sleep was left out long after a recovery](bugs/sleep-is-skipped-long-after-a-recovery.md) | the note of a replayed miss outlived replay |

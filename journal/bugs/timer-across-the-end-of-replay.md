@@ -5,4 +5,5 @@ If a new process had used less time than its clock showed, its first live readin
 
 In a parallel region, each replayed reading now notes the difference. `a_block_in_which_replay_ends_is_shown_the_processor_time_that_it_took` shows that.
 
-**Still open:** outside regions a replayed reading does not ask the kernel, so by the code the same can happen there.
+The same held outside regions, and for the work from the last reading to a checkpoint. Every replayed reading of processor time now notes the difference, and so does a restore.
+`clocks::processor_time_counts_the_work_between_the_last_reading_and_a_failure` shows both.

@@ -319,3 +319,22 @@ fn only_the_calendar_counts_the_time_between_a_stop_and_a_resume() {
     assert!(*calendar >= PAUSE && others.iter().all(|step| *step <= calendar - PAUSE), "{stdout}");
     assert!(*apart < 1.0, "the ranks' clocks have come apart: {stdout}");
 }
+
+#[test]
+fn a_threads_timed_wait_for_another_outlasts_a_stop_that_is_longer_than_its_limit() {
+    let mut job = Job::run("-n 1", &Program::new("idle_threads.cpp", "45"));
+    job.wait_for_line("waiting").stop_with_archive();
+    std::thread::sleep(std::time::Duration::from_secs(45));
+    job.resume("");
+    job.stop().assert_passed();
+}
+
+#[test]
+fn processor_time_counts_the_work_between_the_last_reading_and_a_failure() {
+    for checkpoints in [0, 2] {
+        let options = format!("-n 1 --checkpoint-every {}", if checkpoints == 0 { "1h" } else { "200ms" });
+        let mut job = Job::run(&options, &Program::new("long_interval.c", ""));
+        job.wait_for_line("has worked").wait_for_checkpoints(checkpoints).kill_rank(0).wait_for_recovery();
+        job.stop().assert_passed();
+    }
+}

@@ -1,7 +1,8 @@
 //! Signals that would kill a rank, in programs whose runtime catches them first.
 
-use regrow_tests::{Job, Program, shared_library};
+use regrow_tests::{Job, Program, shared_library, succeed};
 use rustix::process::Signal;
+use std::process::Command;
 
 const OPTIONS: &str = "-n 1 --checkpoint-every 1h";
 
@@ -28,6 +29,15 @@ fn a_fortran_rank_is_restarted_though_its_runtime_would_print_a_backtrace() {
         strike(&mut job, signal);
         assert_eq!(job.stop().stdout, "ready\nfinished\n");
     }
+}
+
+#[test]
+fn a_fortran_rank_survives_a_fault_that_the_processor_raises_once() {
+    let mut job = Job::run(OPTIONS, &Program::new("passing_fault.f90", ""));
+    let pid = job.wait_for_line("ready").expect_restart_of(&[0]).process_of(0).pid.to_string();
+    succeed(Command::new("renice").args(["-n", "19", "-p", &pid]));
+    job.wait("the restart", |job| job.stderr().contains("restarting rank 0").then_some(()));
+    assert_eq!(job.stop().stdout, "ready\nfinished\n");
 }
 
 #[test]

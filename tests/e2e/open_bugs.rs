@@ -1,11 +1,10 @@
 //! Expected failures that share no set-up with the tests of another module.
 
 use crate::undoing::give_errand;
-use regrow_tests::{Job, Process, Program, succeed};
+use regrow_tests::{Job, Process, Program};
 use rustix::process::Signal;
 use std::fs;
 use std::os::unix::net::UnixListener;
-use std::process::Command;
 
 pub const ONE: &str = "-n 1 --checkpoint-every 1h";
 
@@ -94,16 +93,6 @@ fn known_issue_a_wrapper_does_not_go_on_without_a_command_that_was_killed() {
     assert!(Process::find(pid.trim().parse().unwrap()).unwrap().signal(Signal::KILL));
     job.tell("go");
     assert_eq!(job.stop().read("input"), "first\nsecond\n", "the job has succeeded with half of its input");
-}
-
-#[test]
-#[should_panic(expected = "its replay diverged")]
-fn known_issue_a_fortran_rank_survives_a_fault_that_the_processor_raises_once() {
-    let mut job = Job::run(ONE, &Program::new("passing_fault.f90", ""));
-    let pid = job.wait_for_line("ready").expect_restart_of(&[0]).process_of(0).pid.to_string();
-    succeed(Command::new("renice").args(["-n", "19", "-p", &pid]));
-    job.wait("the restart", |job| job.stderr().contains("restarting rank 0").then_some(()));
-    assert_eq!(job.stop_or_report().stdout, "ready\nfinished\n");
 }
 
 #[test]

@@ -36,6 +36,29 @@ fn a_replay_of_the_timed_waits_of_cpp_repeats_the_timings_and_leaves_a_doubt() {
 }
 
 #[test]
+#[should_panic(expected = "has read a clock more or less often in replay")]
+fn known_issue_a_replay_of_timed_waits_for_a_thread_leaves_no_doubt() {
+    killed(&Program::new("passed_round.c", "time")).stop_or_report().assert_passed();
+    for wait in ["future", "condition", "predicate", "calendar", "nap", "laps", "added", "many", "unsent"] {
+        killed(&Program::new("timed_waits.cpp", wait)).stop_or_report().assert_passed();
+    }
+}
+
+#[test]
+#[should_panic(expected = "its replay diverged")]
+fn known_issue_a_timing_that_was_read_like_a_waits_limit_is_replayed() {
+    for how in ["time-from-one-place", "time-of-day", "time-in-seconds", "time-of-the-last-wait"] {
+        killed(&Program::new("passed_round.c", how)).stop_or_report().assert_passed();
+    }
+}
+
+#[test]
+#[should_panic(expected = "its replay diverged")]
+fn known_issue_replay_may_leave_out_seventy_thousand_timed_waits() {
+    killed(&Program::new("timed_waits.cpp", "too-many")).stop_or_report().assert_passed();
+}
+
+#[test]
 fn a_wait_for_the_clock_that_only_replay_makes_ends_and_leaves_a_doubt() {
     for wait in ["backwards", "until"] {
         let mut job = killed(&Program::new("timed_waits.cpp", wait));

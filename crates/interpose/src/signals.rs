@@ -56,6 +56,8 @@ static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
 static IS_TERMINATED: AtomicBool = AtomicBool::new(false);
 /// The handler of `SIGINT` that the present one has displaced.
 pub static BEFORE_INTERRUPT: AtomicUsize = AtomicUsize::new(SIG_ERR);
+/// libgfortran's handler.
+static BACKTRACE: AtomicUsize = AtomicUsize::new(SIG_ERR);
 /// Whether this process has made a `signalfd`.
 static HAS_SIGNALFD: AtomicBool = AtomicBool::new(false);
 
@@ -168,8 +170,9 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         last_words::hold();
     }
     let was_in_handler = IS_IN_HANDLER.replace(true);
+    // Any other handler is the program's own code again, and may never come back to a lookup that it has interrupted.
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
-    threads::lookups::interrupt(|| unsafe {
+    threads::lookups::with(is_backtrace(signal, handler), || unsafe {
         std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
     });
     IS_IN_HANDLER.set(was_in_handler);
@@ -180,6 +183,15 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
         }
         last_words::release(is_dying);
     }
+}
+
+/// gfortran's handler reads the program's files for a backtrace, prints that to stderr and lets the rank die. A successor that
+/// has no fault would not repeat those reads, so they go unrecorded. A write to a file must not.
+fn is_backtrace(signal: c_int, handler: usize) -> bool {
+    CRASHES.contains(&signal)
+        && BACKTRACE.load(SeqCst) == handler
+        && crate::files::is_unrecorded(STDERR_FILENO)
+        && !children::pipes::is_copied_to_logs(STDERR_FILENO)
 }
 
 /// Whether a restored script may lack this signal. Those that may be a shutdown's are forgiven with the failure that follows.
@@ -443,6 +455,9 @@ fn exchange_action(call: Syscall, wraps: bool) -> Option<Returned> {
         }
         let is_handler = ![SIG_DFL, SIG_IGN].contains(&new.handler);
         has_added_info.store(is_handler && new.flags & SA_SIGINFO as usize == 0, SeqCst);
+        if is_handler && call.int(0) == SIGSEGV && crate::patch::is_in_library(new.handler, b"libgfortran") {
+            BACKTRACE.store(new.handler, SeqCst);
+        }
         if is_handler {
             handler.store(std::mem::replace(&mut new.handler, own), SeqCst);
             new.flags |= SA_SIGINFO as usize;

@@ -112,6 +112,15 @@ pub fn dynamic_entries(base: usize, segments: &[libc::Elf64_Phdr]) -> Option<&[[
     Some(unsafe { std::slice::from_raw_parts(first, dynamic.p_memsz as usize / size_of::<[usize; 2]>()) })
 }
 
+/// Whether the address is in the code of a library whose file's name begins so.
+pub fn is_in_library(address: usize, name: &[u8]) -> bool {
+    let found = find_object(|path, base, segments| {
+        path.rsplit(|&byte| byte == b'/').next()?.starts_with(name).then_some(())?;
+        Library::of(base, segments).filter(|library| library.text.contains(&address))
+    });
+    found.is_some()
+}
+
 /// All segments of whichever object has one at this address. Empty if none has.
 pub fn extent_around(address: usize) -> Range<usize> {
     let extent = find_object(|_, base, segments| {

@@ -13,11 +13,6 @@ pub fn is_under_way() -> bool {
     IS_UNDER_WAY.get()
 }
 
-/// A signal's handler is the program's own code again, and may never come back to the lookup.
-pub fn interrupt(handler: impl FnOnce()) {
-    with(false, handler);
-}
-
 pub fn with<T>(is_lookup: bool, action: impl FnOnce() -> T) -> T {
     let before = IS_UNDER_WAY.replace(is_lookup);
     let result = action();

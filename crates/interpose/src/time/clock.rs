@@ -122,6 +122,13 @@ impl Clock {
         self.carried = [0, 1].map(|it| shown[it].saturating_sub(measured[it]));
     }
 
+    /// For processor time. The work from the last reading to the capture counts too.
+    pub(super) fn note_restore(&mut self, captured: [u64; 2], measured: [u64; 2]) {
+        let [captured, measured] =
+            [captured, measured].map(|[time, system]| Advance { time, system }.parts());
+        self.carried = [0, 1].map(|it| (self.carried[it] + captured[it]).saturating_sub(measured[it]));
+    }
+
     /// Whether a live reading advances the clock.
     pub fn decide(&mut self, look: Look) -> Option<Advance> {
         let [time, system] = self.carry(look.measured);

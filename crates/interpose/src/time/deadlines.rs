@@ -3,7 +3,7 @@
 
 use super::readings::Source;
 use super::waits::{attempt, note_sleep};
-use super::{UPTIMES, machine_clock, places, source_of, timeline, timespec, unrecorded};
+use super::{UPTIMES, machine_clock, places, second_threads, source_of, timeline, timespec, unrecorded};
 use crate::syscall::{Returned, Syscall, failure};
 use crate::threads;
 use regrow_snapshot::{Attempt, running_time};
@@ -54,19 +54,26 @@ pub fn wait(call: Syscall) -> Option<Returned> {
         replayed @ 1.. if call.number == libc::SYS_futex && is_recorded => Duration::from_nanos(replayed),
         _ if is_recorded => timeline::now_for_any_thread(source)
             .saturating_sub(Duration::from_nanos(LAG[source as usize].load(Relaxed))),
-        _ => unrecorded::repeated(source).unwrap_or_else(|| timeline::now_for_any_thread(source)),
+        _ => timeline::now_for_any_thread(source),
     };
     let left = || deadline.saturating_sub(zero + now());
-    let (whole, began) = (left(), running_time());
+    let (is_for_thread, on_clock) = (call.number == libc::SYS_futex, deadline.saturating_sub(zero));
+    let is_second = is_for_thread && !is_recorded;
+    let whole = if is_second { second_threads::begin_wait(source, on_clock) } else { left() };
+    let began = running_time();
+    let unspent = || whole.saturating_sub(running_time() - began);
     note_sleep(call, whole);
     let mut result = wait_for(call, whole);
     let result = loop {
         match result {
             Some(result) => break result,
-            // A replayed time stands still, and across a restore the job's time jumps.
-            None => result = wait_for(call, left().min(whole.saturating_sub(running_time() - began))),
+            // Across a restore the job's time leaps. That ends a sleep, but the other thread has had none of it.
+            None => result = wait_for(call, if is_for_thread { unspent() } else { left().min(unspent()) }),
         }
     };
+    if is_second && result != failure(libc::ETIMEDOUT) {
+        second_threads::note_woken(source);
+    }
     if is_recorded && call.number == libc::SYS_futex && !threads::is_inside() {
         places::note_wait();
     }

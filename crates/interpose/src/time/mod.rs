@@ -13,6 +13,7 @@ mod others;
 mod places;
 pub mod python;
 mod readings;
+mod second_threads;
 mod teams;
 mod timeline;
 mod transfers;
@@ -252,6 +253,11 @@ extern "C" fn system_clock() -> i64 {
 
 /// In nanoseconds.
 unsafe extern "C" fn count_for(clock: c_int, stack: *const usize) -> i64 {
+    if let Some(time) =
+        source_of(clock).and_then(|(source, zero)| Some(zero + second_threads::take_verdict(source)?))
+    {
+        return time.as_nanos() as i64;
+    }
     let mut now = Timespec::default();
     // SAFETY: the caller's address is at the top of its stack. Where the C library is not patched, it is asked as usual.
     unsafe {

@@ -33,6 +33,9 @@ impl Source {
 pub const SOURCES: [Source; 5] =
     [Source::Job, Source::Calendar, Source::Process, Source::Thread, Source::Usage];
 
+/// The kernel's figures for these start again in a restored process.
+const OF_PROCESS: [Source; 2] = [Source::Process, Source::Usage];
+
 /// In nanoseconds. A live reading may be this much earlier than a handler's, and so may its replay.
 const SLACK: u64 = super::RESOLUTION.as_nanos() as u64;
 
@@ -55,6 +58,7 @@ pub struct Clocks {
     pub(super) count: Count,
     pub(super) coder: Coder,
     counters: Counters,
+    captured: [[u64; 2]; OF_PROCESS.len()],
     pub(super) of_others: super::others::Shown,
     /// The sum over the children that any incarnation has waited for.
     pub reaped: Used,
@@ -71,6 +75,7 @@ impl Clocks {
             count: Count::default(),
             coder: Coder::new(),
             counters: [0; 14],
+            captured: Default::default(),
             of_others: Default::default(),
             reaped: Used::default(),
             shown_of_children: Used::default(),
@@ -79,10 +84,14 @@ impl Clocks {
 
     pub fn note_capture(&mut self) {
         unrecorded::before_capture();
+        self.captured = OF_PROCESS.map(|source| measure(source, 0));
     }
 
     pub fn note_restore(&mut self) {
         unrecorded::after_restore();
+        for (source, captured) in OF_PROCESS.into_iter().zip(self.captured) {
+            self.clocks[source as usize].note_restore(captured, measure(source, 0));
+        }
     }
 
     /// Says whether the glance was taken in a parallel region.
@@ -232,9 +241,6 @@ impl Session<'_> {
         if is_in_region && glance != Glance::Live {
             let measured = measure(source, nanoseconds(regrow_snapshot::running_time()));
             let lost = clock.show_in_region(glance, self.recorder.position().0 | GLANCE_BITS, measured);
-            if !source.is_elapsed_time() {
-                clock.go_on_from(measured);
-            }
             self.outside.clocks.count.note_lost(source, lost, has_slept);
         } else {
             let before = clock.shown().time;
@@ -242,6 +248,9 @@ impl Session<'_> {
             if glance != Glance::Live && clock.shown().time < before {
                 self.outside.clocks.count.doubt_region();
             }
+        }
+        if glance != Glance::Live && !source.is_elapsed_time() {
+            clock.go_on_from(measure(source, 0));
         }
         let mut time = clock.shown().time;
         if source.is_elapsed_time() {

@@ -23,8 +23,6 @@ static PROCESS: [Figure; 3] = [const { Figure { carried: AtomicU64::new(0), late
 thread_local! {
     /// The same three for this thread: what is carried, and the latest reading.
     static THREAD: [Cell<[u64; 2]>; 3] = const { [const { Cell::new([0; 2]) }; 3] };
-    /// For each source of elapsed time: a second thread's latest reading, and whether that was its predecessor's.
-    static SHOWN: [Cell<(Duration, bool)>; 2] = const { [const { Cell::new((Duration::ZERO, false)) }; 2] };
 }
 
 /// Whether the recorded thread has had such a reading of each clock since its last recorded one.
@@ -34,27 +32,14 @@ static IS_AHEAD: [AtomicBool; SOURCES.len()] = [const { AtomicBool::new(false) }
 static SEEN: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 
 pub fn elapsed(source: Source) -> Duration {
-    let now = timeline::now_for_any_thread(source);
     if !threads::is_recorded_thread() {
-        return SHOWN.with(|shown| {
-            let shown = &shown[source as usize];
-            let repeated = threads::values::repeat_reading((now.as_nanos() as u64) << 1 | source as u64)
-                .filter(|reading| reading & 1 == source as u64)
-                .map(|reading| Duration::from_nanos(reading >> 1))
-                .filter(|&time| time >= shown.get().0);
-            shown.set((repeated.unwrap_or(now), repeated.is_some()));
-            repeated.unwrap_or(now)
-        });
-    } else if !super::teams::is_in_region() {
+        return super::second_threads::read(source);
+    }
+    let now = timeline::now_for_any_thread(source);
+    if !super::teams::is_in_region() {
         SEEN[source as usize].fetch_max(now.as_nanos() as u64, SeqCst);
     }
     now
-}
-
-/// A second thread's latest reading, if that was its predecessor's.
-pub fn repeated(source: Source) -> Option<Duration> {
-    let (time, is_repeated) = SHOWN.with(|shown| shown[source as usize].get());
-    is_repeated.then_some(time)
 }
 
 /// Call before a reading is looked up, since a handler that interrupts the lookup comes after it.
