@@ -1,8 +1,9 @@
 /* `pthread_cancel` may strike at any instruction of a wait, and runs the thread's destructors only if it can unwind from
- * there. So this steps through a sleep, and tries to unwind at each instruction. */
+ * there. So this steps through a sleep and a timed wait, and tries to unwind at each instruction. */
 #define _GNU_SOURCE
 #include "testing.h"
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <unwind.h>
 
@@ -21,9 +22,11 @@ static void unwind(int unused) {
 }
 
 static void *step_through_sleep(void *unused) {
-    usleep(1), unwind(0);
+    sem_t never;
+    sem_init(&never, 0, 0);
+    usleep(1), sem_timedwait(&never, &(struct timespec){1}), unwind(0);
     __builtin_ia32_writeeflags_u64(__builtin_ia32_readeflags_u64() | 0x100);
-    usleep(1);
+    usleep(1), sem_timedwait(&never, &(struct timespec){1});
     __builtin_ia32_writeeflags_u64(__builtin_ia32_readeflags_u64() & ~0x100);
     return unused;
 }

@@ -8,9 +8,8 @@
 use super::{order, values};
 use regrow_protocol::receipt::Receipt;
 use serde::{Deserialize, Serialize};
-use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 /// A receipt has no more than this many runs or values.
@@ -21,10 +20,8 @@ static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 static IS_HELD: AtomicBool = AtomicBool::new(false);
 
 static AWAITS_PEERS: AtomicBool = AtomicBool::new(false);
-
-thread_local! {
-    static IS_BUSY: Cell<bool> = const { Cell::new(false) };
-}
+/// Marks a thread that [`is_busy`]. Every system call asks that, and a `thread_local!` may allocate, and cannot be unwound from.
+static BUSY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Note {
@@ -53,18 +50,28 @@ impl Budget {
 
 /// Runs `action`, unless this is no rank, or a signal handler that has interrupted Regrow.
 pub(super) fn apart<T>(action: impl FnOnce() -> T) -> Option<T> {
-    (super::is_open() && !super::is_inside() && !IS_BUSY.replace(true)).then(|| {
-        std::sync::atomic::compiler_fence(SeqCst);
-        let result = action();
-        std::sync::atomic::compiler_fence(SeqCst);
-        IS_BUSY.set(false);
-        result
-    })
+    let key = *BUSY.get().filter(|_| super::is_open() && !super::is_inside())?;
+    // SAFETY: the key exists, and its value is never followed.
+    let set = |value| unsafe { libc::pthread_setspecific(key, value) };
+    set(std::ptr::dangling());
+    let result = action();
+    set(std::ptr::null());
+    Some(result)
+}
+
+/// Call as the process starts. The first keys need no allocation.
+pub fn prepare() {
+    let mut key = 0;
+    // SAFETY: it only fills `key`.
+    if unsafe { libc::pthread_key_create(&raw mut key, None) } == 0 {
+        BUSY.get_or_init(|| key);
+    }
 }
 
 /// Whether this thread may have one of these locks. A handler that has interrupted it must not wait for that.
 pub fn is_busy() -> bool {
-    IS_BUSY.get()
+    // SAFETY: the key exists.
+    BUSY.get().is_some_and(|&key| unsafe { !libc::pthread_getspecific(key).is_null() })
 }
 
 pub(super) fn lock<T>(state: &Mutex<T>) -> MutexGuard<'_, T> {
