@@ -35,6 +35,8 @@ A program may still share out work by its own atomics. A thread that then has re
 Regrow's lock must not outlive a thread that is cancelled in `fprintf`, so at first any waiter took it after 2 s. At a load of 100, one job of ten halted within 20 kills. The likely cause is that a write had taken longer, and two threads then raced at the library's own lock.
 A stream's lock is now taken from its holder only if the library's own is free, and a section's or a unit's never.
 
+At first every file had an order. But a race decides the number of a unit that a thread opens for itself, so replay waited for the wrong thread. Such files are left alone now, though they might be shared later.
+
 ## Bounds
 
 A program may enter a section millions of times a second. So each order gets 200,000 uses after each checkpoint and 50,000 more in each second, and is then dropped until the next checkpoint. The same goes for all values together.

@@ -40,6 +40,12 @@ fn threads_that_write_to_one_fortran_unit_survive_failures() {
     broken("races.f90", "").iter().for_each(assert_logs_have_each_line_once);
 }
 
+/// A race decides the numbers of their units.
+#[test]
+fn threads_that_write_to_units_of_their_own_beside_a_common_one_survive_failures() {
+    broken("races.f90", "own").iter().for_each(assert_logs_have_each_line_once);
+}
+
 #[test]
 fn the_order_of_critical_sections_and_of_several_reductions_is_replayed() {
     broken("races.c", "sums");

@@ -1,8 +1,8 @@
-! OpenMP's threads race to write to the rank's log. It goes on until there is a file called `stop`.
+! OpenMP's threads race to write to the rank's log. With an argument they also write files of their own. It goes on until there is a file called `stop`.
 program races
     use mpi
     implicit none
-    integer :: rank, error, step, block, diary
+    integer :: rank, error, step, block, diary, own
     logical :: ends
     character(20) :: name
 
@@ -11,11 +11,16 @@ program races
     write (name, '("log.", i0)') rank
     open (newunit=diary, file=name)
     do step = 0, huge(step) - 1
-        !$omp parallel do num_threads(4) schedule(dynamic) private(name)
+        !$omp parallel do num_threads(4) schedule(dynamic) private(name, own)
         do block = 0, 11
             write (name, '(i0)') block
             write (diary, '(i0, 1x, a, 1x, i0, 1x, f3.1, a300)') step, trim(name), 12345, 0.5, ''
             if (block == 5) flush (diary)
+            if (command_argument_count() == 0 .or. mod(step, 8) /= 0) cycle
+            write (name, '("own.", i0, ".", i0)') rank, block
+            open (newunit=own, file=name)
+            write (own, *) step
+            close (own)
         end do
         if (rank == 0) print '("step ", i0, " done")', step
         flush (6)

@@ -3,7 +3,7 @@
 pub mod lookups;
 pub mod names;
 pub mod notes;
-mod order;
+pub mod order;
 pub mod sharing;
 pub mod values;
 

@@ -266,7 +266,10 @@ impl Session<'_> {
             (turns.born + turn.age).max(began + turn.age.saturating_sub(turns.replay.reached))
         });
         let awaits_main = !threads::is_recorded_thread() && wait.lasted() < FOR_TURN.1;
-        by_record.max(awaits_main.then(end_of_long_sleep)).unwrap_or_default()
+        by_record
+            .max(awaits_main.then(end_of_long_sleep))
+            .unwrap_or_default()
+            .max(threads::order::held_up_at())
     }
 
     /// Starts `wait` anew if replay has moved.

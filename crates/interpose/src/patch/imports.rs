@@ -184,6 +184,7 @@ unsafe extern "C" fn wrapper() {
         ".cfi_restore rbx",
         "push rax",
         ".cfi_adjust_cfa_offset 8",
+        "mov rdi, rax",
         "call {after}",
         "call {wipe}",
         "xor r10d, r10d",
@@ -240,10 +241,10 @@ extern "C" fn before(index: usize, arguments: &[usize; 6]) -> Onward {
     Onward(function, frame.unwrap_or_default())
 }
 
-extern "C" fn after() {
+extern "C" fn after(result: usize) {
     let depth = DEPTH.get() - 1;
     let sequel = FRAMES.with(|frames| frames[depth].get().sequel);
     compiler_fence(SeqCst);
     DEPTH.set(depth);
-    sequel.into_iter().for_each(Sequel::after_call);
+    sequel.into_iter().for_each(|it| it.after_call(result));
 }

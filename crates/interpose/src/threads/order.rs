@@ -132,6 +132,8 @@ struct Slot {
     key: AtomicU64,
     /// Whether threads are left to themselves until the next checkpoint.
     is_dropped: AtomicBool,
+    /// Whether it is a file that a thread has opened for itself.
+    is_private: AtomicBool,
     /// Changes whenever a thread that waits may be able to go on.
     changes: AtomicU32,
     state: Mutex<State>,
@@ -141,10 +143,14 @@ static SLOTS: [Slot; 256] = [const {
     Slot {
         key: AtomicU64::new(0),
         is_dropped: AtomicBool::new(false),
+        is_private: AtomicBool::new(false),
         changes: AtomicU32::new(0),
         state: Mutex::new(State::NEW),
     }
 }; _];
+
+/// In milliseconds.
+static HELD_UP_AT: AtomicU64 = AtomicU64::new(0);
 
 /// `None` if all are in use.
 fn slot(key: u64) -> Option<&'static Slot> {
@@ -159,7 +165,19 @@ fn slots() -> impl Iterator<Item = &'static Slot> {
 }
 
 fn kept(shared: Shared) -> Option<&'static Slot> {
-    slot(shared.key()).filter(|slot| !slot.is_dropped.load(SeqCst))
+    slot(shared.key()).filter(|slot| !slot.is_dropped.load(SeqCst) && !slot.is_private.load(SeqCst))
+}
+
+/// A race decides the number of a file that a thread opens for itself, and which thread of a pool opens it.
+pub fn note_opened(shared: Shared, is_private: bool) {
+    let key = shared.key();
+    let slot = if is_private { slot(key) } else { slots().find(|slot| slot.key.load(SeqCst) == key) };
+    slot.inspect(|slot| slot.is_private.store(is_private, SeqCst));
+}
+
+/// The [`running_time`] at which a thread was last kept waiting for one that had not come.
+pub fn held_up_at() -> Duration {
+    Duration::from_millis(HELD_UP_AT.load(SeqCst))
 }
 
 pub fn is_kept(shared: Shared) -> bool {
@@ -209,6 +227,8 @@ impl Slot {
             } else if is_free && next.is_some_and(|run| wait.is_in_vain(waited, run.pause)) {
                 drop(state);
                 return give_up();
+            } else if is_free {
+                HELD_UP_AT.store(now.as_millis() as u64, SeqCst);
             }
             drop(state);
             self.await_change(changes);

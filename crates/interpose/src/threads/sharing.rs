@@ -21,6 +21,8 @@ pub enum Role {
     Uses(Object),
     Locks(Object),
     Unlocks(Object),
+    /// Its result counts as its second argument.
+    Opens(Object),
     RunsRegion,
     /// Any thread may run a task, and the runtime decides that out of sight.
     MakesTask,
@@ -30,6 +32,8 @@ pub enum Role {
 #[derive(Clone, Copy)]
 pub enum Sequel {
     EndOfUse(Shared),
+    /// With the first argument.
+    Opened(Object, usize),
     EndOfRegion,
 }
 
@@ -50,9 +54,11 @@ pub fn role_of(function: &str) -> Option<Role> {
         "fprintf" | "vfprintf" | "__fprintf_chk" | "__vfprintf_chk" | "fflush" => Uses(Stream(0)),
         "fputs" | "fputc" | "putc" => Uses(Stream(1)),
         "fwrite" => Uses(Stream(3)),
+        "fopen" | "fopen64" | "fdopen" => Opens(Stream(1)),
         "flockfile" => Locks(Stream(0)),
         "funlockfile" => Unlocks(Stream(0)),
 
+        "_gfortran_st_open" => Opens(Unit(1)),
         "_gfortran_st_write" => Locks(Unit(1)),
         "_gfortran_st_write_done" => Unlocks(Unit(1)),
         "_gfortran_st_flush" => Uses(Unit(1)),
@@ -159,6 +165,7 @@ impl Role {
             Role::Uses(object) => return begin_use(object).map(Sequel::EndOfUse),
             Role::Locks(object) => _ = begin_use(object),
             Role::Unlocks(object) => order::end(find(object)?),
+            Role::Opens(object) => return Some(Sequel::Opened(object, arguments[0])),
             Role::RunsRegion => return values::begin_region().then_some(Sequel::EndOfRegion),
             Role::MakesTask => values::note_free_work(),
         }
@@ -167,9 +174,15 @@ impl Role {
 }
 
 impl Sequel {
-    pub fn after_call(self) {
+    pub fn after_call(self, result: usize) {
         match self {
             Sequel::EndOfUse(shared) => order::end(shared),
+            Sequel::Opened(object, argument) => {
+                // SAFETY: the argument outlasts the call, and the result is null or a stream.
+                if let Some(shared) = unsafe { object.find(&[argument, result, 0, 0, 0, 0]) } {
+                    order::note_opened(shared, !super::is_recorded_thread() || crate::time::is_in_region());
+                }
+            }
             Sequel::EndOfRegion => values::end_region(),
         }
     }
