@@ -666,4 +666,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [The loading of UCX halted a replay](bugs/probe-of-shared-memory.md) | any `shmat` counted as a channel to other processes |
 | [A failure in `gzip` halted the job](bugs/command-that-had-changed-a-file.md) | a command that had changed a file could not be run again |
 | [A static command spoilt every later recovery](bugs/static-command-spoils-a-recovery.md) | nothing showed what it had done; it is now traced |
+| [Boehm's collector crashed a rank with threads](bugs/collector-scans-regrows-stack.md) | its handler ran on a stack of Regrow's |
+| [AddressSanitizer died at a checkpoint](bugs/sanitizer-dies-at-a-checkpoint.md) | the capture used its `memmove` |
+| [A resume left a local socket's file](bugs/resume-leaves-a-socket.md) | `bind` kept no record |
 | [The console's lock outlived its holder](bugs/console-lock-outlives-its-holder.md) | a forked child still had the descriptor |

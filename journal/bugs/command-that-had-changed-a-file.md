@@ -29,6 +29,8 @@ Why that is safe:
 - A change with no result is finished only if it is a write at a known place, and every byte there is already as the write would leave it. On NFS it is then watched as a resume watches a child's call.
 - A change that might have died in a lost machine's cache raises the fence, as does all that is no change to a file.
 
+A child of `fork` or `vfork` is started anew [as one of `posix_spawn` is](child-of-popen-cut-short.md), since its calls before `exec` are watched too. The end of the pipe by which Python learns of that `exec` is recorded as a miss, which is saved only when something leaves the rank.
+
 HDF5's shared lock is no longer a deed. A writer that is ordered by messages never meets it, and one that races gets what it would if the reader had begun later. The reader is listed among the holders, so that a rank waits while a file server keeps the lock for a lost machine.
 
 ## Cost

@@ -232,8 +232,8 @@ fn a_child_of_popen_or_posix_spawn_that_has_changed_nothing_is_started_again() {
 }
 
 #[test]
-fn a_child_of_popen_or_posix_spawn_that_had_changed_a_file_goes_on_where_it_was() {
-    for how in ["popen", "spawn-opening"] {
+fn a_child_of_fork_popen_or_posix_spawn_that_had_changed_a_file_goes_on_where_it_was() {
+    for how in ["fork", "popen", "spawn-opening"] {
         let mut job = running("echo once >>log; WAIT; echo last >>log", how);
         kill(cut_short(&mut job, |job| job.kill_machines(&["m1"])));
         assert_eq!(job.stop().read("log"), "once\nlast\n");
@@ -265,4 +265,16 @@ fn known_issue_a_rank_survives_a_failure_in_a_command_that_names_a_file_by_its_i
     let mut job = running("echo 1 >part.$$; WAIT; mv part.$$ out", "nothing");
     kill(&mut job);
     job.finish_or_report();
+}
+
+#[test]
+fn a_subprocess_of_python_goes_on_where_it_was_and_is_replayed_afterwards() {
+    let mut job = Job::run(
+        "-n 1 --checkpoint-every 1h",
+        &Program { args: "errand.0".into(), ..Program::script("cut_short.py") },
+    );
+    crate::undoing::give_errand(&job, 0, &format!("echo once >>log; {WAIT}; cat log"));
+    job.wait("the command to wait", |job| waiters(job).pop());
+    cut_short(&mut job, |job| job.kill_rank(0)).tell("go").wait_for_line("once").kill_rank(0);
+    assert_eq!(job.stop().stdout, "once\n");
 }

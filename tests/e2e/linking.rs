@@ -145,6 +145,21 @@ fn a_program_with_the_address_sanitizer_runs() {
     assert_size("4", SANITIZED, "");
 }
 
+#[test]
+fn a_program_with_the_address_sanitizer_takes_checkpoints() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (source, path) = (repository().join("tests/programs/errands.c"), scratch.path().join("program"));
+    succeed(Command::new("mpicc.mpich").args(["-fsanitize=address", "-o"]).args([&path, &source]));
+    let mut job = Job::run("-n 1 --checkpoint-every 200ms", &Program { path, args: String::new() });
+    job.wait_for_checkpoints(4);
+    job.stop();
+}
+
+#[test]
+fn a_collector_can_scan_a_thread_that_it_has_stopped_inside_regrow() {
+    Job::run("-n 1", &Program::new("collector.c", "")).finish().assert_passed();
+}
+
 /// That runtime makes all its system calls by instructions of its own.
 #[test]
 fn a_program_with_the_address_sanitizer_runs_if_that_accepts_the_order_of_libraries() {

@@ -101,8 +101,7 @@ fn known_issue_a_closed_input_on_every_computers_disk_keeps_its_inode_number() {
 }
 
 #[test]
-#[should_panic(expected = "the socket's name is taken")]
-fn known_issue_a_resume_takes_back_the_file_of_a_local_socket() {
+fn a_resume_takes_back_the_file_of_a_local_socket() {
     let mut job = Job::run(ONE, &program("bound_late"));
     job.wait_for_file("ready").stop_with_archive();
     job.resume("").tell("go").wait_for_file("control").cut_all_power();

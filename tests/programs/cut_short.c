@@ -1,5 +1,5 @@
 /* Rank 1 reads a byte of `input`, runs the script `command` with that file as descriptor 7, and prints how that ended.
- * It may be told to use `popen`, or `posix_spawn`, and then to send the child's id to rank 0.
+ * It may be told to use `fork`, `popen` or `posix_spawn`, and then to send the child's id to rank 0.
  * Rank 0 may be told to read `out` early, or to wait
  * for a file called `meddle` and then append to `out`, run `meddling`, ask for a lock on `command`, or open `out` and read it after the command. */
 #include "testing.h"
@@ -42,6 +42,11 @@ static int run(const char *how) {
         char **environment = strcmp(how, "spawn-bare") ? environ : (char *[]){"REGROW_RANK=1", NULL};
         REQUIRE(!posix_spawnp(&child, "sh", &actions, NULL, (char *[]){"sh", "command", NULL}, environment), "it has not started");
         if (!strcmp(how, "spawn-told")) MPI_Send(&child, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
+        return status;
+    }
+    if (!strcmp(how, "fork")) {
+        if (!(child = fork())) execlp("sh", "sh", "command", NULL), _exit(127);
         REQUIRE(waitpid(child, &status, 0) == child, "it is another child");
         return status;
     }

@@ -61,6 +61,7 @@ pub use code::become_kept_program;
 pub use files::handlers::has_news as has_handler_news;
 pub use files::turns::{Step, Wait};
 pub use fork::set_fork_handler;
+pub use gate::collectors::SideStack;
 pub use limits::lift_limits;
 pub use outage::{LONGEST_OUTAGE, is_outage};
 pub use patch::{divert_counters, wrap_imports};

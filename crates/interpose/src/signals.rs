@@ -173,7 +173,9 @@ extern "C" fn wrapper(signal: c_int, info: *mut siginfo_t, context: *mut c_void)
     // Any other handler is the program's own code again, and may never come back to a lookup that it has interrupted.
     // SAFETY: the program gave this as a handler, and the kernel passes all three arguments to either kind.
     threads::lookups::with(is_backtrace(signal, handler), || unsafe {
-        std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
+        crate::gate::collectors::run_handler(signal, || {
+            std::mem::transmute::<usize, Handler>(handler)(signal, info, context)
+        })
     });
     IS_IN_HANDLER.set(was_in_handler);
     if is_held {

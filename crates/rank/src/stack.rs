@@ -74,6 +74,7 @@ pub fn apart<T>(action: impl FnOnce() -> T) -> T {
     if SIZE.load(Relaxed) == 0 {
         map();
     }
+    regrow_interpose::SideStack::ForMpi.note_entry(BOTTOM.load(Relaxed), SIZE.load(Relaxed));
     // SAFETY: the stack is aligned and not in use, and a panic aborts rather than unwinds.
     let result = unsafe { psm::on_stack(BOTTOM.load(Relaxed), SIZE.load(Relaxed), action) };
     wipe_below();

@@ -5,6 +5,7 @@ use crate::session::Question;
 use crate::syscall::{Returned, Syscall, buffer};
 use crate::threads::{self, Patience};
 use libc::*;
+use regrow_protocol::rank::Recalled;
 use std::os::fd::RawFd;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -164,7 +165,11 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
     // This may wait for long, and another thread may need a session before the child can go on.
     let made = (!is_skipped).then(|| make(&mut bytes));
     let recorded = threads::enter(Patience::Endless, |session| {
-        session.remember_filling(Question::new(call.number, &asked), &mut bytes, |session, bytes| {
+        let question = Question::new(call.number, &asked);
+        if kind == Kind::Read && std::mem::take(&mut session.outside.children.is_unheard) {
+            return (session.remember_first_read(question, &mut bytes, made), false);
+        }
+        session.remember_filling(question, &mut bytes, |session, bytes| {
             if is_replayed {
                 session.halt_for_child();
             }
@@ -186,4 +191,26 @@ pub fn exchange(call: Syscall, kind: Kind, fds: &[RawFd], is_replayed: bool) -> 
         rest = later;
     }
     Some(result)
+}
+
+impl crate::Session<'_> {
+    /// Python learns of a child's `exec` from the end of a pipe. That costs no receipt, so the child can still be started anew.
+    fn remember_first_read(
+        &mut self,
+        question: Question,
+        bytes: &mut [u8],
+        made: Option<Returned>,
+    ) -> Returned {
+        self.outside.files.note_news();
+        match self.recorder.recall() {
+            Recalled::Missed => 0,
+            Recalled::Found(outcome) => question.decode(&outcome, bytes).unwrap_or_else(|| self.stray()),
+            Recalled::Live => {
+                let result = made.unwrap_or_else(|| self.halt_for_child());
+                self.recorder
+                    .note((result != 0).then(|| question.encode(&result, &bytes[..result.max(0) as usize])));
+                result
+            }
+        }
+    }
 }

@@ -63,6 +63,8 @@ pub struct Children {
     is_repeatable: bool,
     /// Whether its command is to be compared in replay.
     is_compared: bool,
+    /// Whether the rank has read from no child since it started the latest.
+    is_unheard: bool,
     loan: Option<Loan>,
     /// The family that has the trail.
     trailed: Option<u64>,
@@ -345,8 +347,7 @@ impl Session<'_> {
                     || runs_program && session.outside.files.semaphores.are_any_own()
                     || pipes::has_unrecorded(Given::Any)
                     || shares_memory(is_a_copy, &session.scratch_inodes());
-                // Only `posix_spawn`, which `popen` uses, runs none of the program's own code in the child.
-                (is_unseen, first.or_else(|| (origin == Origin::Spawn).then(|| session.new_trailhead())?))
+                (is_unseen, first.or_else(|| session.new_trailhead()))
             });
         if !in_doubt {
             pipes::hand_over(false, Given::Any).unwrap_or_else(|| self.halt_for_child());
@@ -442,6 +443,7 @@ impl Session<'_> {
 
     fn adopt_child(&mut self, result: Returned, child: Child) {
         if result > 0 {
+            self.outside.children.is_unheard = true;
             self.outside.children.unreaped.insert(result as i32, child);
             UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);
         }

@@ -51,13 +51,18 @@ pub fn route(call: Syscall) -> Option<Returned> {
     }
 }
 
-/// `None` unless the address is a path.
-fn bind(call: Syscall) -> Option<Returned> {
+/// The file that the call makes, if it binds a socket to a path.
+pub fn bound_path<'call>(call: Syscall) -> Option<&'call [u8]> {
+    (call.number == SYS_bind).then_some(())?;
     let len = Some(call.args[2] as u32 as usize).filter(|&len| len <= size_of::<sockaddr_un>())?;
     // SAFETY: the kernel would read this address.
     let address = unsafe { buffer(call.args[1], len) };
     let path = address.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
-    let path = path.split(|&byte| byte == 0).next().filter(|it| !it.is_empty())?;
+    path.split(|&byte| byte == 0).next().filter(|it| !it.is_empty())
+}
+
+fn bind(call: Syscall) -> Option<Returned> {
+    let path = bound_path(call)?;
     turns::enter(Ask::Path(AT_FDCWD, path), |session| session.bind(call, path))
 }
 
@@ -70,7 +75,7 @@ impl Session<'_> {
         });
         let ((path, was_taken), mut is_made) = (intent.before, false);
         let result = self.remember(question, |session| {
-            session.recorder.await_lease();
+            session.await_lease_for(call, false);
             let result = call.execute();
             is_made = result == 0;
             // The predecessor has made it.

@@ -6,6 +6,7 @@
 #![allow(non_upper_case_globals, reason = "the kernel's names")]
 
 mod cancel;
+pub mod collectors;
 mod sigsys;
 pub mod small_stacks;
 

@@ -20,6 +20,9 @@ pub fn keep_for(recorder: &mut UndoRecorder, call: Syscall) -> Result<()> {
     if matches!(call.number, SYS_execve | SYS_execveat) {
         return recorder.before_loading(borrow(STDERR_FILENO));
     }
+    if let Some(path) = crate::files::sockets::bound_path(call) {
+        return recorder.before_making(At(CWD, path));
+    }
     if let Some(place) = crate::route::place_of(call) {
         return keep_for_path(recorder, call, place);
     }

@@ -125,7 +125,7 @@ impl Mirror {
             };
             call.args[index] = buffers.push_mut((index, bytes)).1.as_mut_ptr() as usize;
         }
-        if arguments.contains(&Path) {
+        if arguments.contains(&Path) || call.number == SYS_bind {
             crate::outage::patiently(|_| rustix::process::chdir(format!("/proc/{}/cwd", tracee.0))).ok()?;
             rustix::process::umask(rustix::fs::Mode::from_raw_mode(tracee.status("Umask:", 8)?));
         }
@@ -159,6 +159,9 @@ impl Mirror {
             trail::before(self.call);
         } else if let Some(what) = trail::judge(self.call).ok()? {
             crate::script::before_change(&what);
+        }
+        if self.call.number == SYS_bind {
+            crate::undoing::others::keep_for(board, self.call);
         }
         Some(Verdict::Pass)
     }
