@@ -669,4 +669,5 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [Boehm's collector crashed a rank with threads](bugs/collector-scans-regrows-stack.md) | its handler ran on a stack of Regrow's |
 | [AddressSanitizer died at a checkpoint](bugs/sanitizer-dies-at-a-checkpoint.md) | the capture used its `memmove` |
 | [A resume left a local socket's file](bugs/resume-leaves-a-socket.md) | `bind` kept no record |
+| [One `os.popen` left a job unprotected](bugs/child-that-was-never-waited-for.md) | a child counted as running until it was waited for |
 | [The console's lock outlived its holder](bugs/console-lock-outlives-its-holder.md) | a forked child still had the descriptor |

@@ -284,3 +284,14 @@ fn known_issue_a_job_whose_rank_always_has_a_child_can_be_archived() {
     let (code, stderr) = job.wait_for_line("under way").command("archive job");
     assert_eq!(code, 0, "{stderr}");
 }
+
+#[test]
+fn children_that_have_ended_are_waited_for_after_a_failure_and_a_stop() {
+    let mut job = Job::run("-n 2 --machines 5 --checkpoint-every 1h", &Program::script("unawaited.py"));
+    job.wait_for_line("under way").kill_rank(0).wait_for_recovery();
+    job.stop_with_archive();
+    job.resume("").status();
+    let outcome = job.stop();
+    assert!(outcome.stdout.ends_with("(None, 3) (b'said\\n', 4) (b'', -15)\n"), "{}", outcome.stdout);
+    assert_eq!(outcome.read("log").lines().count(), 2);
+}

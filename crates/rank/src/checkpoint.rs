@@ -83,6 +83,7 @@ impl Checkpointer {
             surroundings: Outside::SURROUNDINGS,
             shared_memory: &outside.shared_mappings(),
             forgets_directory: outside.knows_working_directory(),
+            ended_children: &outside.ended_children(),
             leaves_out_children: outside.has_background_children(),
             force: self.failures >= ATTEMPTS || !self.reported.is_empty(),
             ..Options::default()

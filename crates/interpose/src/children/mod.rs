@@ -18,6 +18,7 @@ pub mod segments;
 mod trails;
 mod vfork;
 mod waiting;
+mod zombies;
 
 pub use inherited::use_shared_offset;
 pub use printing::print_before_abort;
@@ -57,6 +58,7 @@ static UNREAPED: AtomicUsize = AtomicUsize::new(0);
 #[derive(Default)]
 pub struct Children {
     unreaped: BTreeMap<i32, Child>,
+    zombies: zombies::Zombies,
     starting: (Diverted, Lent),
     before_start: (Offsets, Frames),
     /// Whether the child that is being started could be started anew.
@@ -288,10 +290,16 @@ pub fn leave(call: Syscall) -> Option<Returned> {
 
 /// A call that takes a process id first, and returns a number. In replay that id may be a stranger's.
 pub fn address(call: Syscall) -> Option<Returned> {
-    if UNREAPED.load(Relaxed) == 0 || !matches!(call.number, SYS_kill | SYS_getpgid | SYS_getsid) {
+    if UNREAPED.load(Relaxed) == 0 && !zombies::are_any()
+        || !matches!(call.number, SYS_kill | SYS_getpgid | SYS_getsid)
+    {
         return None;
     }
     threads::enter(Patience::Endless, |session| {
+        // After a restore that id is a stranger's, or nobody's.
+        if call.number == SYS_kill && session.outside.ended_children().contains(&call.int(0)) {
+            return Some(0);
+        }
         let is_child = session.outside.children.unreaped.contains_key(&call.int(0).wrapping_abs());
         let make = |_: &mut Session| crate::identity::show_group(call, call.execute());
         is_child.then(|| session.remember(Question::about(call.number, call.args[0]), make))
@@ -443,6 +451,12 @@ impl Session<'_> {
 
     fn adopt_child(&mut self, result: Returned, child: Child) {
         if result > 0 {
+            if self.outside.children.zombies.forget(result as i32) {
+                crate::doubt::note(
+                    "has started a child with the id of an earlier one, for which it has not waited",
+                );
+            }
+            waiting::note_starter();
             self.outside.children.is_unheard = true;
             self.outside.children.unreaped.insert(result as i32, child);
             UNREAPED.store(self.outside.children.unreaped.len(), Relaxed);

@@ -1,6 +1,7 @@
 //! `wait4` and `waitid`. How a child ended is a receipt.
 
 use super::UNREAPED;
+use super::zombies::{self, Ending};
 use crate::Session;
 use crate::session::Question;
 use crate::syscall::{Returned, Syscall, failure};
@@ -8,15 +9,13 @@ use crate::threads::{self, Patience};
 use crate::time::Used;
 use libc::*;
 use regrow_protocol::rank::Recalled;
-use rustix::io::Errno;
-use rustix::process::{Pid, WaitId, WaitIdOptions};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 
-const INFO: usize = size_of::<siginfo_t>();
-const USAGE: usize = size_of::<rusage>();
+pub(super) const INFO: usize = size_of::<siginfo_t>();
+pub(super) const USAGE: usize = size_of::<rusage>();
 /// Where a `siginfo_t` has `si_code` and `si_pid`.
-const CODE: usize = 8;
+pub(super) const CODE: usize = 8;
 const PID: usize = 16;
 
 /// How many waits are under way. One may have reaped a child, and be about to record that.
@@ -65,14 +64,27 @@ pub fn reap_in_place_of(handler: usize) -> bool {
     is_fortrans
 }
 
-/// Whether a child may go with no receipt and no trace. The answer is the same in replay.
+/// Whether the thread that calls MPI has started every child that is running. Another's start at points that timing decides.
+static ARE_ALL_OWN: AtomicBool = AtomicBool::new(false);
+
+/// Call before a new child is counted.
+pub fn note_starter() {
+    let were_all_own = UNREAPED.load(Relaxed) == 0 || ARE_ALL_OWN.load(Relaxed);
+    ARE_ALL_OWN.store(were_all_own && threads::is_recorded_thread(), Relaxed);
+}
+
+/// Whether the rank has to look for children that have ended unawaited. The answer is the same in replay.
 #[inline]
 pub fn may_vanish() -> bool {
-    UNREAPED.load(Relaxed) != 0 && REAPER.load(Relaxed) == SILENT
+    UNREAPED.load(Relaxed) != 0
+        && match REAPER.load(Relaxed) {
+            NOBODY => ARE_ALL_OWN.load(Relaxed),
+            reaper => reaper == SILENT,
+        }
 }
 
 pub fn wait(call: Syscall) -> Option<Returned> {
-    if UNREAPED.load(Relaxed) == 0 || call.number == SYS_rt_sigsuspend {
+    if UNREAPED.load(Relaxed) == 0 && !zombies::are_any() || call.number == SYS_rt_sigsuspend {
         return None;
     }
     WAITS.fetch_add(1, SeqCst);
@@ -85,9 +97,18 @@ impl Session<'_> {
     /// Buries the children that have gone with no receipt, and says whether there were any. A program may ignore
     /// `SIGCHLD`, or wait in a handler that interrupts Regrow, as libgfortran does.
     ///
-    /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts in any
-    /// case, since it never learns that such a child has ended.
+    /// So are those that have ended and not been waited for, including any from before `MPI_Init`.
+    ///
+    /// Timing decides when this is called. That is safe only because a replay from an earlier checkpoint halts at its receipts.
     pub fn bury_vanished_children(&mut self) -> bool {
+        let (own, children) = (threads::real_pid() as u32, &mut self.outside.children);
+        let listed = crate::script::read(own, &format!("task/{own}/children"));
+        for pid in crate::files::show(&listed).split_whitespace().filter_map(|it| it.parse().ok()) {
+            let is_unknown = !children.unreaped.contains_key(&pid) && REAPER.load(Relaxed) == NOBODY;
+            if let (true, Ok(Some(ending))) = (is_unknown, zombies::look_at(pid)) {
+                children.zombies.insert(pid, ending);
+            }
+        }
         let vanished = self.vanished_children();
         self.bury_all(vanished)
     }
@@ -112,23 +133,28 @@ impl Session<'_> {
         self.bury_all(vanished);
     }
 
-    fn bury_all(&mut self, vanished: Vec<i32>) -> bool {
+    fn bury_all(&mut self, vanished: Vec<(i32, Option<Ending>)>) -> bool {
         if vanished.is_empty() {
             return false;
         }
-        vanished.into_iter().for_each(|pid| self.bury_child(pid));
+        for (pid, ending) in vanished {
+            self.bury_child(pid);
+            if let Some(ending) = ending {
+                self.outside.children.zombies.insert(pid, ending);
+            }
+        }
         self.prepare_to_communicate();
         true
     }
 
-    fn vanished_children(&self) -> Vec<i32> {
-        let has_vanished = |pid: i32| {
-            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-            let look = |pid| rustix::process::waitid(WaitId::Pid(pid), options);
-            matches!(Pid::from_raw(pid).map(look), Some(Err(Errno::CHILD)))
+    fn vanished_children(&self) -> Vec<(i32, Option<Ending>)> {
+        let if_ended = |pid: i32| match zombies::look_at(pid) {
+            Err(()) => Some((pid, None)),
+            // A handler could reap it unseen.
+            Ok(ending) => ending.filter(|_| REAPER.load(Relaxed) == NOBODY).map(|it| (pid, Some(it))),
         };
         let own = self.outside.children.unreaped.iter().filter(|(_, child)| child.printed.is_some());
-        let vanished = Vec::from_iter(own.map(|(&pid, _)| pid).filter(|&pid| has_vanished(pid)));
+        let vanished = Vec::from_iter(own.filter_map(|(&pid, _)| if_ended(pid)));
         if WAITS.load(SeqCst) == 0 { vanished } else { Vec::new() }
     }
 }
@@ -139,11 +165,19 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
     let has_news = |result: Returned| result > 0 || result == 0 && !is_wait4;
     let mut filled = [0; INFO + USAGE];
 
-    let is_replayed = threads::enter(Patience::Endless, |session| session.outside.children.has_replayed())?;
+    let (is_replayed, known) = threads::enter(Patience::Endless, |session| {
+        let children = &session.outside.children;
+        (children.has_replayed(), children.zombies.answer(call, &mut filled))
+    })?;
     // This may wait for long, and another thread may need a session before the child can end.
-    let made = (!is_replayed).then(|| {
-        let start = filled.as_mut_ptr() as usize;
-        crate::identity::translate_wait(call).with(status_at, start).with(usage_at, start + INFO).execute()
+    let made = known.or_else(|| {
+        (!is_replayed).then(|| {
+            let start = filled.as_mut_ptr() as usize;
+            crate::identity::translate_wait(call)
+                .with(status_at, start)
+                .with(usage_at, start + INFO)
+                .execute()
+        })
     });
     threads::enter(Patience::Endless, |session| {
         let question = Question::about(call.number, call.args[0] as u32 as usize);
@@ -177,6 +211,7 @@ fn wait_and_record(call: Syscall) -> Option<Returned> {
         if has_ended {
             session.outside.clocks.reaped.add(Used::from_bytes(usage));
             session.bury_child(pid);
+            session.outside.children.zombies.reap(pid);
         }
         result
     })

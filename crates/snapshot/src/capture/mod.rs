@@ -52,6 +52,8 @@ pub struct Options<'a> {
     pub forgets_directory: bool,
     /// Come back without any children, for the caller to make up for that.
     pub leaves_out_children: bool,
+    /// The same for only these, which have ended.
+    pub ended_children: &'a [i32],
     /// Succeed even if something cannot come back. The image then holds only the names of those things.
     pub force: bool,
     /// Something that the caller knows cannot come back.
@@ -260,7 +262,8 @@ fn write_image(
     }
     refuse_stragglers(&mut writer, parked, text).doing("list the threads")?;
     if !options.leaves_out_children {
-        refuse_children(&mut writer, parked, text).doing("list the child processes")?;
+        refuse_children(&mut writer, parked, options.ended_children, text)
+            .doing("list the child processes")?;
     }
     if process.timers().incomplete {
         let name = format_args!("a timer on one thread's CPU clock, or more than 64 timers");
@@ -290,10 +293,18 @@ fn refuse_stragglers(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>)
     Ok(())
 }
 
-fn refuse_children(writer: &mut Writer, parked: &Parked, text: &mut Table<u8>) -> Result<(), Errno> {
+fn refuse_children(
+    writer: &mut Writer,
+    parked: &Parked,
+    ended: &[i32],
+    text: &mut Table<u8>,
+) -> Result<(), Errno> {
     for thread in parked.threads() {
         let path = ProcPath::new(format_args!("/proc/self/task/{}/children", thread.captured_tid));
         for child in procfs::words(procfs::read(path.as_c_str(), text)?) {
+            if ended.contains(&(procfs::decimal(child)? as i32)) {
+                continue;
+            }
             let path = ProcPath::new(format_args!("/proc/{}/comm", Lossy(child)));
             let mut name = [0; 16];
             let len = procfs::open(path.as_c_str()).and_then(|file| rustix::io::read(file, &mut name));
