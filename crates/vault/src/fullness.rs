@@ -47,7 +47,7 @@ impl Fullness {
 
     fn is_any_write_stuck(&self, patience: Duration) -> bool {
         let writes = Vec::from_iter(self.writes.lock().unwrap().iter().filter_map(Weak::upgrade));
-        writes.iter().any(|write| write.has_lasted(patience))
+        writes.iter().map(|write| LOOK_EVERY * write.look()).max() >= Some(patience)
     }
 
     fn look(&self, store: &Store, is_in_use: bool) -> Result<(), String> {
@@ -107,4 +107,18 @@ pub fn watch(store: &Store, report: impl Fn(Option<String>)) {
 
 fn margin(space: &StatVfs) -> u64 {
     AMPLE.min(space.f_blocks.saturating_mul(space.f_frsize) / 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_is_not_stuck_for_the_time_in_which_the_daemon_was_paused() {
+        let (fullness, patience) = (Fullness::default(), Duration::from_millis(1));
+        fullness.watch_writer().during(|| {
+            std::thread::sleep(2 * patience);
+            assert_eq!([(); 2].map(|()| fullness.is_any_write_stuck(patience)), [false, true]);
+        });
+    }
 }
