@@ -121,3 +121,14 @@ fn a_lost_machine_that_is_drained_with_its_rack_stays_away_until_it_is_started()
     job.start_node("m0", "").wait_until("its return", |status| status.is_up("m0"));
     assert_files_are_right(job);
 }
+
+#[test]
+fn a_resume_gives_a_drained_machines_ranks_to_the_spare() {
+    let mut job = writing_files("-n 10 --machines 5 --slots 2 --spares 1 --checkpoint-every 1h");
+    job.wait_until("the spare", |status| status.is_up("m5"));
+    job.expect_restart_of(&[4, 5]).order("drain job m2").ends_with(0);
+    job.stop_with_archive();
+    let status =
+        job.resume("").wait_until("every rank", |status| status.ranks.iter().all(|it| it.pid.is_some()));
+    assert_eq!(status.ranks_on("m5").len(), 2, "{status:?}");
+}

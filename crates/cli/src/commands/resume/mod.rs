@@ -306,21 +306,30 @@ fn describe(options: &ResumeOptions, last: &JobDir, roster: &Roster) -> Result<D
 }
 
 /// The last leg's founders. A machine that has joined takes the place of each that was drained, which is otherwise left out if k allows.
+/// A spare then gets its ranks.
 fn undrained(last: &Description, roster: &Roster) -> Vec<Founder> {
     let up = || roster.machines.values().filter(|it| !it.lost);
     let mut joined =
         up().filter(|it| last.hosts.iter().all(|host| host.name != it.name && host.address != it.address));
     let (mut hosts, mut surplus) = (last.hosts.clone(), last.k as usize..last.hosts.len());
+    let mut vacancies = Vec::new();
     hosts.retain_mut(|host| {
         let was_drained =
             roster.machines.iter().any(|(&id, it)| it.name == host.name && roster.is_drained(id));
         if !was_drained || up().any(|it| it.name == host.name) {
             return true;
         }
-        let Some(other) = joined.next() else { return surplus.next().is_none() };
+        let Some(other) = joined.next() else {
+            let is_left_out = surplus.next().is_some();
+            vacancies.extend((is_left_out && !host.spare).then_some(host.slots));
+            return !is_left_out;
+        };
         (host.name, host.address, host.rack) = (other.name.clone(), other.address, other.rack.clone());
         true
     });
+    for (spare, slots) in hosts.iter_mut().filter(|host| host.spare).zip(vacancies) {
+        (spare.spare, spare.slots) = (false, spare.slots.or(slots));
+    }
     hosts
 }
 
