@@ -567,6 +567,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A cut-off resume's last call could land unnoticed](bugs/cut-off-resumes-last-call.md) | a resume left no trace of being at work |
 | [One damaged file lost printed lines](bugs/output-has-one-copy.md) | the journal had one copy |
 | [An abort during a recovery lost printed lines](bugs/abort-during-a-recovery-loses-lines.md) | the job ended before the replay |
+| [A resume after a drain left the spare idle](bugs/resume-after-a-drain-leaves-the-spare-idle.md) | only a machine that had joined took the place |
+| [A pause made a healthy store count as full](bugs/pause-makes-a-store-count-as-full.md) | a write was timed by the clock |
+| [A slow link passed for a deadlock](bugs/slow-link-passes-for-a-deadlock.md) | messages on their way were not counted |
+| [A bad link made a survivable loss halt the job](bugs/bad-link-makes-a-loss-halt.md) | checkpoints take no detour |
 | [Replay filled a buffer before the send that asks for its message](bugs/replay-fills-a-buffer-too-early.md) | survivors send far ahead |
 | [A drain stood still behind a replay](bugs/drain-waits-behind-a-replay.md) | a rank was held for its move before it had been compared |
 | [A stopped rank stalled the job for good](bugs/stopped-rank-stalls-the-job.md) | it was only reported |

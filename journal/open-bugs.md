@@ -19,7 +19,7 @@ Most lines of the [known issues](../README.md#known-issues) name a test that is 
 - An unwatched program in a short outage.
 - An outdated job directory that no stamp shows, the last call of a resume that is cut off, and a large output that is restored without the job directory.
 - A passing fault under Intel's Fortran runtime, or a static libgfortran.
-- A false report of a deadlock, a machine that loses packets, and an edit to the job's own bytes.
+- A machine that loses packets, and an edit to the job's own bytes.
 - Metrics that anyone can read.
 - The memory that replay takes for wildcard receives, and a daemon's growth with each loss.
 - An absolute link that is pointed elsewhere.

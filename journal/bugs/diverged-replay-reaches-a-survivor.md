@@ -17,7 +17,11 @@ The daemon makes a receipt for each stream's first bytes, so that a successor kn
 At first a stream was let go if its receiver was recovering, or if any rank that still followed forecasts asked for it. Wrong bytes got through both ways.
 Now a restarted receiver asks for it, and thereby promises to withhold until its source has been compared. Each also waits for its restarted receivers, and for their partners in turn (`protocol/src/machine/partners.rs`).
 A barrier over all recovering ranks would have been simpler, but would make strangers wait for each other. The model check found a hang without the last resort of letting go for a wait that the comparison itself needs.
-All streams are let go if they alone fill the log, which may be smaller than the predecessor's.
+
+At first all streams were let go if they alone filled the log, which may be smaller than the predecessor's. A diverged flood got through so.
+Now a receipt bounds what a log has held, and is renewed when that grows by a quarter (`hosted_rank/overflowing.rs`). Bytes that a receiver never had cannot have been freed, so a predecessor that wrote them had them all in its log.
+A replay with more of them is therefore past every predecessor. It waits, and halts the job if it still owes a message.
+Never to let go, and to try another machine instead, was weighed. That would halt a sound job whose remaining machines all have smaller logs, to spare one that halts anyway.
 
 Digests of streams, of writes, of reads and of the questions that a rank asks of the system now have 64 bits in place of 32.
 
@@ -34,7 +38,8 @@ The job halts in each of these cases too, but a wrong message or file may come f
 
 - The replay skips only output that [has no place among its calls](diverged-rank-writes.md).
 - It waits for a rank that recovered earlier, still follows forecasts, and in turn waits for the withheld bytes.
-- The replay fills its log with new messages before it breaks new ground. A faithful one with a smaller log than its predecessor's looks the same. If its log stays full for 2 s, its partners get their leases, since it may need their checkpoints.
+- The replay fills its log with no more than a predecessor's held. A faithful one with a smaller log looks the same. After 2 s its partners get their leases, since it may need their checkpoints.
+- Its log stays full for `--wait-for-machines`, and it owes no survivor a message. The last bound may not have been saved, so it is then let go too.
 
 ## Test
 

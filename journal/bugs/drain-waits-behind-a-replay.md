@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An independent test saw a drain stand still for a minute while ranks were being killed. That was not repeated, so this cause comes from reading.
+An independent test saw a drain stand still for a minute while ranks were being killed. Another repeated it with two ranks of a lost machine, of which one replays slowly and the other writes a file.
 
 ## Cause
 

@@ -46,3 +46,22 @@ fn a_long_wait_for_a_computing_rank_is_shown_and_is_no_deadlock() {
     job.tell("go");
     assert!(!job.finish().stderr.contains("deadlock"));
 }
+
+#[test]
+fn messages_that_the_network_holds_up_are_no_deadlock() {
+    // Nothing is judged in this time, and short packets keep every machine answering.
+    let mut cluster = regrow_tests::Cluster::run(
+        "-n 2 --machines 3 -k 2 --failure-timeout 1m",
+        &Program::new("prefetching.c", ""),
+    );
+    cluster.wait_for_line("ready");
+    cluster.drop_between(&["m0"], &["m1", "m2"], "meta l4proto tcp");
+    let shown = cluster.wait("a long wait", |job| {
+        std::thread::sleep(std::time::Duration::from_millis(700));
+        Some(waits(job))
+            .filter(|it| (0..2).all(|rank| it["ranks"][rank]["waited_ms"].as_u64() > Some(16_000)))
+    });
+    assert_eq!(shown["deadlock"], json!(null));
+    cluster.heal_all();
+    cluster.stop().assert_passed();
+}

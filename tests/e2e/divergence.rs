@@ -61,10 +61,8 @@ fn a_replay_that_only_flushes_a_line_later_goes_on() {
     job.wait_for_file("survivor").wait_for_file("own");
 }
 
-/// A known issue. A faithful replay may fill a smaller log in the same way.
 #[test]
-#[should_panic(expected = "has reached the file `survivor`")]
-fn known_issue_a_replay_that_skips_a_message_and_fills_its_log_reaches_no_survivor() {
+fn a_replay_that_skips_a_message_and_fills_its_log_reaches_no_survivor() {
     diverge("flood 1", &["m0"]);
 }
 

@@ -42,7 +42,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
             receipts_saved: status.receipts_saved,
             restored_deliveries: rank_process.restored_deliveries,
             payload_bytes: rank_process.payload_bytes,
-            wait: wait_of(rank_process),
+            wait: wait_of(rank_process, machine),
             pauses: rank_process.pauses,
             lateness: rank_process.gauges.lateness,
             replayed_percent: rank_process.replayed_percent(),
@@ -57,7 +57,7 @@ pub fn reports(machine: &Machine, state: &DaemonState) -> Vec<RankReport> {
     machine.statuses().filter_map(report).collect()
 }
 
-fn wait_of(rank_process: &crate::rank_process::RankProcess) -> Option<regrow_job::Wait> {
+fn wait_of(rank_process: &crate::rank_process::RankProcess, machine: &Machine) -> Option<regrow_job::Wait> {
     let (blocked, since) = rank_process.blocked.clone().unzip();
     // Between two polls a rank may compute for any time.
     let awaited =
@@ -66,6 +66,7 @@ fn wait_of(rank_process: &crate::rank_process::RankProcess) -> Option<regrow_job
         awaited: awaited.filter(|_| rank_process.is_running())?,
         blocked,
         ms: since.map_or(0, |since| regrow_shm::clock().saturating_sub(since).as_millis() as u64),
-        has_held_sends: rank_process.held_time.is_holding(),
+        has_held_sends: rank_process.held_time.is_holding()
+            || machine.has_bytes_under_way(rank_process.incarnation_id.rank),
     })
 }

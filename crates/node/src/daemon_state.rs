@@ -217,6 +217,10 @@ impl Network for DaemonIo<'_> {
         has_room
     }
 
+    fn is_direct(&self, to: MachineId) -> bool {
+        self.peers.is_direct(to)
+    }
+
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>) {
         if let Destination::Rank(rank) = stream
             && let Some(outlet) = self.rank_process(from.rank).and_then(|it| it.lanes.outlets.get(&rank))

@@ -69,6 +69,8 @@ pub enum Receipt {
     },
     /// What the rank's threads have decided and learnt since the last of these. It belongs to no call.
     Threads(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The daemon's. Until the next of these, the sender log holds no more bytes than this.
+    Backlog(u64),
 }
 
 /// The receipts of some deliveries in a row, left as their rank encoded them.
@@ -147,7 +149,7 @@ impl Receipt {
 
     /// Whether it records an outcome that the program may already have acted on.
     pub fn holds_sends(&self) -> bool {
-        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_) | Receipt::Wrote(_))
+        !matches!(self, Receipt::Sent(_) | Receipt::Forecast(_) | Receipt::Wrote(_) | Receipt::Backlog(_))
     }
 
     /// The same receipt, in full if it was short. `base` is as for [`Short::expand`].

@@ -192,3 +192,14 @@ fn an_archive_is_made_from_shares_and_resumed_on_other_machines() {
     job.wait_for_progress();
     job.stop().assert_passed();
 }
+
+#[test]
+fn a_rank_leaves_a_spare_that_has_a_bad_link_to_a_share_which_it_needs() {
+    let (mut cluster, holders) = settled("-n 5 --machines 5 --wait-for-machines 1h");
+    cluster.boot("late").wait_until("the spare", |status| status.is_up("late"));
+    cluster.drop_between(&["late"], &[&holders[1]], "");
+    crash(&mut cluster, &["m2", &holders[0]]);
+    cluster.wait_for_recovery();
+    cluster.heal_all();
+    end(cluster);
+}

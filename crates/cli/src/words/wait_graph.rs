@@ -115,7 +115,8 @@ impl WaitGraph {
     /// For a rank that waits.
     pub fn sentence(&self, rank: Rank) -> String {
         let Wait { awaited, blocked, ms, has_held_sends } = &self.waits[&rank];
-        let held = if *has_held_sends { "; its own sends wait for its loggers" } else { "" };
+        let held =
+            if *has_held_sends { "; its own sends wait for its loggers, or are on their way" } else { "" };
         let Some(Blocked { call, needs, is_polling }) = blocked else {
             return format!("rank {rank} waits for {}{held}", awaited.name());
         };

@@ -186,6 +186,11 @@ impl Machine {
         self.hosted_rank(rank).map_or(0, HostedRank::received_backlog)
     }
 
+    /// Whether another rank may yet get something that this one has sent.
+    pub fn has_bytes_under_way(&self, rank: Rank) -> bool {
+        self.hosted_rank(rank).is_some_and(HostedRank::has_bytes_under_way)
+    }
+
     /// The positions of a rank's receipts that are not saved yet.
     pub fn unsaved(&self, rank: Rank) -> Option<Range<u64>> {
         self.hosted_rank(rank).map(HostedRank::unsaved)
@@ -382,6 +387,10 @@ impl Machine {
                     Progress::Working => {}
                     Progress::Done(inheritance) => {
                         *slot = RankSlot::start(incarnation_id, inheritance, &mut self.holder.pool, cx)
+                    }
+                    Progress::Unfit(reason) => {
+                        cx.world.propose(Proposal::Unfit { incarnation_id, reason });
+                        *slot = RankSlot::Abandoned;
                     }
                     Progress::Hopeless(reason) => {
                         cx.world.propose(Proposal::Halt { incarnation_id, reason });

@@ -76,7 +76,8 @@ pub struct Outgoing {
     receiver: Option<Peer>,
     /// Acks from earlier incarnations of the receiver are stale.
     receiver_incarnation: Incarnation,
-    answered: bool,
+    /// What the first to answer had.
+    first_answer: Option<u64>,
     /// The furthest position that this incarnation has transmitted, or has been told to check.
     accounted: u64,
     /// The furthest that the rank has claimed for a lane.
@@ -118,7 +119,7 @@ impl Outgoing {
             covered: tail.base,
             receiver: None,
             receiver_incarnation: 0,
-            answered: false,
+            first_answer: None,
             accounted: base,
             claimed: base,
             expected: None,
@@ -173,13 +174,22 @@ impl Outgoing {
         self.ever_confirmed.min(self.written).saturating_sub(self.base.position)
     }
 
+    /// The bytes in the log that the receiver had from no predecessor. One that wrote as far had them in its log too.
+    pub fn novel_backlog(&self) -> u64 {
+        self.first_answer.map_or(0, |had| self.written.saturating_sub(had.max(self.base.position)))
+    }
+
+    pub fn has_bytes_under_way(&self) -> bool {
+        self.confirmed < if self.receiver.is_some() { self.released.min(self.limit) } else { self.released }
+    }
+
     pub fn released_range(&self) -> Range<u64> {
         self.base.position..self.released
     }
 
     /// Whether any incarnation of the receiver has said what it has.
     pub fn has_been_answered(&self) -> bool {
-        self.answered
+        self.first_answer.is_some()
     }
 
     pub fn receiver_incarnation(&self) -> Incarnation {
@@ -268,8 +278,8 @@ impl Outgoing {
         {
             return Ok(());
         }
-        self.answered = true;
         let received = ack.received.position;
+        self.first_answer.get_or_insert(received);
         if self.receiver.is_none() || ack.incarnation > self.receiver_incarnation {
             // What is before `base` is in a durable checkpoint, and a receiver never starts earlier.
             let start = received.max(self.base.position);

@@ -48,6 +48,8 @@ pub enum Progress {
     Working,
     Done(Inheritance),
     Hopeless(String),
+    /// It might succeed on another machine.
+    Unfit(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -174,6 +176,12 @@ impl Recovery {
         }
         if self.checkpoint.is_some() && self.read(cx) {
             return self.finish(gathers, cx);
+        }
+        if let Some(holder) = self.needed_behind_bad_link(cx) {
+            let name = cx.roster.name(holder);
+            return Progress::Unfit(format!(
+                "it cannot connect to {name}, which it needs for its checkpoint"
+            ));
         }
         match self.troubled {
             Some(_) if self.is_overdue(cx.now, cx) && self.is_idle() => {

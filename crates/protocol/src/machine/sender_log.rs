@@ -225,17 +225,40 @@ impl SenderLog {
         }
     }
 
-    /// Lets go of what the rank would otherwise wait behind for ever.
-    pub fn let_go_if_full(&mut self, cx: &mut Context<impl World>) {
-        if self.is_full() && self.totals.received_backlog == 0 {
-            let ranks = self.streams.range(..Destination::Stdout).filter(|(_, stream)| stream.backlog() > 0);
-            Vec::from_iter(ranks.map(|(&to, _)| to))
-                .into_iter()
-                .for_each(|to| self.let_go(to, Incarnation::MAX));
-        }
-        if cx.world.is_output_full(self.incarnation_id.rank) {
-            self.let_go(Destination::Stdout, Incarnation::MAX);
-        }
+    pub fn backlog(&self) -> u64 {
+        self.totals.backlog
+    }
+
+    /// Of streams to ranks. See [`Outgoing::novel_backlog`].
+    pub fn novel_backlog(&self) -> u64 {
+        self.streams.range(..Destination::Stdout).map(|(_, stream)| stream.novel_backlog()).sum()
+    }
+
+    /// Whether neither an answer nor a checkpoint of a receiver can make room.
+    pub fn is_full_of_unreceived(&self) -> bool {
+        self.is_full() && self.totals.received_backlog == 0 && self.totals.unanswered == 0
+    }
+
+    pub fn withholds_all_stdout(&self) -> bool {
+        let to = Destination::Stdout;
+        self.withheld
+            .as_ref()
+            .is_some_and(|it| it.ends.get(&to).is_some_and(|&end| self.streams[&to].is_new(end)))
+            && !self.has_released_output()
+    }
+
+    pub fn let_go_of_messages(&mut self) {
+        let ranks = self.streams.range(..Destination::Stdout).filter(|(_, stream)| stream.backlog() > 0);
+        Vec::from_iter(ranks.map(|(&to, _)| to)).into_iter().for_each(|to| self.let_go(to, Incarnation::MAX));
+    }
+
+    pub fn let_go_of_stdout(&mut self) {
+        self.let_go(Destination::Stdout, Incarnation::MAX);
+    }
+
+    /// Whether a receiver has room for bytes that it is not known to have.
+    pub fn has_bytes_under_way(&self) -> bool {
+        self.streams.range(..Destination::Stdout).any(|(_, stream)| stream.has_bytes_under_way())
     }
 
     pub fn stop_withholding(&mut self) {

@@ -38,6 +38,11 @@ pub trait Network {
         true
     }
 
+    /// False while messages go round a bad link, as checkpoints cannot.
+    fn is_direct(&self, _to: MachineId) -> bool {
+        true
+    }
+
     /// Sends a [`Message::Payload`] whose body is this range of a stream in the sender log.
     fn ship(&mut self, to: Peer, from: IncarnationId, stream: Destination, range: Range<u64>);
 }
@@ -161,6 +166,9 @@ pub trait SenderLogs {
     fn append_stderr(&mut self, _: Rank, _bytes: &[u8]) {
         unreachable!("nothing was written there")
     }
+
+    /// Tells of a [`Receipt::Backlog`](crate::receipt::Receipt::Backlog), for a driver that checks receipts.
+    fn note_backlog(&mut self, _: IncarnationId, _bytes: u64) {}
 
     /// Frees a stream in the sender log up to `end`.
     fn free(&mut self, rank: Rank, stream: Destination, end: u64);

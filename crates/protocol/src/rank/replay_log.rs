@@ -80,6 +80,7 @@ impl ReplayLog {
             | Receipt::Fence
             | Receipt::Receiver(_)
             | Receipt::Wrote(_)
+            | Receipt::Backlog(_)
             | Receipt::Threads(_)
             | Receipt::Placed { .. }
             | Receipt::Forecast(_) => false,

@@ -151,6 +151,35 @@ fn withheld_bytes_are_let_go_if_they_fill_the_log() {
     assert!(withholding().rank(0, full).contains(&shipment(C, TWO, 50)));
 }
 
+/// Rank 1 has 100 bytes that replay has not written, and a MiB for rank 2 fills the log.
+fn overflow(predecessors_log: u64) -> Vec<Act> {
+    let mut lone = restored(&[], &[Receipt::Receiver(1), Receipt::Backlog(predecessors_log)]);
+    let full = RankEvent::Pressure(regrow_protocol::message::Pressure::Full);
+    [
+        write(&mut lone, TWO, 1 << 20),
+        answer(&mut lone, TWO, Mark::START, Mark::START),
+        lone.rank(0, full),
+        answer(&mut lone, ONE, mark(100), Mark::START),
+        lone.wait(2 * WAIT_FOR_MACHINES),
+    ]
+    .concat()
+}
+
+#[test]
+fn a_replay_whose_full_log_holds_more_than_its_predecessors_did_has_diverged_if_it_owes_anything() {
+    for (predecessors_log, is_cramped) in [((1 << 20) - 1, false), (1 << 20, true)] {
+        let acts = overflow(predecessors_log);
+        assert_eq!((crate::hosting::ships(&acts), diverges(&acts)), (is_cramped, !is_cramped));
+    }
+}
+
+/// A known issue. It cannot be told from a faithful replay.
+#[test]
+#[should_panic(expected = "it has let go")]
+fn known_issue_a_replay_that_fills_a_smaller_log_than_its_predecessors_reaches_no_survivor() {
+    assert!(!crate::hosting::ships(&overflow(2 << 20)), "it has let go");
+}
+
 /// A checkpoint in the middle of the replay would start from the receiver's digest, and hide the difference for good.
 #[test]
 fn what_a_receiver_has_covered_is_compared_before_it_is_freed() {

@@ -238,7 +238,8 @@ impl Saved {
                 known.latest.sights += 1;
             }
             Fact::Receipt {
-                receipt: Receipt::Forecast(_) | Receipt::Sent(_) | Receipt::Wrote(_), ..
+                receipt: Receipt::Forecast(_) | Receipt::Sent(_) | Receipt::Wrote(_) | Receipt::Backlog(_),
+                ..
             } => {}
             Fact::Receipt { incarnation_id, receipt } => {
                 let known = self.of(incarnation_id);

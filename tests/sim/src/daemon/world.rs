@@ -156,6 +156,10 @@ impl SenderLogs for DaemonIo<'_> {
         self.env.observe(Fact::Appended { incarnation_id, to, at, bytes });
     }
 
+    fn note_backlog(&mut self, incarnation_id: IncarnationId, bytes: u64) {
+        self.env.observe(Fact::Receipt { incarnation_id, receipt: &Receipt::Backlog(bytes) });
+    }
+
     fn free(&mut self, rank: Rank, stream: Destination, end: u64) {
         self.env.observe(Fact::Freed { rank, to: stream, end });
         let process = hosted(self.here, rank);

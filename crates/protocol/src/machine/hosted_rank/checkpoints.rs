@@ -64,6 +64,8 @@ impl HostedRank {
         if std::mem::take(&mut self.is_still_fenced) {
             self.receipt_replicator.insert(&crate::receipt::Receipt::Fence);
         }
+        // The last such receipt is dropped with this checkpoint.
+        self.noted_backlog = 0;
         if std::mem::take(&mut self.schedule.is_capturing) {
             self.schedule.capture_took = cx.now - self.schedule.asked;
         }

@@ -10,6 +10,7 @@ mod holding;
 mod lanes;
 mod moving;
 mod output;
+mod overflowing;
 mod round;
 mod withholding;
 
@@ -53,6 +54,8 @@ pub struct HostedRank {
     cleared: Clearance,
     published: Clearance,
     log: SenderLog,
+    /// A successor would know that the log may have held this much.
+    noted_backlog: u64,
     incoming: Incoming,
     receipt_replicator: ReceiptReplicator,
     /// How many bytes of its own receipts others may have held when the latest sweep began.
@@ -127,7 +130,9 @@ impl HostedRank {
 
         let (mut deliveries, mut printed) = (manifest.map_or(0, |manifest| manifest.deliveries), Mark::START);
         let (mut stderr, mut receivers) = (Vec::new(), Vec::new());
-        let withholding = (incarnation_id.incarnation > 0).then(|| Box::new(Withholding::new(replay_log)));
+        let tails = manifest.map_or(&[][..], |manifest| &manifest.tails);
+        let withholding =
+            (incarnation_id.incarnation > 0).then(|| Box::new(Withholding::new(replay_log, tails)));
         for (receipt, _) in Receipt::all(replay_log) {
             match receipt {
                 Receipt::Receiver(rank) => receivers.push(rank),
@@ -145,12 +150,7 @@ impl HostedRank {
             held: VecDeque::new(),
             cleared: Clearance::default(),
             published: Clearance::default(),
-            log: SenderLog::new(
-                incarnation_id,
-                manifest.map_or(&[], |manifest| &manifest.tails),
-                &receivers,
-                cx,
-            ),
+            log: SenderLog::new(incarnation_id, tails, &receivers, cx),
             incoming: Incoming::new(incarnation_id, manifest.map_or(&[], |manifest| &manifest.taken), cx),
             receipt_replicator: ReceiptReplicator::new(
                 incarnation_id,
@@ -159,6 +159,7 @@ impl HostedRank {
                 Ring::new(incarnation_id, legacy, pool),
                 cx.config.carries,
             ),
+            noted_backlog: 0,
             shared_before_sweep: 0,
             checkpoint_replicator: CheckpointReplicator::new(incarnation_id, durable),
             set: 0,
@@ -240,6 +241,10 @@ impl HostedRank {
 
     pub fn received_backlog(&self) -> u64 {
         self.log.received_backlog()
+    }
+
+    pub fn has_bytes_under_way(&self) -> bool {
+        self.log.has_bytes_under_way()
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -458,6 +463,7 @@ impl HostedRank {
         match self.log.append(to, len, cx) {
             Ok(end) => {
                 self.note_receiver(to, end - len, cx);
+                self.note_backlog(cx);
                 self.hold(Held::Bytes { to, end });
             }
             Err(diverged) => self.halt_if(Some(diverged), cx),

@@ -7,19 +7,16 @@
 //!
 //! A faithful replay loses nothing by this, since a predecessor got that far while nobody had those bytes. There are two
 //! exceptions, in which they are let go. A partner may have had them, and it withholds whatever it makes of them.
-//! And a log may be smaller than the predecessor's was.
+//! And a log may be [smaller than the predecessor's was](super::overflowing).
 
+use super::overflowing::Overflow;
 use super::{Held, HostedRank, Stage};
 use crate::machine::partners::Partners;
 use crate::machine::sender_log::DivergedAt;
-use crate::machine::{Context, Peer, World};
+use crate::machine::{Context, Peer, Tail, World};
 use crate::message::{Ack, Comparison, Message, Wait};
 use crate::receipt::Receipt;
-use crate::{Destination, IncarnationId, ORIGIN, Time};
-use std::time::Duration;
-
-/// A log that stays full for this long may be waiting for the checkpoint of a partner that waits for a lease, or to print.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+use crate::{Destination, IncarnationId, ORIGIN};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Withholding {
@@ -27,18 +24,22 @@ pub(super) struct Withholding {
     inherits_outcomes: bool,
     /// How far stdout must have come by the end of replay.
     placed: u64,
-    partners: Partners,
-    full_since: Option<Time>,
-    has_stuck_partner: bool,
+    pub partners: Partners,
+    pub overflow: Overflow,
+    pub has_stuck_partner: bool,
 }
 
 impl Withholding {
-    pub fn new(replay_log: &[u8]) -> Withholding {
+    pub fn new(replay_log: &[u8], tails: &[Tail]) -> Withholding {
         let mut withholding = Withholding::default();
+        withholding.overflow.inherited = tails.iter().map(|tail| tail.bytes()).sum();
         let (mut earlier, mut behind_pass) = (None, None);
         for (receipt, _) in Receipt::all(replay_log) {
             withholding.inherits_outcomes |=
                 matches!(receipt, Receipt::Delivery { .. } | Receipt::Decided { .. });
+            if let Receipt::Backlog(bytes) = receipt {
+                withholding.overflow.inherited = withholding.overflow.inherited.max(bytes);
+            }
             let placed = match (earlier, &receipt) {
                 (Some(Receipt::Placed { pass: 0 }), Receipt::Printed(mark)) => Some(mark.position),
                 (Some(Receipt::Placed { pass }), Receipt::Printed(mark)) => {
@@ -77,7 +78,7 @@ impl HostedRank {
         self.withholding.is_some()
     }
 
-    fn is_compared(&self) -> bool {
+    pub(super) fn is_compared(&self) -> bool {
         self.withholding.as_ref().is_none_or(|withholding| {
             self.log.is_level(false)
                 && self.printed.position >= withholding.placed
@@ -91,18 +92,15 @@ impl HostedRank {
         if withholding.partners.advance(self.incarnation_id, is_compared, cx) {
             self.withholding = None;
             self.log.stop_withholding();
-        } else if !self.on_new_ground || withholding.has_stuck_partner && is_compared {
-            self.log.let_go_if_full(cx);
+        } else {
+            self.let_go_if_cramped(cx);
         }
     }
 
     pub(super) fn tick_withholding(&mut self, cx: &mut Context<impl World>) {
         let Some(withholding) = &mut self.withholding else { return };
         withholding.partners.tick(cx);
-        withholding.full_since = self.log.is_full().then(|| withholding.full_since.unwrap_or(cx.now));
-        if withholding.full_since.take_if(|&mut since| cx.now >= since + STUCK_AFTER).is_some() {
-            withholding.partners.tell_stuck(self.incarnation_id, cx);
-        }
+        self.tick_overflow(cx);
     }
 
     /// Call when the roster may have told of new sources. Such a one need never speak first.

@@ -79,6 +79,15 @@ impl Recovery {
         }
     }
 
+    /// A holder that others reach and this machine does not, if the rest have too little.
+    pub(super) fn needed_behind_bad_link(&self, cx: &Context<impl World>) -> Option<MachineId> {
+        let is_cut_off = |id: &MachineId| self.failed.contains_key(id) && !cx.world.is_direct(*id);
+        self.failed.keys().find(|id| self.checkpoint.is_none() && is_cut_off(id))?;
+        let (_, holders) = self.choose_checkpoint(Duration::ZERO, cx)??;
+        let (cut_off, rest): (Vec<_>, Vec<_>) = holders.into_iter().partition(|it| is_cut_off(&it.machine));
+        cut_off.first().filter(|_| !are_enough(&rest)).map(|it| it.machine)
+    }
+
     fn expects_answers(&self, cx: &Context<impl World>) -> bool {
         let mut members = self.sets.iter().flat_map(|set| set.members.iter());
         self.began.is_some_and(|began| cx.now < began + LAST_ANSWERS)

@@ -213,6 +213,7 @@ impl<B: Buffer> Engine<B> {
                     | Receipt::Fence
                     | Receipt::Receiver(_)
                     | Receipt::Wrote(_)
+                    | Receipt::Backlog(_)
                     | Receipt::Threads(_)
                     | Receipt::Placed { .. },
                 ) => {}
