@@ -110,6 +110,7 @@ The authors of these entries are AI models, and so are the reviewers, auditors a
 | [Paying once for a run of writes](runs-of-writes.md) | reads are recorded a window at a time, large ones in the job directory, and owners of files leave the shared clock alone |
 | [Inputs by their contents](inputs-by-contents.md) | a digest of each piece, once for the job |
 | [Own disks](own-disks.md) | every process lists each name before it changes it; a lost one halts its reader, or leaves a doubt at the end |
+| [Carried files](carried-files.md) | a rank keeps a copy of the small files that it alone has changed on an own disk, and a contested name gets an alias |
 | [What an image holds](what-an-image-holds.md) | a capture only looks, and keeps whatever is gone or belongs to the node |
 | [Mappings, and files without names](mappings.md) | a small mapping is compared whenever the rank may have been told of a change; what a child says by other means than files and pipes halts a replay |
 | [Gaps in a lock](lock-gaps.md) | one check of every file that is used under a lock which was free; times in whole seconds |
@@ -550,6 +551,10 @@ One file for each bug: how it showed, what caused it, how it was fixed, what the
 | [A scratch file moved from NFS to a small disk](bugs/scratch-file-moves-from-nfs-to-a-small-disk.md) | NFS has no `O_TMPFILE` |
 | [A new file was refused to other ranks](bugs/new-file-is-refused-to-other-ranks-on-nfs-3.md) | on NFS 3 it has no mode at first |
 | [A removed log stalled the job](bugs/removed-log-stalls-and-halts-on-nfs.md) | a stale handle was taken for an outage |
+| [A write-protected input that was replaced halted a recovery](bugs/protected-input-is-replaced.md) | only digests were kept |
+| [A restored script listed its changes for its old computer](bugs/restored-script-lists-for-its-old-computer.md) | it remembered the boot id |
+| [Packed ranks wanted one scratch file](bugs/packed-ranks-share-a-scratch-file.md) | one name cannot have two files |
+| [A log on a node's disk spoilt a recovery](bugs/log-on-a-nodes-disk-spoils-a-recovery.md) | no file followed its rank |
 | [Appends of commands and scripts erased each other on NFS](bugs/appends-of-commands-erase-each-other.md) | only ranks took turns |
 | [Appends on one machine erased each other](bugs/appends-on-one-machine-erase-each-other.md) | direct appends are not kept apart |
 | [A neighbour's mapping erased writes](bugs/neighbours-mapping-erases-writes.md) | its page was written back over direct writes |

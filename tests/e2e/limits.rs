@@ -141,14 +141,17 @@ fn a_socket_is_reported_before_any_checkpoint() {
     job.stop();
 }
 
-fn killed_after_its_protected_input_was_replaced() -> Job {
+fn killed_after_its_protected_input_was_replaced(has_room: bool) -> Job {
     let mut job = Job::init(FIVE, &Program::new("limits.c", "read"));
     let provide = |job: &Job, byte: u8| {
-        fs::write(job.path("draft"), vec![byte; 4 << 20]).unwrap();
+        fs::write(job.path("draft"), vec![byte; 8 << 20]).unwrap();
         fs::set_permissions(job.path("draft"), fs::Permissions::from_mode(0o444)).unwrap();
         fs::rename(job.path("draft"), job.path("input")).unwrap();
     };
     provide(&job, 1);
+    if !has_room {
+        fs::write(job.path("job/reads"), "").unwrap();
+    }
     job.start_nodes(5).attach().wait_for_line("under way").kill_rank(1).wait_for_recovery();
     provide(&job, 2);
     job.kill_rank(1);
@@ -156,8 +159,13 @@ fn killed_after_its_protected_input_was_replaced() -> Job {
 }
 
 #[test]
-fn a_protected_input_is_read_again_and_halts_the_job_if_it_has_changed() {
-    killed_after_its_protected_input_was_replaced().assert_halts(&["/input is not what it was"]);
+fn a_rank_survives_a_failure_after_a_protected_input_has_been_replaced() {
+    killed_after_its_protected_input_was_replaced(true).stop_or_report();
+}
+
+#[test]
+fn a_protected_input_that_could_not_be_kept_is_read_again_and_halts_the_job_if_it_has_changed() {
+    killed_after_its_protected_input_was_replaced(false).assert_halts(&["/input is not what it was"]);
 }
 
 #[test]
@@ -182,6 +190,6 @@ fn a_mapping_of_a_scratch_file_shows_its_changes_after_replay_and_after_a_restor
 
 #[test]
 #[should_panic(expected = "/input is not what it was")]
-fn known_issue_a_rank_survives_a_failure_after_a_protected_input_has_been_replaced() {
-    killed_after_its_protected_input_was_replaced().stop_or_report();
+fn known_issue_a_protected_input_may_be_replaced_though_its_reads_could_not_be_kept() {
+    killed_after_its_protected_input_was_replaced(false).stop_or_report();
 }

@@ -8,6 +8,7 @@ mod binding;
 mod blocks;
 mod builds;
 mod busy_scripts;
+mod carried_files;
 mod child_pipes;
 mod children;
 mod clocks;

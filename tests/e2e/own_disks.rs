@@ -7,12 +7,13 @@ use std::process::Command;
 pub const SPARE: &str = "-n 6 -k 2 --host-list 'a,b,c,d spare'";
 /// The same, and those two have to join others.
 pub const PACKED: &str = "-n 8 -k 2 --host-list a,b,c,d";
-const LEFT: &[&str] = &["which the job has left on the disk of another machine", "exit 70"];
+pub const LEFT: &[&str] = &["which the job has left on the disk of another machine", "exit 70"];
+const ALIAS: &str = "has left a file as";
 const FOREIGN: &[&str] = &["have a file of their own at /mnt/f", "exit 70"];
 
 /// Starts a job whose `wrapper` calls the program `$1`, and goes on with `commands` once that waits for `go`.
 #[track_caller]
-fn assert_says(options: &str, wrapper: &str, steps: &str, commands: &str, expected: &[&str]) {
+pub fn assert_says(options: &str, wrapper: &str, steps: &str, commands: &str, expected: &[&str]) {
     assert_says_after(":", options, wrapper, steps, commands, expected);
 }
 
@@ -44,10 +45,12 @@ pub fn assert_says_after(
     expected.iter().for_each(|text| assert!(has(text), "no {text:?} after:\n{script}\n{said}"));
 }
 
-const PLAIN: &str = r#"exec "$@""#;
-const STAGING: &str = r#"hostname >/mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
+pub const PLAIN: &str = r#"exec "$@""#;
+/// The file is too large to follow a rank.
+const STAGING: &str =
+    r#"hostname >/mnt/input.$$; truncate -s 40M /mnt/input.$$; mv /mnt/input.$$ /mnt/input; "$@""#;
 
-const EVERYWHERE: &str = "for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
+pub const EVERYWHERE: &str = "for it in a b c d; do ssh $it 'echo 0 >/mnt/f'; done";
 /// For a job that runs on the login host.
 const OWN_STORE: &str = "mount -t tmpfs store /var/tmp";
 /// Rank 0 stays where it was.
@@ -58,8 +61,8 @@ const AWAIT_END: &str = "await '[ $(pgrep -c disks.c.out) = 5 ]'";
 
 /// The rank's own ways to leave `/mnt/f`, and those of its commands.
 const WRITERS: [&str; 7] = [
-    "2:write:/mnt/f",
-    "3:append:/mnt/f",
+    "2:large-write:/mnt/f",
+    "3:large-append:/mnt/f",
     "2:run:'echo result >/mnt/f'",
     "2:run:'echo result >>/mnt/f'",
     "2:write:/mnt/draft 2:run:'mv /mnt/draft /mnt/f'",
@@ -71,14 +74,16 @@ const WRITERS: [&str; 7] = [
 fn a_file_that_is_lost_with_its_machine_leaves_a_doubt_at_the_end() {
     let expected = ["has ended without /mnt/f, of which another machine's own disk", "exit 1"];
     for writer in WRITERS {
-        assert_says(SPARE, PLAIN, &format!("{writer} *:wait:go"), "lose b; finish", &expected);
+        // A checkpoint would have a command's small file.
+        let options = format!("{SPARE} --checkpoint-every 1h");
+        assert_says(&options, PLAIN, &format!("{writer} *:wait:go"), "lose b; finish", &expected);
     }
     assert_says(SPARE, r#"echo result >/mnt/f; "$@""#, "*:wait:go", "lose b; finish", &expected);
 }
 
 #[test]
 fn a_lost_file_leaves_a_doubt_if_another_computers_rank_aborts_with_code_0() {
-    let steps = "2:write:/mnt/f *:wait:go 0:abort";
+    let steps = "2:large-write:/mnt/f *:wait:go 0:abort";
     assert_says(SPARE, PLAIN, steps, "lose b; finish", &["has ended without /mnt/f", "exit 1"]);
 }
 
@@ -104,7 +109,7 @@ fn reading_examining_listing_or_renaming_a_lost_file_halts_the_job() {
         "2:append:/mnt/f 2:read:/mnt/f",
     ];
     for look in looks {
-        assert_says(SPARE, PLAIN, &format!("2:write:/mnt/f *:wait:go {look}"), "lose b; finish", LEFT);
+        assert_says(SPARE, PLAIN, &format!("2:large-write:/mnt/f *:wait:go {look}"), "lose b; finish", LEFT);
     }
 }
 
@@ -118,7 +123,13 @@ fn a_lost_file_that_is_replaced_or_deleted_is_no_loss() {
         "2:write:g 2:run:'cp g /mnt/f' 2:read:/mnt/f",
     ];
     for it in uses {
-        assert_says(SPARE, PLAIN, &format!("2:write:/mnt/f *:wait:go {it}"), "lose b; finish", &["exit 0"]);
+        assert_says(
+            SPARE,
+            PLAIN,
+            &format!("2:large-write:/mnt/f *:wait:go {it}"),
+            "lose b; finish",
+            &["exit 0"],
+        );
     }
 }
 
@@ -283,7 +294,7 @@ fn the_last_lines_of_a_script_do_not_miss_a_lost_file() {
 
 #[test]
 fn a_staged_file_is_lost_to_ranks_that_are_resumed_on_another_computer_which_has_the_same() {
-    let wrapper = r#"echo 7 >/mnt/$$; mv /mnt/$$ /mnt/f; "$@""#;
+    let wrapper = r#"echo 7 >/mnt/$$; truncate -s 40M /mnt/$$; mv /mnt/$$ /mnt/f; "$@""#;
     let commands =
         "stop; launch resume job --host-list d,c,b,a; finish; launch resume job --host-list a,b,c,d; ended";
     assert_says(
@@ -358,7 +369,7 @@ fn a_directory_that_a_neighbour_has_made_is_made_again() {
 fn a_job_that_is_resumed_elsewhere_does_not_miss_its_files() {
     for look in ["0:list:/mnt/par*", "0:run:'test -e /mnt/part'", "1:read:/mnt/part"] {
         let commands = "stop; launch resume job -k 1 --host-list b,a; finish; launch resume job -k 1 --host-list a,b; ended";
-        let steps = format!("0:write:/mnt/part *:wait:go {look}");
+        let steps = format!("0:large-write:/mnt/part *:wait:go {look}");
         assert_says("-n 4 -k 1 --host-list a,b", PLAIN, &steps, commands, &[LEFT, &["exit 0"]].concat());
     }
 }
@@ -382,7 +393,7 @@ fn a_job_that_was_started_without_hosts_does_not_miss_its_files_on_another_compu
     assert_says_after(OWN_STORE, "-n 2", PLAIN, steps, commands, &["read 0", "exit 0"]);
 }
 
-const APPEND_TWICE: &str = "0:append:/mnt/f *:wait:go 0:append:/mnt/f";
+const APPEND_TWICE: &str = "0:large-append:/mnt/f *:wait:go 0:append:/mnt/f";
 const WITHOUT_F: &[&str] = &["has ended without /mnt/f", "exit 1"];
 
 #[test]
@@ -390,7 +401,7 @@ fn a_file_that_was_cleared_from_its_disk_during_a_stop_is_lost() {
     let (options, clear) =
         ("-n 2 -k 1 --host-list a,b", "stop; ssh a 'rm -r /mnt/*'; launch resume job; finish");
     assert_says(options, PLAIN, APPEND_TWICE, clear, WITHOUT_F);
-    assert_says(options, PLAIN, "0:write:/mnt/f *:wait:go 0:read:/mnt/f", clear, LEFT);
+    assert_says(options, PLAIN, "0:large-write:/mnt/f *:wait:go 0:read:/mnt/f", clear, LEFT);
     let steps = "0:mkdir:/mnt/d 0:write:/mnt/d/f *:wait:go 0:write:/mnt/d/f 0:read:/mnt/d/f";
     assert_says(options, PLAIN, steps, clear, &["read 0", "exit 0"]);
 }
@@ -404,7 +415,7 @@ fn a_job_that_had_hosts_and_is_resumed_on_loopback_does_not_miss_its_files() {
         OWN_STORE,
         options,
         PLAIN,
-        "0:run:'date >/mnt/f' *:wait:go 0:read:/mnt/f",
+        "0:run:'truncate -s 40M /mnt/f' *:wait:go 0:read:/mnt/f",
         commands,
         LEFT,
     );
@@ -427,7 +438,7 @@ fn a_job_that_began_on_the_server_of_its_directory_does_not_miss_an_unshared_fil
 
 #[test]
 fn a_directory_does_not_pass_for_empty_because_its_files_are_lost() {
-    let first = "2:mkdir:/mnt/d 2:write:/mnt/d/f *:wait:go";
+    let first = "2:mkdir:/mnt/d 2:large-write:/mnt/d/f *:wait:go";
     assert_says(SPARE, PLAIN, &format!("{first} 2:run:'rmdir /mnt/d; true'"), "lose b; finish", LEFT);
     let steps = format!("{first} 2:unlink:/mnt/d/f 2:run:'rmdir /mnt/d'");
     assert_says(SPARE, PLAIN, &steps, "lose b; finish", &["exit 0"]);
@@ -492,30 +503,35 @@ fn a_file_that_a_neighbour_has_deleted_does_not_halt_a_drain() {
 #[test]
 fn a_rank_that_has_joined_others_does_not_take_their_file_for_its_own() {
     let steps = "*:wait:go 2:write:/mnt/f 0:write:/mnt/f 4:write:/mnt/f 6:write:/mnt/f 2:read:/mnt/f";
-    assert_says(PACKED, PLAIN, steps, "drain b; finish", FOREIGN);
+    assert_says(PACKED, PLAIN, steps, "drain b; finish", &["read 2", ALIAS, "exit 1"]);
 }
 
 /// Rank 1 joins rank 0.
-const JOIN: &str = "stop; launch resume job --host-list a:2; finish";
+pub const JOIN: &str = "stop; launch resume job --host-list a:2; finish";
 
 #[test]
 fn ranks_that_a_resume_has_joined_neither_see_nor_replace_each_others_files() {
+    let both = &["read 0", ALIAS, "exit 1"][..];
     let cases = [
-        "0:write:/mnt/f *:wait:go 1:write:/mnt/f 0:read:/mnt/f",
-        "*:wait:go 0:write:/mnt/f 0:run:'cd /mnt; seq -f %0200g 1500 | xargs touch' 1:write:/mnt/f",
-        "*:wait:go 1:write:/mnt/f 0:read:/mnt/f",
-        "*:wait:go 1:write:/mnt/f 0:list:/mnt/*",
+        ("0:write:/mnt/f *:wait:go 1:write:/mnt/f 0:read:/mnt/f", both),
+        (
+            "*:wait:go 0:write:/mnt/f 0:run:'cd /mnt; seq -f %0200g 1500 | xargs touch' 1:write:/mnt/f 0:read:/mnt/f",
+            both,
+        ),
+        ("*:wait:go 1:write:/mnt/f 0:absent:/mnt/f", &["exit 0"]),
+        ("*:wait:go 1:write:/mnt/f 0:list:/mnt/*", FOREIGN),
+        ("*:wait:go 1:write:/mnt/f 0:write:/mnt/f 1:unlink:/mnt/f 0:list:/mnt/*", FOREIGN),
     ];
-    for steps in cases {
-        assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, FOREIGN);
+    for (steps, expected) in cases {
+        assert_says("-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, expected);
     }
 }
 
 #[test]
 fn a_rank_that_has_joined_others_does_not_read_their_file_on_the_disk_of_the_job_directory() {
     let (serve, steps) =
-        ("mkdir disk; ssh a mount --bind disk /mnt", "*:wait:go 0:write:/mnt/f 1:read:/mnt/f");
-    assert_says_after(serve, "-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, FOREIGN);
+        ("mkdir disk; ssh a mount --bind disk /mnt", "*:wait:go 0:write:/mnt/f 1:absent:/mnt/f");
+    assert_says_after(serve, "-n 2 -k 1 --host-list a,b", PLAIN, steps, JOIN, &["absent", "exit 0"]);
 }
 
 /// On a, `scratch` is beside the job directory. Every other computer has its own.
@@ -542,7 +558,8 @@ fn a_rank_that_appends_to_or_deletes_the_file_of_those_that_it_has_joined_leaves
     for verb in ["append", "unlink"] {
         let steps = format!("0:write:/mnt/f *:wait:go 1:{verb}:/mnt/f");
         let expected = ["has changed /mnt/f, which ranks of another machine had made", "exit 1"];
-        assert_says("-n 2 -k 1 --host-list a,b", PLAIN, &steps, JOIN, &expected);
+        // Each had a file of that name before the job, so neither can start with none under an alias.
+        assert_says_after(EVERYWHERE, "-n 2 -k 1 --host-list a,b", PLAIN, &steps, JOIN, &expected);
     }
 }
 
@@ -620,7 +637,7 @@ fn a_rank_that_stays_does_not_miss_the_new_file_of_a_neighbour_that_was_drained(
 
 #[test]
 fn a_staged_directory_that_mv_has_put_into_another_is_not_missed() {
-    let wrapper = r#"mkdir -p /mnt/$$/d /mnt/e; echo 7 >/mnt/$$/d/f; mv /mnt/$$/d /mnt/e; "$@""#;
+    let wrapper = r#"mkdir -p /mnt/$$/d /mnt/e; truncate -s 40M /mnt/$$/d/f; mv /mnt/$$/d /mnt/e; "$@""#;
     assert_says(SPARE, wrapper, "*:wait:go 2:read:/mnt/e/d/f", "lose b; finish", LEFT);
 }
 

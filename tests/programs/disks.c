@@ -13,10 +13,15 @@ int main(int argc, char **argv) {
         char *who = strsep(&argv[at], ":"), *verb = strsep(&argv[at], ":"), *path = argv[at], line[99];
         FILE *file;
         glob_t found;
+        /* Such a file is too large to follow its rank. */
+        int is_large = !strncmp(verb, "large-", 6);
+        verb += 6 * is_large;
         if (*who != '*' && atoi(who) != rank) {
         } else if (!strcmp(verb, "write") || !strcmp(verb, "append") || !strcmp(verb, "update")) {
             file = fopen(path, *verb == 'w' ? "w" : *verb == 'a' ? "a" : "r+");
-            printf(file && fprintf(file, "%d\n", rank) && !fclose(file) ? "wrote\n" : "missing\n");
+            int is_written = file && fprintf(file, "%d\n", rank) && !fflush(file);
+            if (is_written && is_large) is_written = !ftruncate(fileno(file), 40 << 20);
+            printf(is_written && !fclose(file) ? "wrote\n" : "missing\n");
         } else if (!strcmp(verb, "store")) {
             int fd = open(path, O_RDWR);
             char *bytes = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
@@ -24,6 +29,8 @@ int main(int argc, char **argv) {
         } else if (!strcmp(verb, "read")) {
             file = fopen(path, "r");
             printf("read %s", file && fgets(line, sizeof line, file) && !fclose(file) ? line : "missing\n");
+        } else if (!strcmp(verb, "absent")) {
+            printf(fopen(path, "r") ? "its absence is missing\n" : "absent\n");
         } else if (!strcmp(verb, "open")) {
             held = open(path, O_RDONLY);
         } else if (!strcmp(verb, "reread")) {

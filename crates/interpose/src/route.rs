@@ -230,7 +230,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         return Routed::Answered(result);
     }
     let mut moved_paths = Vec::new();
-    let call = undoing::moved::follow(call, &mut moved_paths);
+    let mut call = undoing::moved::follow(call, &mut moved_paths);
     if let Some(result) = crate::last_words::before_call(call) {
         return Routed::Answered(result);
     }
@@ -272,6 +272,7 @@ pub fn route(call: Syscall, stack: usize) -> Routed {
         crate::Session::before_early_call(call, kind.place(call));
     }
     if (script::is_watched() || undoing::others::is_child()) && !threads::is_rank() {
+        call = files::inventory::with_aliases(call, &mut moved_paths);
         files::lock_gaps::check_for_others(call);
     }
     let listed = files::semaphores::list_opening(call);

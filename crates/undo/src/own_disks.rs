@@ -17,6 +17,12 @@
 //!
 //! This runs inside ranks too, so it makes its own system calls.
 
+mod aliases;
+mod authors;
+
+pub use aliases::plain_name;
+pub use authors::{Author, Standing};
+
 use crate::frames::{frame, frames};
 use crate::identity::{OWN_DISK_NAMES, is_on_glusterfs, is_own_disk, is_shared, refresh};
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -49,6 +55,10 @@ pub enum Change {
     RenamedFrom(Vec<u8>),
     /// An earlier leg had left it here, and this one has not found it.
     Gone,
+    /// It gets a second name, by which it may be changed.
+    Linked,
+    /// The lost file of that name is known by this one from now on.
+    AliasOf(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +79,7 @@ enum Event {
         disk: u32,
         cut: u64,
         seconds: i64,
+        author: Author,
     },
     /// A change on a file system of an unknown kind.
     Traced {
@@ -107,6 +118,7 @@ struct Name {
     /// The leg and the stamp.
     order: (u32, u64),
     seconds: i64,
+    author: Author,
 }
 
 type Names = BTreeMap<Vec<u8>, Name>;
@@ -146,6 +158,8 @@ pub struct Viewer {
 #[derive(Default)]
 pub struct Lists {
     pub viewer: Viewer,
+    /// Of the changes that are listed from now on.
+    pub author: Author,
     /// For each computer: how much of its list has been read, and the group's latest stamp there.
     read: BTreeMap<u32, (u64, u64)>,
     computers: BTreeMap<u32, u32>,
@@ -156,6 +170,11 @@ pub struct Lists {
     own: Names,
     /// Other groups' names on this computer.
     foreign: Names,
+    /// The groups in the order in which they first came to this computer, each with the latest leg in which it did.
+    arrivals: Vec<(u32, u32)>,
+    /// Digests of the names that the group has ever changed here, and of the new files that each other group has made.
+    changed_here: BTreeSet<u64>,
+    made_here: BTreeSet<(u32, u64)>,
     /// The directories on this computer that this group and another have each been told they made.
     joint: BTreeSet<Vec<u8>>,
     /// A name that has been removed, and was one of those or above one.
@@ -172,6 +191,10 @@ pub fn digest(ranks: impl Iterator<Item = (u32, u32)>) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&(u64::from(rank) << 32 | u64::from(incarnation)).to_le_bytes())
     };
     ranks.map(hash).fold(0, u64::wrapping_add) | 1
+}
+
+fn digest_of(path: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(path)
 }
 
 /// The path itself, and then each directory above it but the root.
@@ -364,14 +387,21 @@ impl Lists {
     pub fn list(&self, path: &[u8], change: Change, cut: u64) -> Result<()> {
         let seconds = rustix::time::clock_gettime(rustix::time::ClockId::Realtime).tv_sec;
         if let Some(disk) = self.viewer.disk_of(path) {
-            return self.append(Event::Changed { path: path.into(), change, disk, cut, seconds });
+            return self.append(Event::Changed {
+                path: path.into(),
+                change,
+                disk,
+                cut,
+                seconds,
+                author: self.author,
+            });
         }
         let has_job_mount = self.viewer.has_job_mount(path);
         let note = |path: &[u8], is_removal| {
             self.append(Event::Traced { path: path.into(), is_removal, has_job_mount, cut })
         };
         match change {
-            Change::Directory { .. } | Change::Gone => Ok(()),
+            Change::Directory { .. } | Change::Gone | Change::Linked | Change::AliasOf(_) => Ok(()),
             Change::Removed => note(path, true),
             Change::RenamedFrom(from) => note(&from, true).and_then(|()| note(path, false)),
             Change::Made { .. } | Change::Written => note(path, false),
@@ -416,8 +446,29 @@ impl Lists {
         Ok(())
     }
 
+    /// Of an entry of this computer's, even if a resume has gone back to before it.
+    fn remember(&mut self, group: u32, leg: u32, event: &Event) {
+        match event {
+            Event::Arrived { .. } => match self.arrivals.iter_mut().find(|it| it.0 == group) {
+                Some(arrival) => arrival.1 = leg,
+                None => self.arrivals.push((group, leg)),
+            },
+            Event::Changed { change: Change::Linked, .. } => {}
+            Event::Changed { path, .. } if group == self.viewer.group => {
+                _ = self.changed_here.insert(digest_of(path))
+            }
+            Event::Changed { path, change: Change::Made { is_new: true }, .. } => {
+                self.made_here.insert((group, digest_of(path)));
+            }
+            _ => {}
+        }
+    }
+
     fn apply(&mut self, order: (u32, u64), host: u32, Entry { group, leg, event, .. }: Entry) {
         let is_own = group == self.viewer.group;
+        if host == self.viewer.host {
+            self.remember(group, leg, &event);
+        }
         match event {
             Event::Arrived { rank, incarnation, computer, .. } if is_own => {
                 self.computers.insert(host, computer);
@@ -454,12 +505,21 @@ impl Lists {
                     .into_iter()
                     .for_each(|it| it.disk = NOWHERE);
             }
-            Event::Changed { path, change, disk, seconds, .. } => {
+            Event::Changed { path, change: Change::Linked, .. } => {
+                self.own.get_mut(&path).into_iter().for_each(|it| it.author = Author::Others)
+            }
+            Event::Changed { path, change: Change::AliasOf(name), .. } => {
+                if is_own && let Some(lost) = self.own.get_mut(&name) {
+                    let lost = std::mem::replace(lost, Name { kind: Kind::Removed, disk: NOWHERE, ..*lost });
+                    self.own.insert(path, lost);
+                }
+            }
+            Event::Changed { path, change, disk, seconds, author, .. } => {
                 let is_unshared =
                     |mounts: &Mounts| upwards(&path).find_map(|it| mounts.get(it)) == Some(&true);
                 let disk =
                     if disk == BESIDE_JOB && self.mounts.values().any(is_unshared) { host } else { disk };
-                let name = Name { kind: Kind::File, disk, host, is_new: false, order, seconds };
+                let name = Name { kind: Kind::File, disk, host, is_new: false, order, seconds, author };
                 let (other, is_here) =
                     (if is_own { &mut self.foreign } else { &mut self.own }, host == self.viewer.host);
                 let mut is_mixed = false;
@@ -477,15 +537,18 @@ impl Lists {
                                 self.joint.extend((is_new && is_here).then(|| path.clone()));
                             }
                             Some(_) if is_own && change != Change::Written => _ = other.remove(path),
-                            Some(it) if it.kind == Kind::File => (it.disk, is_mixed) = (NOWHERE, true),
+                            Some(it) if it.kind == Kind::File => {
+                                (it.disk, it.author, is_mixed) = (NOWHERE, Author::Others, true)
+                            }
                             Some(it) if change == Change::Removed || from == Some(path) => it.disk = NOWHERE,
                             _ => {}
                         }
                     }
                 }
-                let disk = if is_mixed && change == Change::Written { NOWHERE } else { disk };
+                let is_mixed = is_mixed && change == Change::Written;
+                let (disk, author) = if is_mixed { (NOWHERE, Author::Others) } else { (disk, author) };
                 if is_own {
-                    change_name(&mut self.own, path, change, Name { disk, ..name });
+                    change_name(&mut self.own, path, change, Name { disk, author, ..name });
                 } else if is_here && disk != BESIDE_JOB {
                     change_name(&mut self.foreign, path, change, name);
                 }
@@ -521,6 +584,8 @@ impl Lists {
         let foreign = self.foreign.get(path).map(|name| name.kind);
         if let Some(kind @ (Kind::File | Kind::Removed)) = foreign {
             return Some(Loss::Foreign(kind));
+        } else if self.present_alias(path).is_some() {
+            return Some(Loss::Foreign(Kind::File));
         }
         let name = self.own.get(path).filter(|name| name.disk != self.viewer.host)?;
         let is_lost = match name.kind {
@@ -549,7 +614,9 @@ impl Lists {
     /// The names below `directory` that are lost.
     pub fn lost_within(&self, directory: &[u8]) -> impl Iterator<Item = (&[u8], Loss)> {
         let names = within(&self.own, directory).chain(within(&self.foreign, directory));
-        names.filter_map(|(path, _)| Some((&path[..], self.loss(path)?)))
+        let with_plain =
+            names.flat_map(|(path, _)| [Some(plain_name(path)).filter(|it| it != path), Some(path)]);
+        with_plain.flatten().filter_map(|path| Some((path, self.loss(path)?)))
     }
 
     /// Makes the group's directories that are missing here: those down to `path`, and `depth` levels of those below it.
@@ -601,7 +668,9 @@ impl Lists {
 
     fn lost_files(&self) -> Vec<Vec<u8>> {
         let disks = BTreeSet::from_iter(self.stays.values().map(|stay| stay.host).chain([BESIDE_JOB]));
-        let lost = self.own.iter().filter(|(_, it)| it.kind == Kind::File && !disks.contains(&it.disk));
+        let lost = self.own.iter().filter(|(path, it)| {
+            it.kind == Kind::File && (!disks.contains(&it.disk) || plain_name(path) != *path)
+        });
         lost.map(|(path, _)| path.clone()).collect()
     }
 }
@@ -630,20 +699,26 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
     let old = names.get(&path).copied();
     // One list may have been read just before an entry came, and the next just after a later one.
     if old.is_some_and(|old| old.order > now.order) && change != Change::Written {
-        return;
+        return names.get_mut(&path).into_iter().for_each(|it| it.author = Author::Others);
     }
+    let author = now.author;
+    let after = |earlier: Option<Name>| {
+        earlier.filter(|it| it.kind != Kind::Removed).map_or(author, |it| it.author.and_then(author))
+    };
     let is_new = |is_absent| old.map_or(is_absent, |old| old.is_new && old.disk == now.disk);
     let inside = |names: &Names, path: &[u8]| {
         Vec::from_iter(within(names, path).map(|(path, it)| (path.clone(), *it)))
     };
     let name = match change {
-        Change::Made { is_new: is_absent } => Name { is_new: is_new(is_absent), ..now },
+        Change::Made { is_new: is_absent } => Name { is_new: is_new(is_absent), author: after(old), ..now },
         Change::Directory { mode, is_new: is_absent } => {
             Name { kind: Kind::Directory { mode }, is_new: is_new(is_absent), ..now }
         }
-        Change::Gone => return,
-        Change::Written if old.is_some_and(|old| old.disk != now.disk) => Name { disk: NOWHERE, ..now },
-        Change::Written => Name { is_new: is_new(false), ..now },
+        Change::Gone | Change::Linked | Change::AliasOf(_) => return,
+        Change::Written if old.is_some_and(|old| old.disk != now.disk) => {
+            Name { disk: NOWHERE, author: after(old), ..now }
+        }
+        Change::Written => Name { is_new: is_new(false), author: after(old), ..now },
         Change::Removed => {
             // A directory looks empty if its files are lost.
             inside(names, &path)
@@ -659,10 +734,17 @@ fn change_name(names: &mut Names, path: Vec<u8>, change: Change, now: Name) {
             let (moved, below) = (names.get(&from).copied().unwrap_or(now), inside(names, &from));
             change_name(names, from.clone(), Change::Removed, now);
             for (old, name) in below.into_iter().filter(|(_, name)| name.kind != Kind::Removed) {
-                names.insert([&path[..], &old[from.len()..]].concat(), Name { kind: name.kind, ..now });
+                names.insert(
+                    [&path[..], &old[from.len()..]].concat(),
+                    Name { kind: name.kind, author: after(Some(name)), ..now },
+                );
             }
             // An older directory may hold files that are not listed, so it cannot be made again.
-            Name { kind: if moved.is_new { moved.kind } else { Kind::File }, ..now }
+            Name {
+                kind: if moved.is_new { moved.kind } else { Kind::File },
+                author: after(Some(moved)),
+                ..now
+            }
         }
     };
     names.insert(path, name);

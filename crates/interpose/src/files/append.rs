@@ -98,6 +98,9 @@ impl Session<'_> {
         let (files, landed) = (&mut self.outside.files, &bytes[..result.max(0) as usize]);
         let found = &mut files.table[fd].found;
         files.remade.note_write(found.at.id, end.saturating_sub(landed.len() as u64), landed);
+        if result > 0 {
+            files.carried.note_write(&found.at, end - landed.len() as u64, landed);
+        }
         if result > 0 && moves_offset {
             found.offset = end;
         }

@@ -47,6 +47,7 @@ impl Session<'_> {
         if !self.outside.files.is_detached {
             self.look_for_descendants();
             self.take_stock();
+            self.read_carried_files();
             self.begin_epoch();
         }
         self.sync_for_checkpoint();
@@ -118,6 +119,7 @@ impl Session<'_> {
         files.turns.note_restore();
         files.is_detached = true;
         files.run.note_restore();
+        files.carried.note_restore();
         for file in files.table.files().filter(|file| file.state != State::Scratch) {
             file.state = State::Detached;
             file.follow(file.captured_offset.unwrap_or(file.found.offset));
@@ -152,6 +154,7 @@ impl Session<'_> {
         self.outside.files.table.devices.find_again();
         self.require_unchanged_system();
         self.arrive();
+        self.put_back_carried_files();
         self.attach_mappings();
         self.check_early_mappings();
         for fd in self.outside.files.table.select(|file| file.state == State::Scratch) {
@@ -294,8 +297,11 @@ impl Session<'_> {
     pub(super) fn open_again(&mut self, found: &Found, patience: Duration) -> Result<OwnedFd, String> {
         let mut flags = OFlags::from_bits_retain(found.flags as u32) - (OFlags::DIRECT | OFlags::NOFOLLOW);
         flags.set(OFlags::TMPFILE, false);
-        let is_copy = found.at.is_on_another_host();
+        let carried =
+            found.at.is_on_another_host().then(|| self.outside.files.carried.open(&found.at)).flatten();
+        let is_copy = found.at.is_on_another_host() && carried.is_none();
         let file = match found.kind {
+            _ if let Some(file) = carried => file,
             Kind::Generated => {
                 return rustix::fs::open(&found.at.path[..], flags | OFlags::CLOEXEC, Mode::empty())
                     .map_err(|errno| errno.to_string());

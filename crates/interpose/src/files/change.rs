@@ -189,6 +189,8 @@ impl Session<'_> {
             session.recorder.await_lease();
             if in_doubt {
                 if let Some(outcome) = session.logged_outcome() {
+                    let files = &mut session.outside.files;
+                    files.is_detached |= files.carried.has_moved();
                     return postcard::from_bytes(&outcome).unwrap_or_else(|_| session.stray());
                 }
                 session.claim(Stage::Doubted, claims.to_vec(), None);
@@ -289,6 +291,8 @@ impl Session<'_> {
         let claims = claims_of(&edit);
         let resized = matches!(call.number, SYS_ftruncate | SYS_fallocate).then_some(call.int(0));
         let mut is_replayed = true;
+        let withheld =
+            self.outside.files.carried.withhold(edit.as_ref().map(|it| &it.file.path[..]).as_slice());
         let result = self.once(asked, in_doubt, &claims, |session| {
             is_replayed = false;
             let is_on_server = edit.as_ref().is_some_and(|edit| edit.file.host.is_none());
@@ -303,6 +307,10 @@ impl Session<'_> {
             let is_barred = resized.is_some_and(|fd| !session.outside.files.table[fd].is_writable());
             (result, if is_barred { Vec::new() } else { claims.clone() })
         });
+        self.outside.files.take_back_copies(withheld);
+        if let (0, Some(edit)) = (result, &edit) {
+            self.outside.files.carried.note_edit(&edit.file, call);
+        }
         let len = match call.number {
             SYS_truncate | SYS_ftruncate => call.args[1],
             SYS_fallocate => call.args[2].saturating_add(call.args[3]),

@@ -3,8 +3,10 @@
 //! A change is listed before it is made. Once a rank has come to this computer or left it, a call that depends on a lost
 //! name halts the job. One that writes, replaces or deletes it goes on.
 
+mod aliases;
 mod election;
 
+pub use aliases::with_aliases;
 pub(crate) use election::Election;
 
 use super::change::at;
@@ -19,7 +21,7 @@ use crate::undoing::unsynced;
 use libc::*;
 use regrow_shm::Board;
 use regrow_undo::identity::{is_own_disk, is_shared, system_of};
-use regrow_undo::own_disks::{Change, Kind, Lists, Loss, Viewer};
+use regrow_undo::own_disks::{Author, Change, Kind, Lists, Loss, Viewer};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::os::fd::{BorrowedFd, RawFd};
@@ -28,6 +30,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(super) const SHARE: &str = "Keep a job's files on a file system that every machine shares";
+
+/// A digest of what this process has listed last, for each class of descriptors.
+static LISTED: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
 
 /// What a call does with a name.
 #[derive(Clone, Copy, PartialEq)]
@@ -60,8 +65,23 @@ pub(super) fn with_lists<T>(
     let (mut kept, mut fresh) = (LISTS.try_lock(), None);
     let slot = kept.as_deref_mut().unwrap_or(&mut fresh);
     slot.take_if(|lists| lists.viewer != viewer);
-    action(slot.get_or_insert_with(|| Lists::new(viewer)))
-        .map_err(|errno| crate::undoing::as_outage_if_away(board, errno))
+    let lists = slot.get_or_insert_with(|| Lists::new(viewer));
+    lists.author = author(board);
+    action(lists).map_err(|errno| crate::undoing::as_outage_if_away(board, errno))
+}
+
+/// Whether this is a script that may change a file after a capture has read it, and not list that again.
+fn is_beside_rank(board: &Board<BorrowedFd>) -> bool {
+    crate::script::is_watched() && board.rank_process().is_some()
+}
+
+fn author(board: &Board<BorrowedFd>) -> Author {
+    let helped = if crate::threads::is_rank() {
+        0
+    } else {
+        super::claims::key(&(this_host(), regrow_shm::clock())) | 1
+    };
+    if is_beside_rank(board) { Author::Others } else { Author::Rank { rank: board.rank(), helped } }
 }
 
 pub(crate) fn viewer(board: &Board<BorrowedFd>) -> Viewer {
@@ -313,6 +333,9 @@ fn changes(call: Syscall, place: Place, viewer: &Viewer) -> Vec<(Vec<u8>, Change
             let mode = status(&path).map_or(call.args[place.argument + 1] as u32, |it| it.st_mode & 0o7777);
             Change::Directory { mode, is_new: kind.is_none() }
         }
+        (None, None) if let Some(source) = second_place(call).filter(|_| makes_name(call)) => {
+            return vec![(named(call, source, true), Change::Linked), (path, Change::Made { is_new: true })];
+        }
         (None, None) if makes_name(call) => Change::Made { is_new: true },
         // A socket or a pipe holds nothing.
         (None, Some(S_IFREG | S_IFDIR | S_IFLNK))
@@ -384,6 +407,10 @@ pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result
     match crate::route::place_of(call).filter(|_| board.lists_own_disks()) {
         Some(place) => {
             note_unsynced(board, call, place);
+            // This is not listed, and may open a later file that has the name and the number of one that is.
+            if flags_of(call, place).is_some_and(|flags| flags & O_ACCMODE == O_RDWR) {
+                LISTED.iter().for_each(|it| it.store(0, Relaxed));
+            }
             let list = || append(board, cut, changes(call, place, &viewer(board)));
             Election::of(board, call).map_or_else(list, |_| Ok(()))
         }
@@ -393,11 +420,11 @@ pub(super) fn list(board: &Board<BorrowedFd>, cut: u64, call: Syscall) -> Result
 
 /// Comes before a change through `fd`.
 pub(super) fn list_written(board: &Board<BorrowedFd>, cut: u64, fd: RawFd) -> Result<()> {
-    /// A digest of what this process has listed last, for each class of descriptors.
-    static LISTED: [AtomicU64; 64] = [const { AtomicU64::new(0) }; 64];
     let Some(status) = named_file(fd).filter(|_| board.lists_own_disks()) else { return Ok(()) };
     let (path, slot) = (path_of(fd), &LISTED[fd as usize % LISTED.len()]);
-    let digest = super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here()));
+    let writer = (crate::threads::real_pid(), is_beside_rank(board));
+    let digest =
+        super::claims::key(&(&path, status.st_ino, this_host(), board.leg(), board.ranks_here(), writer));
     let may_be_own = |system| is_own_disk(system) || !is_shared(system) && viewer(board).may_be_own(&path);
     if slot.load(Relaxed) != digest && counts(&path) && system_of(borrow(fd)).is_ok_and(may_be_own) {
         unsynced::note(board, &path, false);

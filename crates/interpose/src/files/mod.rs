@@ -19,6 +19,7 @@
 mod append;
 mod ask;
 mod attach;
+mod carried;
 mod change;
 mod child_claims;
 mod child_locks;
@@ -138,6 +139,7 @@ pub struct Files {
     remade: late::Remade,
     script_files: Vec<script_locks::ScriptFile>,
     own_disk: own_disk::OwnDisk,
+    carried: carried::Carried,
     /// How much has been read of the job's stdin, as far as the rank has learnt.
     stdin_offset: u64,
     inputs: inputs::Inputs,
@@ -170,6 +172,7 @@ impl Files {
             remade: late::Remade::default(),
             leg: leg::Leg::default(),
             own_disk: own_disk::OwnDisk::default(),
+            carried: carried::Carried::default(),
             stdin_offset: 0,
             inputs: inputs::Inputs::default(),
             turns: turns::Turns::default(),

@@ -145,6 +145,9 @@ impl Session<'_> {
     ) -> Returned {
         let intent = self.announce_names(call, [place], asked);
         let name = &intent.before.1[0];
+        if name.file.is_none() {
+            self.outside.files.carried.forget(&name.path());
+        }
         let scratch =
             source.and_then(|source| descriptor_named(call, source)).filter(|&fd| self.is_scratch(Some(fd)));
         let result = match scratch {
@@ -176,6 +179,7 @@ impl Session<'_> {
             self.follow_socket(&name.path(), b"");
             self.adopt_semaphore(name, semaphore);
             self.outside.files.own_disk.forget(&name.path());
+            self.outside.files.carried.forget(&name.path());
             self.outside.files.put_off.forget(&name.path());
         }
         result
@@ -192,7 +196,9 @@ impl Session<'_> {
         claims.extend(swaps.then(|| from.claim(Action::MakeName)));
         claims.extend(kept.as_ref().and_then(|kept| kept.claim.clone()));
         let effect = if swaps { Effect::Exchange(to.id()) } else { Effect::Remove };
+        let withheld = self.outside.files.carried.withhold(&[&old, &new]);
         let result = self.change_names(call, asked, &intent, effect, claims);
+        self.outside.files.take_back_copies(withheld);
         if result != 0 || is_void {
             return result;
         }
@@ -200,6 +206,7 @@ impl Session<'_> {
         self.note_renamed(&new);
         self.follow_socket(&old, &new);
         let files = &mut self.outside.files;
+        files.carried.rename(&old, &new, swaps);
         if !swaps {
             files.own_disk.forget(&old);
             files.put_off.rename(&old, &new);

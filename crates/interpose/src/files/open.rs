@@ -195,6 +195,7 @@ impl Session<'_> {
             // That is how `mkstemp` and Python's `tempfile` make theirs.
             self.note_written(&found, flags & O_EXCL != 0 && call.int(place.argument + 2) == 0o600);
         }
+        self.outside.files.carried.note_open(&found);
         self.list(fd, found, inode);
         self.note_read_under_locks(fd);
         if is_new_scratch {
@@ -246,6 +247,9 @@ impl Session<'_> {
         };
         let Intent { before: (since, target), in_doubt } = self.announce(asked, look, Target::claims);
         let (claims, is_new) = (target.claims(), matches!(target, Target::New(..)));
+        if let Target::New(name @ Name { file: None, .. }, _) = &target {
+            self.outside.files.carried.forget(&name.path());
+        }
         let made_with = if is_new { flags | O_EXCL } else { flags };
         let is_directory = || {
             examine(at(place.directory), call.path(1))
@@ -290,6 +294,9 @@ impl Session<'_> {
             self.note_changed(&name.path());
             self.outside.files.note_created(found.shown);
             self.outside.files.claims.ticks.note_created(found.at.key(), since);
+        }
+        if let (Target::New(..) | Target::Emptied(_), Some(found)) = (&target, &opened.1) {
+            self.carry_from_start(found, is_new);
         }
         let overtaken = failure(if is_new { EEXIST } else { ENOENT });
         (opened.0 != overtaken || flags & (O_CREAT | O_EXCL) != O_CREAT).then_some(opened)

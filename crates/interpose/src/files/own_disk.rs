@@ -244,7 +244,7 @@ impl Session<'_> {
         if self.outside.files.own_disk.spans_hosts && is_result {
             self.warn_once("own disk", || {
                 format!(
-                    "writes {} on its machine's own disk. If that machine is lost, so is the file. {SHARE}",
+                    "writes {} on its machine's own disk. If that machine is lost, the file may be too. {SHARE}",
                     show(path)
                 )
             });

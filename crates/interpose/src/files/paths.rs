@@ -231,6 +231,9 @@ pub fn on_path(call: Syscall, place: Place) -> Option<Returned> {
             }
         }
         let asked = Asked { question: Question::new(call.number, &arguments(call, place)), fds };
+        // Replay asks by the program's names, whichever the files have here.
+        let mut aliases = Vec::new();
+        let call = super::inventory::with_aliases(call, &mut aliases);
         let attempt = || match (call.number, filled, flags, second) {
             (_, Some(filled), ..) => session.ask(call, asked, filled),
             (_, _, Some(flags), _) => session.open(call, place, flags, asked),

@@ -31,7 +31,7 @@ enum Source {
     Kept(Piece),
     /// The rank holds them as it last read or wrote them, and they have this digest.
     Block(u64),
-    /// The file is protected against writing, and they have this digest.
+    /// There was no room to keep them, but the file is protected against writing. They have this digest.
     File(u64),
 }
 
@@ -121,6 +121,7 @@ impl Session<'_> {
         };
         let end = start + result.max(0) as u64;
         files.windows.note_read(inode, start..end);
+        files.carried.note_read(&files.table[fd].found.at, start, &buffer[..result.max(0) as usize]);
         if at.is_none() {
             files.table[fd].found.offset = end;
         }
@@ -204,7 +205,7 @@ impl Session<'_> {
         let wanted = match window.next_end(&(start..end)) {
             _ if is_short => None,
             wanted if is_pattern => wanted.or(Some(end + AHEAD.0)),
-            wanted => wanted.filter(|_| has_store && (is_in_run || !is_input)),
+            wanted => wanted.filter(|_| has_store),
         };
         let (mut more, mut is_at_end) =
             wanted.map_or((Vec::new(), is_short), |end| with_following(fd, start, read, end));
@@ -218,7 +219,7 @@ impl Session<'_> {
         let all = if more.is_empty() { read } else { &more };
         let source = match () {
             _ if is_pattern => Source::Pattern(std::array::from_fn(|at| all.get(at).copied().unwrap_or(0))),
-            _ if is_input => Source::File(xxh3_64(all)),
+            _ if is_input && !self.may_keep_reads() => Source::File(xxh3_64(all)),
             _ if has_store && all.len() as u64 >= AHEAD.0 / 2 => Source::Kept(self.keep_read(all)?),
             _ => return None,
         };

@@ -47,6 +47,15 @@ pub struct Attributes {
 }
 
 impl Attributes {
+    pub(super) fn of_new_file(mode: u32) -> Attributes {
+        Attributes { mode, times: [(0, UTIME_NOW); 2], ..Attributes::default() }
+    }
+
+    /// The file has been modified.
+    pub(super) fn touch(&mut self) {
+        self.times[1] = (0, UTIME_NOW);
+    }
+
     pub(super) fn of(fd: RawFd) -> Attributes {
         let Ok(status) = rustix::fs::stat(proc_path(fd)) else { return Attributes::default() };
         let filled = |fill: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
@@ -192,7 +201,7 @@ impl Session<'_> {
         let found = &mut self.outside.files.table[fd].found;
         found.is_linkable = can_be_linked;
         let (shown, mode) = (found.shown, found.mode.into());
-        let attributes = Attributes { mode, times: [(0, UTIME_NOW); 2], ..Attributes::default() };
+        let attributes = Attributes::of_new_file(mode);
         self.become_scratch(Some(shown), Some(Kept { contents: Vec::new(), attributes, claim: None }));
     }
 

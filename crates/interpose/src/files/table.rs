@@ -40,7 +40,7 @@ pub fn inode_of(status: &Statx) -> Inode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Regular,
-    /// Large, and protected against writing. What is read from it is checked, and not recorded.
+    /// Large, and protected against writing. What is read from it is only checked, if it cannot be kept.
     Input,
     /// Or a symbolic link, opened with `O_PATH`.
     Directory,

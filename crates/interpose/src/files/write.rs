@@ -316,6 +316,7 @@ impl Session<'_> {
         files.windows.note_write(inode, end);
         files.rewritten_blocks.note_write(inode, start, &bytes[..len]);
         files.remade.note_write(file.found.at.id, start, &bytes[..len]);
+        files.carried.note_write(&file.found.at, start, &bytes[..len]);
         let written = file.written.get_or_insert_default();
         written.note(start..end);
         if let Some(extension) = written.extension.as_mut().filter(|extension| extension.end == start) {

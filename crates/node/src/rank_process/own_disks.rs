@@ -100,6 +100,10 @@ fn lost_at_end(
     });
     match lost {
         Ok((lost, lists)) if lost.is_empty() => doubt_about_unproven(&lists, board),
+        Ok((lost, _)) if lost.iter().all(|it| own_disks::plain_name(it) != it) => Some(format!(
+            "has left a file as {}, since its name was one which ranks of another machine had made on that own disk",
+            String::from_utf8_lossy(&lost[0])
+        )),
         Ok((lost, _)) => {
             let names = Vec::from_iter(lost.iter().take(NAMED).map(|path| String::from_utf8_lossy(path)));
             let more =
