@@ -43,3 +43,8 @@ fn sendfile_does_not_overfill_a_pipe_and_direct_transfers_take_vectors() {
 fn a_large_append_is_not_split() {
     assert_replays(&using("appends"));
 }
+
+#[test]
+fn a_copy_within_one_file_does_not_read_its_own_output() {
+    Job::run("-n 1", &Program::new("copies_within.c", "")).finish().assert_passed();
+}

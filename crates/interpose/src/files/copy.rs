@@ -50,7 +50,8 @@ pub fn copy(call: Syscall) -> Option<Returned> {
         let refusal = session.ask(call.with(len_at, 0), asked, Filled::Whole(0, 0));
         let (further, room) = session.remember(asked.question, |session| {
             session.require_all(asked);
-            (further_refusal(call, from, to, len), room_in_pipe(to.fd))
+            let (refusal, left) = further_refusal(call, from, to, len);
+            (refusal, left.or_else(|| room_in_pipe(to.fd)))
         });
         (refusal.min(further), len.min(room.unwrap_or(len)))
     })?;
@@ -100,8 +101,9 @@ fn room_in_pipe(fd: i32) -> Option<usize> {
     Some(if rustix::io::ioctl_fionread(borrow(fd)) == Ok(0) { capacity } else { PIPE_BUF })
 }
 
-/// Live: the errors that the kernel gives only if there is something to copy.
-fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> Returned {
+/// Live: the errors that the kernel gives only if there is something to copy. With that goes the most that it copies within
+/// one file, where it goes by the length from before the call.
+fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> (Returned, Option<usize>) {
     let look = |end: End| {
         let file = (end.fd >= 0).then(|| borrow(end.fd))?;
         let start = end.at(call).unwrap_or_else(|| rustix::fs::tell(file).unwrap_or(0) as i64);
@@ -110,14 +112,14 @@ fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> Returned {
     let (Some((source, source_flags, read_at)), Some((target, target_flags, written_at))) =
         (look(from), look(to))
     else {
-        return failure(EBADF);
+        return (failure(EBADF), None);
     };
     let is_pipe = |status: &rustix::fs::Stat| status.st_mode & S_IFMT == S_IFIFO;
     let len = (len as i64).min(source.st_size.saturating_sub(read_at));
-    let overlap = (source.st_dev, source.st_ino) == (target.st_dev, target.st_ino)
-        && read_at.abs_diff(written_at) < len.max(0) as u64;
-    match call.number {
-        SYS_copy_file_range if overlap => failure(EINVAL),
+    let is_within = call.number == SYS_copy_file_range
+        && (source.st_dev, source.st_ino) == (target.st_dev, target.st_ino);
+    let refusal = match call.number {
+        _ if is_within && read_at.abs_diff(written_at) < len.max(0) as u64 => failure(EINVAL),
         SYS_splice if source_flags & O_ACCMODE == O_WRONLY || target_flags & O_ACCMODE == O_RDONLY => {
             failure(EBADF)
         }
@@ -125,5 +127,6 @@ fn further_refusal(call: Syscall, from: End, to: End, len: usize) -> Returned {
             failure(EINVAL)
         }
         _ => 0,
-    }
+    };
+    (refusal, is_within.then_some(len.max(0) as usize))
 }
