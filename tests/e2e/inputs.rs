@@ -72,6 +72,19 @@ fn a_job_whose_input_has_been_staged_again_can_be_stopped_and_resumed() {
 }
 
 #[test]
+fn a_rank_goes_on_reading_an_input_that_was_replaced_before_its_checkpoint() {
+    for len in [SMALL, LARGE] {
+        let mut job = reading("read", len);
+        stage_again(&job, 2);
+        for _ in 0..2 {
+            job.regrow("archive job");
+            job.kill_rank(0).wait_for_recovery();
+        }
+        assert_adds_up(job, "read", len);
+    }
+}
+
+#[test]
 fn a_copy_that_differs_in_one_byte_halts_the_job_after_a_failure() {
     for (how, len) in WAYS {
         let mut job = reading(how, len);

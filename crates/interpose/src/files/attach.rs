@@ -90,12 +90,13 @@ impl Session<'_> {
                     && status.is_none_or(|status| crate::script::is_deleted(&status, &at.path));
                 if !file.is_copy {
                     let (was_lost, found) = (file.is_lost, file.found.clone());
+                    let is_final = was_lost && super::deleted::is_final(fd, &found);
                     let remains =
                         (was_lost && !locked.contains(&fd)).then(|| self.keep_deleted(fd)).flatten();
                     let is_lost =
                         was_lost && (remains.is_some() || self.find_copy_of_input(&found).is_none());
                     let file = &mut self.outside.files.table[fd];
-                    (file.is_lost, file.remains) = (is_lost, remains);
+                    (file.is_lost, file.remains, file.is_final) = (is_lost, remains, is_final);
                 }
             }
         }
@@ -248,6 +249,7 @@ impl Session<'_> {
     pub(super) fn reattach(&mut self, fd: RawFd, patience: Duration) -> Result<(), String> {
         let _lifted = crate::lift_limits();
         self.outside.files.table[fd].inode = (0, 0);
+        self.take_up_final_copy(fd);
         let file = &self.outside.files.table[fd];
         let opened = match file.attributes.clone().filter(|_| file.found.kind == Kind::Removed) {
             Some(attributes) => self.make_stand_in(fd, &attributes).map_err(|errno| errno.to_string())?,

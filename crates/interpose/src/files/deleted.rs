@@ -4,7 +4,7 @@
 //! That is the same as the one file unless a rank writes what another reads. To know that, each holder says in
 //! `JOB/deleted/KEY` what it may do, before its capture. The list is therefore whole by the time of any archive.
 
-use super::claims::{Log, frame, frames};
+use super::claims::{Action, Claim, Log, frame, frames};
 use super::scratch::Kept;
 use super::table::{File, Found, Kind, State, version};
 use super::{join, parent};
@@ -61,6 +61,13 @@ fn is_input(fd: RawFd, found: &Found) -> bool {
     is_for_reading && version(borrow(fd)) == Some(found.version)
 }
 
+/// Whether the kernel vouches that nobody has a name or a description by which to change the file.
+pub(super) fn is_final(fd: RawFd, found: &Found) -> bool {
+    found.at.host.is_some()
+        && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| it.st_nlink == 0)
+        && super::scratch::try_lease(fd, libc::F_RDLCK) == 0
+}
+
 /// The rank has a file mapped that has been deleted, and may have closed it.
 pub(super) fn note_mapped(rank: u32, found: &Found) {
     holders(found, Some(Holder { rank, reads: true, writes: false }));
@@ -100,6 +107,18 @@ impl Session<'_> {
         let written = Vec::from_iter(table.files().filter(|it| it.is_writable()).map(|it| it.found.shown));
         let stale = table.files().filter(|it| !it.is_copy && written.contains(&it.found.shown));
         stale.for_each(|file| file.remains = None);
+    }
+
+    /// Live. An input that the user has deleted or replaced needs no archive to show that its copy is the same.
+    pub(super) fn take_up_final_copy(&mut self, fd: RawFd) {
+        let file = &self.outside.files.table[fd];
+        if file.is_final && file.remains.is_some() && !file.is_copy {
+            let (written, path) =
+                ([Claim::whole(file.found.at.key(), Action::Write)], file.found.at.path.clone());
+            let name = &path[super::pinned::start_of_last(&path)..];
+            self.outside.files.table[fd].is_copy =
+                !self.is_claimed(&written, 0) && !self.in_job_directory(|log| log.has_another_removed(name));
+        }
     }
 
     /// The rank has been restored from an archive. A copy that it may write, and that nobody else reads, is a scratch file.

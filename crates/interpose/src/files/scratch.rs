@@ -393,12 +393,16 @@ impl Session<'_> {
 /// Takes a lease and gives it back. It is granted only to a file's one description. Whoever breaks it meanwhile causes a
 /// harmless signal.
 pub(super) fn lease(fd: RawFd) -> Returned {
+    try_lease(fd, F_WRLCK)
+}
+
+pub(super) fn try_lease(fd: RawFd, kind: i32) -> Returned {
     let control = |command: i32, argument: i32| {
         Syscall { number: SYS_fcntl, args: [fd as usize, command as usize, argument as usize, 0, 0, 0] }
             .execute()
     };
     control(F_SETSIG, SIGURG);
-    match control(F_SETLEASE, F_WRLCK) {
+    match control(F_SETLEASE, kind) {
         0 => control(F_SETLEASE, F_UNLCK),
         refused => refused,
     }

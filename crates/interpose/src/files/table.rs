@@ -117,7 +117,9 @@ pub struct File {
     pub is_lost: bool,
     /// What it held then, if a copy can stand in for it (`deleted`).
     pub remains: Option<super::scratch::Kept>,
-    /// The rank has been resumed with those, and has a copy of its own.
+    /// It had no name then, and no process had it open for writing.
+    pub is_final: bool,
+    /// The rank has been restored with those, and has a copy of its own.
     pub is_copy: bool,
     /// Where a capture found the kernel's offset, if something unseen had moved it and no receipt says so yet.
     /// A capture can make no receipt, so only a rank that is restored from it takes this up.
@@ -138,6 +140,7 @@ impl File {
             captured_version: None,
             is_lost: false,
             remains: None,
+            is_final: false,
             is_copy: false,
             captured_offset: None,
             listing: None,
