@@ -38,3 +38,13 @@ Each lock costs two more writes to the job directory and one more listing. That 
 On NFS 4, a change to a file waits until a lost machine's delegation of it has run out. In the emulated computer that took 72 s after "recovered", and the summary said 16.9 s were lost.
 The detector of stopped ranks missed it for two reasons: the thread sleeps interruptibly, in `nfs4_handle_exception`, and each try uses a little processor time. It now goes by where the thread sleeps, and such waits count as time lost.
 Lustre's two places are from memory of its source, and were not tried.
+
+## What was weighed for the rest
+
+None of these was built.
+
+| Wish | Option | Why not |
+|---|---|---|
+| A command borrows a lock | It locks a file of the job directory instead | After `flock 9` the lock belongs to the shell's description, and outlives the process that would have that file |
+| | A record that lasts until its family has gone | A script that takes the lock twice would wait for itself |
+| A rank borrows on another file server | Trust a holder that has outlived every lease | That machine may be cut off from the other server alone, and the lock there may be an outsider's |
